@@ -6,57 +6,16 @@
 // write with the higher log index wins.
 package engine
 
-import (
-	"context"
-	"iter"
-	"net/http"
-	"strings"
-	"time"
+import "github.com/tidewell-grid/keelson/engine/internal/query"
 
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
-	"github.com/tidewell-grid/keelson/model"
-)
-
-// The levels from which every node can read a file that is packed or has exact summaries, and a
-// change that has a lease or origins, or a place.
+// The reasons for which a query fails whole rather than give part of an answer, or an imprecise one.
 const (
-	packedLevel = 2
-	exactLevel  = 3
-	leaseLevel  = 3
-	placeLevel  = 4
+	// ObjectGone says that a listed file is not in the bucket, as on a reader that is staler than
+	// the delete grace.
+	ObjectGone = query.ObjectGone
+	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
+	ForeignFile = query.ForeignFile
+	// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones,
+	// or that an old window has made it imprecise, and the query did not allow that.
+	Inexact = query.Inexact
 )
-
-// catalog is the part of a Keelson node that the engine uses.
-type catalog interface {
-	Commit(context.Context, model.Change) (model.Position, error)
-	Reserve(context.Context) (uint64, error)
-	DeletesAfter(ctx context.Context, index uint64) (map[string][]model.Delete, uint64, error)
-	Arrived(*http.Request) time.Time
-	Recheck(*http.Request) func(context.Context) error
-	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
-	Policy(table string) model.Policy
-	Overloaded() bool
-	Level() int
-	Now() time.Time
-	Wall() (time.Time, bool)
-	Folder() string
-}
-
-// uploader adds data files to the bucket.
-type uploader interface {
-	Upload(ctx context.Context, key string, body []byte) error
-}
-
-func owns(file model.File) bool { return string(file.Meta) == parquetfile.Meta }
-
-// objectKey names a data file. The cluster's folder lets the sweep take an orphan, and the id makes the
-// key unique. The table's folder only helps people.
-func objectKey(c catalog, table string, id model.ID) string {
-	folder := strings.Map(func(r rune) rune {
-		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' {
-			return r
-		}
-		return '_'
-	}, table)
-	return c.Folder() + "data/" + folder + "/" + id.String() + ".parquet"
-}

@@ -65,7 +65,7 @@ var plants = []plant{
 		{"internal/server/erasures.go", `out.State = "removed"`, `out.State = "erased"`},
 	}},
 	{"one bad line loses its batch", "which it could count", []edit{
-		{"engine/dialect.go", `query.Get("accept_partial"), "true")`, `query.Get("accept_partial"), "false")`},
+		{"engine/internal/ingest/dialect.go", `query.Get("accept_partial"), "true")`, `query.Get("accept_partial"), "false")`},
 	}},
 	{"clocks that run ahead expire live rows", shrunk, []edit{
 		{"internal/state/clock.go", "min(max(0, bucket), c.Wall) - c.Now", "c.Wall - c.Now"},
@@ -74,7 +74,7 @@ var plants = []plant{
 		{jobs + "retention.go", "grain := max(1, int64(t.Grain))", "grain := int64(1)"},
 	}},
 	{"a write lands after its client has gone", "never saved", []edit{
-		{"engine/flush.go", "case slices.ContainsFunc(writes, write.abandoned):", "case len(writes) == 1 && writes[0].abandoned():"},
+		{"engine/internal/ingest/flush.go", "case slices.ContainsFunc(writes, write.abandoned):", "case len(writes) == 1 && writes[0].abandoned():"},
 	}},
 	{"a backup holds no object", "nobody touched", []edit{
 		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},

@@ -1,0 +1,200 @@
+package executor
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Compaction merges small files within slots of time that widen as they end, and shares their series
+// out over as many files as they can fill. A busy table is split into all of its stripes by its first
+// merge, and each stripe reaches full size in its second. A quiet table stays in one file a slot.
+var slotWidths = []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute, time.Hour, model.MergeDay, model.MergeMonth}
+
+const (
+	// The most that one merge reads. A file with a quarter of the bytes or rows is of full size.
+	mergeBytes = 128 << 20
+	mergeRows  = 32 << 20
+	mergeFiles = 1000
+	// partBytes is the least that a merge splits off. One request reads such a file whole.
+	partBytes = 512 << 10
+
+	// quietPeriod without a new file suggests that a slot has all it will get.
+	quietPeriod = 2 * time.Second
+	// A slot of up to an hour that has not ended is merged when it has several files and is quiet, or is crowded.
+	severalFiles = 8
+	crowdedFiles = mergeFiles / 2
+	// Files that were split off are large enough to wait, so that they are rewritten only once more: until
+	// settlePeriod after the end of a slot of at least partWidth.
+	partWidth    = 10 * time.Minute
+	settlePeriod = time.Minute
+	// A file of up to trivialBytes is cheap to rewrite for the sake of a far smaller one.
+	trivialBytes = 1 << 20
+	// revisionPeriod keeps new rollups apart, since late data replaces a file more cheaply whole.
+	revisionPeriod = 10 * time.Minute
+)
+
+// picker chooses the next merge.
+type picker struct {
+	model.Offer
+	cutoff int64
+	// plain rules out stripes, and slots of over an hour.
+	plain bool
+}
+
+func (p picker) pick() model.Merge {
+	files := slices.DeleteFunc(slices.Clone(p.Files), func(f model.File) bool {
+		return f.Bytes >= mergeBytes/4 || f.Rows >= mergeRows/4 || f.Span.Max < p.cutoff ||
+			f.Shard == model.RollupShard && p.age(f) < revisionPeriod
+	})
+	widths := p.widths()
+	// Sparse history goes straight to its widest slot.
+	for _, width := range slices.Backward(widths) {
+		for _, slot := range slots(files, width) {
+			if len(slot) > 1 && len(slot) <= mergeFiles && bytesOf(slot) < partBytes && p.ended(slot, width, 0) && p.quiet(slot) {
+				return model.Merge{Inputs: slot}
+			}
+		}
+	}
+	for _, width := range widths {
+		for _, slot := range slots(files, width) {
+			if merge := p.within(allStripes, slot, width); len(merge.Inputs) > 0 {
+				return merge
+			}
+		}
+	}
+	return model.Merge{}
+}
+
+// widths stops short of the retention. A file leaves the bucket with its newest row, so a wide one would outlive it.
+func (p picker) widths() []time.Duration {
+	for i, width := range slotWidths {
+		share := time.Duration(2)
+		if width > time.Hour {
+			share = 8
+		}
+		if p.plain && width > time.Hour || p.Now.Add(-share*width).UnixNano() < p.cutoff {
+			return slotWidths[:i]
+		}
+	}
+	return slotWidths
+}
+
+// slots groups the files that are no longer than the width by the slot in which they begin.
+func slots(files []model.File, width time.Duration) (groups [][]model.File) {
+	var current int64
+	for _, file := range files {
+		if uint64(file.Span.Max-file.Span.Min) > uint64(width) {
+			continue
+		}
+		if start := points.WindowStart(file.Span.Min, width); len(groups) == 0 || start != current {
+			groups, current = append(groups, nil), start
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], file)
+	}
+	return groups
+}
+
+// within chooses among files of a slot that lie in a block. It merges those that lie in neither half, and
+// otherwise looks into each. So stripes that were split apart stay apart, unless they are too small.
+func (p picker) within(b block, files []model.File, width time.Duration) model.Merge {
+	var own []model.File
+	var halves [2][]model.File
+	small := bytesOf(files) < partBytes
+	for _, file := range files {
+		if inner := p.blockOf(&file); inner == b || small {
+			own = append(own, file)
+		} else {
+			half := b.share(inner.first, 2)
+			halves[half] = append(halves[half], file)
+		}
+	}
+	if merge := p.among(b, own, width); len(merge.Inputs) > 0 {
+		return merge
+	}
+	for i, half := range halves {
+		if len(half) == 0 {
+			continue
+		}
+		if merge := p.within(b.half(i), half, width); len(merge.Inputs) > 0 {
+			return merge
+		}
+	}
+	return model.Merge{}
+}
+
+func (p picker) among(b block, files []model.File, width time.Duration) model.Merge {
+	if b != allStripes && len(files) > 0 && (width < partWidth || !p.ended(files, width, settlePeriod)) {
+		files = slices.DeleteFunc(files, func(f model.File) bool { return f.Bytes >= partBytes/2 })
+	}
+	if len(files) == 0 || !p.ripe(files, width) {
+		return model.Merge{}
+	}
+	merge := model.Merge{Inputs: worthMerging(files)}
+	// A file by itself must be well over the size at which parts are joined again.
+	if largest := slices.MaxFunc(files, bySize); len(merge.Inputs) == 0 && p.StripeTag != "" && b.count > 1 && largest.Bytes >= 4*partBytes {
+		merge.Inputs = []model.File{largest}
+	}
+	if parts := bytesOf(merge.Inputs) / partBytes; parts > 0 && !p.plain {
+		merge.Files = min(1<<(bits.Len64(parts)-1), b.count)
+	}
+	return merge
+}
+
+func (p picker) blockOf(file *model.File) block {
+	if p.plain {
+		return allStripes
+	}
+	return blockOf(stripesOf(file, p.StripeTag))
+}
+
+func (p picker) ripe(slot []model.File, width time.Duration) bool {
+	if width > time.Hour {
+		return p.quiet(slot) && p.ended(slot, width, 0)
+	}
+	return p.quiet(slot) && (p.ended(slot, width, 0) || len(slot) >= severalFiles) || len(slot) >= crowdedFiles
+}
+
+func (p picker) quiet(slot []model.File) bool {
+	return !slices.ContainsFunc(slot, func(f model.File) bool { return p.age(f) < quietPeriod })
+}
+
+func (p picker) ended(slot []model.File, width, since time.Duration) bool {
+	return points.WindowEnd(slot[0].Span.Min, width) < p.Now.Add(-since).UnixNano()
+}
+
+// age takes a file that is dated ahead for as old, since the clocks that dated it have been set back.
+func (p picker) age(file model.File) time.Duration { return p.Now.Sub(file.ID.Timestamp()).Abs() }
+
+// worthMerging returns the first files that fit one merge, less any that dwarf the rest, unless that leaves
+// no two. Otherwise a trickle of late data would rewrite a large file once for each arrival.
+func worthMerging(slot []model.File) []model.File {
+	for len(slot) > 1 {
+		var merge []model.File
+		var bytes, rows uint64
+		for ; len(slot) > 0 && len(merge) < mergeFiles && bytes+slot[0].Bytes <= mergeBytes && rows+slot[0].Rows <= mergeRows; slot = slot[1:] {
+			merge, bytes, rows = append(merge, slot[0]), bytes+slot[0].Bytes, rows+slot[0].Rows
+		}
+		slices.SortStableFunc(merge, func(a, b model.File) int { return bySize(b, a) })
+		for len(merge) > 0 && merge[0].Bytes > max(trivialBytes, 3*(bytes-merge[0].Bytes)) {
+			merge, bytes = merge[1:], bytes-merge[0].Bytes
+		}
+		if len(merge) > 1 {
+			return merge
+		}
+	}
+	return nil
+}
+
+func bySize(a, b model.File) int { return cmp.Compare(a.Bytes, b.Bytes) }
+
+func bytesOf(files []model.File) (bytes uint64) {
+	for i := range files {
+		bytes += files[i].Bytes
+	}
+	return bytes
+}

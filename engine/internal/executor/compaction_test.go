@@ -1,0 +1,171 @@
+package executor
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestPickMerge(t *testing.T) {
+	const second = time.Second
+	hour := time.Date(2027, 1, 1, 5, 0, 0, 0, time.UTC)
+	// file holds points of one instant of the hour, and was written at another.
+	file := func(points, written time.Duration, bytes uint64) model.File {
+		at := hour.Add(points).UnixNano()
+		return model.File{ID: ulid.MustNewDefault(hour.Add(written)), Span: model.Span{Min: at, Max: at}, Bytes: bytes}
+	}
+	live := func(at time.Duration) model.File { return file(at, at, 1000) }
+	rollup := live(second)
+	rollup.Shard = model.RollupShard
+	for name, c := range map[string]struct {
+		now, keep time.Duration
+		files     []model.File
+		want      int
+	}{
+		"slot still filling":       {9 * second, 0, []model.File{live(second), live(2 * second)}, 0},
+		"slot ended and quiet":     {12 * second, 0, []model.File{live(second), live(9 * second), live(11 * second)}, 2},
+		"slot ended, not quiet":    {12 * second, 0, []model.File{live(second), file(2*second, 11*second, 1000)}, 0},
+		"one from a fast clock":    {12 * second, 0, []model.File{live(second), file(2*second, time.Hour, 1000)}, 2},
+		"several, quiet":           {5 * second, 0, slices.Repeat([]model.File{live(second)}, severalFiles), severalFiles},
+		"crowded, never quiet":     {second, 0, slices.Repeat([]model.File{live(second)}, 2*mergeFiles), mergeFiles},
+		"wider slot ended":         {time.Minute, 0, []model.File{live(second), live(31 * second)}, 2},
+		"wider than retention":     {time.Minute, 90 * second, []model.File{live(second), live(31 * second)}, 0},
+		"only as much as fits":     {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/5)}, 7), 5},
+		"of full size":             {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/4)}, 2), 0},
+		"one dwarfs the late ones": {time.Hour, 0, []model.File{file(0, 0, 9<<20), live(second), live(second)}, 2},
+		"rollups open to revision": {time.Minute, 0, []model.File{rollup, rollup}, 0},
+		"rollups settled":          {time.Hour, 0, []model.File{rollup, rollup}, 2},
+	} {
+		now, cutoff := hour.Add(c.now), int64(math.MinInt64)
+		if c.keep > 0 {
+			cutoff = now.Add(-c.keep).UnixNano()
+		}
+		if got := len(picker{Offer: model.Offer{Now: now, Files: c.files}, cutoff: cutoff}.pick().Inputs); got != c.want {
+			t.Errorf("%s: picked %d files, want %d", name, got, c.want)
+		}
+	}
+}
+
+// history is a table of files that have only sizes, whose series are spread evenly over the stripes.
+type history struct {
+	picker
+	written, rewritten, made uint64
+}
+
+func (h *history) add(span model.Span, bytes uint64, stripes model.Stripes) {
+	file := model.File{ID: model.NewIDAt(h.Now), Span: span, Bytes: bytes, Rows: bytes / 6, Striping: model.Striping{Tag: "t", Stripes: stripes}}
+	at, _ := slices.BinarySearchFunc(h.Files, span.Min, func(f model.File, time int64) int { return cmp.Compare(f.Span.Min, time) })
+	h.Files = slices.Insert(h.Files, at, file)
+}
+
+// run flushes a file of so many bytes at each step, and merges what it can at least every five seconds.
+func (h *history) run(length, step time.Duration, bytes uint64) {
+	for end := h.Now.Add(length); h.Now.Before(end); h.Now = h.Now.Add(step) {
+		if h.written += bytes; bytes > 0 {
+			h.add(model.Span{Min: h.Now.Add(-time.Second).UnixNano(), Max: h.Now.UnixNano()}, bytes, 0)
+		}
+		for more := h.Now.UnixNano()%int64(5*time.Second) == 0; more; {
+			more = h.merge()
+		}
+	}
+}
+
+func (h *history) merge() bool {
+	merge := h.pick()
+	if len(merge.Inputs) == 0 {
+		return false
+	}
+	span, gone, stripes := merge.Inputs[0].Span, map[model.ID]bool{}, uint64(0)
+	for _, f := range merge.Inputs {
+		span, gone[f.ID], stripes = model.Span{Min: min(span.Min, f.Span.Min), Max: max(span.Max, f.Span.Max)}, true, stripes|f.Striping.Stripes.Bits()
+	}
+	h.Files = slices.DeleteFunc(h.Files, func(f model.File) bool { return gone[f.ID] })
+	b, files := blockOf(model.Stripes(stripes)), max(merge.Files, 1)
+	for i := range files {
+		h.add(span, bytesOf(merge.Inputs)/uint64(files), model.Stripes(uint64(math.MaxUint64)>>(64-b.count/files)<<(b.first+i*b.count/files)))
+	}
+	h.rewritten, h.made = h.rewritten+bytesOf(merge.Inputs), h.made+uint64(files)
+	return true
+}
+
+func TestATableSettlesIntoAsManyStripesAsItFills(t *testing.T) {
+	need.Long(t)
+	for name, c := range map[string]struct {
+		length, step time.Duration
+		bytes        uint64
+		// The most files that are left, stripes in one of them, and times that a point is rewritten.
+		files, stripes int
+		rewrites       float64
+	}{
+		"the customer's": {10 * time.Minute, 50 * time.Millisecond, 530_000, 64, 1, 2},
+		"a hundredth":    {time.Hour, time.Second, 100_000, 64, 1, 4},
+		"small":          {time.Hour, 5 * time.Second, 4000, 4, 16, 6},
+		"a meter":        {32 * 24 * time.Hour, time.Hour, 600, 1, 64, 3},
+	} {
+		h := history{picker: picker{Offer: model.Offer{Now: time.Unix(0, 0).Add(700*model.MergeMonth + time.Second*5), StripeTag: "t"}, cutoff: math.MinInt64}}
+		h.run(c.length-5*time.Second, c.step, c.bytes)
+		h.run(5*time.Minute, 5*time.Second, 0)
+		widest := 0
+		for _, file := range h.Files {
+			widest = max(widest, blockOf(file.Striping.Stripes).count)
+		}
+		rewrites := float64(h.rewritten) / float64(h.written)
+		if t.Logf("%s: %d files of up to %d stripes, after %d outputs and %.2f rewrites", name, len(h.Files), widest, h.made, rewrites); len(h.Files) > c.files || widest > c.stripes || rewrites > c.rewrites {
+			t.Error(name)
+		}
+	}
+}
+
+func TestErasingOneTurbineRewritesItsStripeAlone(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	for at := range 3 {
+		var text []byte
+		for i := range 14_000 {
+			text = fmt.Appendf(text, "m,site=s%d,turbine=t%d kw=1 %d\n", i/100, i, at)
+		}
+		n.MustWrite(t, string(text))
+	}
+	if tag := n.MustMerge(t, model.Merge{Inputs: n.FilesOf("m", model.AllTime()), Files: model.StripeCount}, ""); tag != "turbine" {
+		t.Fatalf("it was striped by %q", tag)
+	}
+	for i := range 14_000 {
+		var rows uint64
+		for _, file := range n.Files {
+			if file.Striping.Admits(map[string]string{"turbine": fmt.Sprint("t", i)}) {
+				rows += file.Rows
+			}
+		}
+		if rows == 0 || rows > 3*14_000/30 {
+			t.Fatalf("turbine %d is among %d rows", i, rows)
+		}
+	}
+}
+
+func TestAMergeIsConfirmedOnlyAsWhatItIs(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1 1\nm f=2 2")
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "sums", Span: model.Span{Max: 9}, Window: 10})
+	for _, file := range n.Files {
+		if err := n.Executor.Confirm(t.Context(), n, file); err != nil {
+			t.Errorf("a sound file of %s: %v", file.Table, err)
+		}
+		for fault, spoil := range map[string]func(*model.File){
+			"rows": func(f *model.File) { f.Rows++ }, "span": func(f *model.File) { f.Span.Min++ },
+			"size": func(f *model.File) { f.Bytes-- }, "meta": func(f *model.File) { f.Meta = nil },
+		} {
+			stated := file
+			if spoil(&stated); n.Executor.Confirm(t.Context(), n, stated) == nil {
+				t.Errorf("a file of %s with the wrong %s is confirmed", file.Table, fault)
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+// Package executor does the engine's part of maintenance: rollups, rewrites, merges and the checks of files.
+package executor
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var _ interface {
+	model.Streamer
+	model.Folder
+	model.Merger
+	model.Inspector
+	model.Comparer
+	model.Matcher
+	model.Counter
+	model.Describer
+	model.MergeDescriber
+	CommitsPromptly() bool
+} = (*Executor)(nil)
+
+// scanAheadBytes is how far a count or a match reads ahead.
+const scanAheadBytes = 32 << 20
+
+// Executor does the engine's part of maintenance.
+type Executor struct {
+	catalog host.Catalog
+	// cores are for rewrites, and summing for rollups.
+	cores, summing cores.Pool
+	rewriteBytes   int64
+	// comparing is the memory of all comparisons, and copying that of the row groups which rewrites hold.
+	comparing, copying *sharedMemory
+	// summed is that of the row groups on the summing cores.
+	summed *reading.Allowance
+}
+
+// New returns an executor for the tables of a catalog.
+func New(c host.Catalog) *Executor {
+	return &Executor{
+		catalog: c, cores: cores.Quarter(), summing: cores.Half(), rewriteBytes: rewriteBytes,
+		comparing: newSharedMemory(allComparisonsBytes), copying: newSharedMemory(allGroupsBytes), summed: reading.NewAllowance(summedGroupsBytes),
+	}
+}
+
+func (e *Executor) summingReader(objects model.Objects, ahead int64) reading.Reader {
+	return reading.Reader{Objects: objects, Cores: e.summing, Ahead: ahead, Decoded: e.summed}
+}
+
+// Owns implements model.Executor.
+func (*Executor) Owns(file model.File) bool { return host.Owns(file) }
+
+// Abilities implements model.Streamer.
+func (*Executor) Abilities() model.Abilities { return model.Abilities{KeepsTags: true, Stripes: true} }
+
+// Key implements model.Executor.
+func (e *Executor) Key(table, _ string, id model.ID) string {
+	return host.ObjectKey(e.catalog, table, id)
+}
+
+// Pick serves a cluster below level 3, where a merge has one output and stays within its hour.
+func (e *Executor) Pick(now time.Time, candidates []model.File) []model.File {
+	return e.pick(picker{Offer: model.Offer{Now: now, Files: candidates}, plain: true}).Inputs
+}
+
+// PickMerge implements model.Merger.
+func (e *Executor) PickMerge(offer model.Offer) model.Merge { return e.pick(picker{Offer: offer}) }
+
+func (e *Executor) pick(p picker) model.Merge {
+	if len(p.Files) == 0 {
+		return model.Merge{}
+	}
+	p.cutoff = e.catalog.Policy(p.Files[0].Table).Cutoff
+	return p.pick()
+}
+
+// fit packs a file that is too wide, once every node can read that. Until then its job fails and stays due.
+func (e *Executor) fit(schema parquetfile.Schema, rows, cells uint64) (parquetfile.Schema, error) {
+	if e.catalog.Level() >= host.PackedLevel {
+		return schema.Fit(rows, cells), nil
+	}
+	if schema.Fit(0, 0).Packed() {
+		return nil, errors.New("a file of so many or such long names must be packed, which needs `keelson upgrade finish`")
+	}
+	return schema, nil
+}

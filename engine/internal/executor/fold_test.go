@@ -1,0 +1,194 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// folding is a twin with a fold that is open throughout, and is told about some of what happens.
+type folding struct {
+	twin
+	task model.RollupTask
+	fold model.Fold
+	// earlier holds files as they were once listed.
+	earlier []model.File
+}
+
+func TestAFoldAgreesWithAMapOfPointsWhateverItIsGiven(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := &folding{twin: twin{newFakeNode(), map[point]float64{}}}
+		w.Rules.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
+		w.Executor.rewriteBytes = rapid.SampledFrom([]int64{200, rewriteBytes}).Draw(t, "row groups")
+		w.task = model.RollupTask{Table: "raw", Into: "r", Window: 8, Span: model.Span{Min: -8, Max: 7}}
+		w.task.Budget.Memory = rapid.SampledFrom([]int64{0, 0, 0, 16_000}).Draw(t, "memory")
+		w.fold, w.Grains["r"] = w.Executor.BeginFold(w.task), w.task.Window
+		t.Repeat(map[string]func(*rapid.T){
+			"write": w.write, "write more": w.write, "delete": w.delete, "erase": w.erase, "expire": w.expire,
+			"add": w.add, "add all": w.addAll, "merge": w.merge, "finish": w.finish, "finish again": w.finish,
+		})
+	})
+}
+
+// erase touches so few slots that they are repaired.
+func (w *folding) erase(t *rapid.T) {
+	at := anyTime.Draw(t, "time")
+	w.order(model.Delete{Span: model.Span{Min: at, Max: at + 2}, Tags: map[string]string{"a": anyTag.Draw(t, "a"), "b": anyTag.Draw(t, "b")}})
+}
+
+// flaky may fail after a few reads.
+func (w *folding) flaky(t *rapid.T) model.Objects {
+	var left atomic.Int64
+	left.Store(rapid.SampledFrom([]int64{1 << 20, 1 << 20, 1 << 20, 0, 1, 2, 3, 5}).Draw(t, "reads"))
+	return enginetest.ObjectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+		if left.Add(-1) < 0 {
+			return nil, errFlaky
+		}
+		return w.GetRange(ctx, key, offset, length)
+	})
+}
+
+var errFlaky = errors.New("the bucket is flaky")
+
+func (w *folding) add(t *rapid.T) {
+	files := w.someFiles(t)
+	if len(w.earlier) > 0 && rapid.IntRange(0, 5).Draw(t, "stale") == 0 {
+		files = append(files, rapid.SampledFrom(w.earlier).Draw(t, "file"))
+	}
+	w.earlier = append(w.earlier, files...)
+	objects := w.flaky(t)
+	var adds sync.WaitGroup
+	for _, file := range files {
+		adds.Go(func() { _ = w.fold.Add(context.Background(), objects, file) })
+	}
+	adds.Wait()
+}
+
+func (w *folding) addAll(t *rapid.T) {
+	_ = w.fold.Add(context.Background(), w.flaky(t), w.FilesOf("raw", model.AllTime())...)
+}
+
+func (w *folding) merge(t *rapid.T) {
+	inputs := w.someFiles(t)
+	w.MustRewrite(t, inputs)
+	if rapid.IntRange(0, 5).Draw(t, "told") > 0 {
+		w.fold.Replace(inputs, slices.DeleteFunc(slices.Clone(w.Files), func(f model.File) bool { return f.Index != w.Index }))
+	}
+	if rapid.IntRange(0, 3).Draw(t, "collected") == 0 {
+		delete(w.Objects, inputs[0].Key)
+	}
+}
+
+func (w *folding) finish(t *rapid.T) {
+	task := w.task
+	task.Inputs = w.FilesOf("raw", task.Span)
+	var sink model.Outputs
+	if err := w.fold.Finish(context.Background(), w.flaky(t), task, &sink); errors.Is(err, errFlaky) {
+		return
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	w.Land("r", append(sink.All(), model.Output{})[0], w.FilesOf("r", model.AllTime()))
+	for _, field := range fieldNames {
+		w.compareField(t, "r", field, nil, []string{"a", "b"}, task.Span, 8)
+	}
+}
+
+var wholeTask = model.RollupTask{Window: time.Minute, Span: model.AllTime()}
+
+func finishUnseen(t *testing.T, n *fakeNode, fold model.Fold) {
+	task := wholeTask
+	task.Inputs = n.Files
+	if err := fold.Finish(t.Context(), n, task, new(model.Outputs)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen     func(*fakeNode, model.Fold)
+		count, sum float64
+		reads      int64
+	}{
+		"nothing":      {func(*fakeNode, model.Fold) {}, 4000, 4000, 0},
+		"a retry":      {func(n *fakeNode, _ model.Fold) { n.MustWrite(t, enginetest.GatewayPost(7, 3, 1)) }, 4000, 4000, 3},
+		"a late point": {func(n *fakeNode, _ model.Fold) { n.MustWrite(t, "m,turbine=t7-0 kw=5 308") }, 4001, 4005, 3},
+		"a correction": {func(n *fakeNode, _ model.Fold) { n.MustWrite(t, enginetest.GatewayPost(7, 3, 2)) }, 4000, 4020, 3 + 11},
+		"an erasure": {func(n *fakeNode, _ model.Fold) {
+			for i := range n.Files {
+				n.Files[i].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
+			}
+		}, 3900, 3900, 10},
+		"a point that is erased and sent again": {func(n *fakeNode, fold model.Fold) {
+			for i := range n.Files {
+				n.Files[i].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
+			}
+			finishUnseen(t, n, fold)
+			n.MustWrite(t, "m,turbine=t7-0 kw=1 307")
+		}, 3901, 3901, 1 + 11},
+		"an erasure that is taken back": {func(n *fakeNode, fold model.Fold) {
+			n.Files[7].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
+			finishUnseen(t, n, fold)
+			n.Files[7].PendingDeletes = nil
+		}, 4000, 4000, 200},
+		"the loss of a merge's second output": {func(n *fakeNode, fold model.Fold) {
+			inputs := n.FilesOf("m", model.Span{Max: 99})
+			n.MustRewrite(t, inputs[:10])
+			n.MustRewrite(t, inputs[10:])
+			fold.Replace(inputs, n.Files[180:])
+			n.Files = n.Files[:181]
+		}, 3800, 3800, 181},
+		"a merge": {func(n *fakeNode, fold model.Fold) {
+			inputs := n.FilesOf("m", model.Span{Max: 400})
+			n.MustRewrite(t, inputs)
+			fold.Replace(inputs, n.Files[len(n.Files)-1:])
+		}, 4000, 4000, 0},
+	} {
+		n, task := newFakeNode(), wholeTask
+		n.LoadGateways(t)
+		var reads atomic.Int64
+		counted := enginetest.Counting(n, &reads)
+		fold := n.Executor.BeginFold(task)
+		if err := fold.Add(t.Context(), counted, n.Files...); err != nil || reads.Swap(0) != 200 {
+			t.Fatal(err)
+		}
+		c.happen(n, fold)
+		task.Inputs = n.FilesOf("m", model.AllTime())
+		for range 2 { // The second time reads nothing.
+			var sink model.Outputs
+			if err := fold.Finish(t.Context(), counted, task, &sink); err != nil {
+				t.Fatal(err)
+			}
+			n.Land("r", sink.All()[0], n.FilesOf("r", model.AllTime()))
+			if row := n.Total(t, "r", "kw"); float64(row.Count) != c.count || row.Sum != c.sum || reads.Load() != c.reads {
+				t.Errorf("after %s: %v, in %d reads", name, row, reads.Load())
+			}
+		}
+	}
+}
+
+func TestARollupThatWaitsForTheBucketHoldsNoCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		n := newFakeNode()
+		n.LoadGateways(t)
+		n.Executor.summing = make(cores.Pool, 1)
+		began := time.Now()
+		_, err := n.Executor.Rollup(t.Context(), enginetest.Delayed(n, roundTrip), model.RollupTask{Window: time.Minute, Span: model.AllTime(), Inputs: n.Files})
+		if err != nil || time.Since(began) != roundTrip {
+			t.Errorf("a rollup of 200 files took %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// An output's rows are kept together by the narrowest slot that has pieceBytes of them, so that a
+	// query or a late point reads little more than its own time. A row group has up to groupRows.
+	pieceBytes = 2 << 20
+	groupRows  = 1 << 18
+)
+
+// parts shares a rewrite's rows out among its outputs, each of which takes a run of stripes.
+type parts struct {
+	inputs []model.File
+	schema parquetfile.Schema
+	turn   *cores.Turn
+	sink   model.Sink
+	// tag is left to the first rows if the task names none and allows several files.
+	tag   string
+	begun bool
+	block block
+	// outputs holds nil for those that have no row yet.
+	outputs []*output
+}
+
+func newParts(task model.RewriteTask, schema parquetfile.Schema, turn *cores.Turn, sink model.Sink) *parts {
+	var stripes uint64
+	for i := range task.Inputs {
+		stripes |= stripesOf(&task.Inputs[i], task.StripeTag).Bits()
+	}
+	b := blockOf(model.Stripes(stripes))
+	return &parts{
+		inputs: task.Inputs, schema: schema, turn: turn, sink: sink, tag: task.StripeTag,
+		block: b, outputs: make([]*output, min(max(task.Budget.Files, 1), b.count, schema.MostAtOnce())),
+	}
+}
+
+func (p *parts) orderOf(pile *points.Pile, within model.Span) points.Order {
+	if len(pile.Times) == 0 {
+		return points.Order{}
+	}
+	if !p.begun && p.tag == "" && len(p.outputs) > 1 {
+		p.tag = pile.RichestTag(func(name string) bool { return model.ValidateStripeTag(name) == nil })
+	}
+	p.begun = true
+	return points.Order{Within: within, StripeTag: p.tag, Cuts: p.cuts(pile.Times)}
+}
+
+func (p *parts) cuts(times []int64) []int64 {
+	hull := p.inputs[0].Span
+	for _, file := range p.inputs {
+		hull = model.Span{Min: min(hull.Min, file.Span.Min), Max: max(hull.Max, file.Span.Max)}
+	}
+	pieces := bytesOf(p.inputs) / uint64(len(p.outputs)) / pieceBytes
+	for _, width := range slotWidths {
+		if pieces > 1 && uint64(hull.Max-hull.Min)/uint64(width) < pieces {
+			return points.WindowStarts(times, width, int(pieces)+1)
+		}
+	}
+	return nil
+}
+
+func (p *parts) write(ctx context.Context, sorted *points.Sorted) error {
+	fileOf := func(stripes model.Stripes) int { return p.block.share(firstOf(stripes), len(p.outputs)) }
+	for part := range sorted.Stretches(fileOf) {
+		if p.tag != "" && !p.block.holds(part.Stripes) {
+			return errors.New("a file holds series outside of the stripes that it is listed with")
+		}
+		out, err := p.output(fileOf(part.Stripes))
+		if err != nil {
+			return err
+		}
+		out.stripes |= part.Stripes
+		rows := part.To - part.From
+		for step := rows/(rows/groupRows+1) + 1; part.From < part.To; part.From += step {
+			if err := out.write(ctx, sorted.Slice(points.Run{From: part.From, To: min(part.From+step, part.To)})); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *parts) output(i int) (*output, error) {
+	if p.outputs[i] == nil {
+		file, err := parquetfile.NewWriter(p.inputs[0].Table, p.schema)
+		if err != nil {
+			return nil, err
+		}
+		p.outputs[i] = &output{file: file, turn: p.turn, sink: p.sink}
+	}
+	return p.outputs[i], nil
+}
+
+func (p *parts) finish() error {
+	for _, out := range slices.DeleteFunc(p.outputs, func(out *output) bool { return out == nil }) {
+		if err := out.finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+// Package host says what the engine needs of the node that it runs on, and how its files are named there.
+package host
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The levels from which every node can read a file that is packed or has exact summaries, and a
+// change that has a lease or origins, or a place.
+const (
+	PackedLevel = 2
+	ExactLevel  = 3
+	LeaseLevel  = 3
+	PlaceLevel  = 4
+)
+
+// Catalog is the part of a Keelson node that the engine uses.
+type Catalog interface {
+	Commit(context.Context, model.Change) (model.Position, error)
+	Reserve(context.Context) (uint64, error)
+	DeletesAfter(ctx context.Context, index uint64) (map[string][]model.Delete, uint64, error)
+	Arrived(*http.Request) time.Time
+	Recheck(*http.Request) func(context.Context) error
+	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
+	Policy(table string) model.Policy
+	Overloaded() bool
+	Level() int
+	Now() time.Time
+	Wall() (time.Time, bool)
+	Folder() string
+}
+
+// Uploader adds data files to the bucket.
+type Uploader interface {
+	Upload(ctx context.Context, key string, body []byte) error
+}
+
+// Owns reports whether the engine wrote a file.
+func Owns(file model.File) bool { return string(file.Meta) == parquetfile.Meta }
+
+// ObjectKey names a data file. The cluster's folder lets the sweep take an orphan, and the id makes the
+// key unique. The table's folder only helps people.
+func ObjectKey(c Catalog, table string, id model.ID) string {
+	folder := strings.Map(func(r rune) rune {
+		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' {
+			return r
+		}
+		return '_'
+	}, table)
+	return c.Folder() + "data/" + folder + "/" + id.String() + ".parquet"
+}
+
+// ReasonOf returns nothing unless the error is a refusal.
+func ReasonOf(err error) model.Reason {
+	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
+		return refusal.Reason
+	}
+	return ""
+}

@@ -1,0 +1,55 @@
+package ingest
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+)
+
+// flushPosts is what each of five writers gathers in a quarter of a second.
+const flushPosts = turbines.FullGateways / 5 / 4
+
+// eachFlush runs a benchmark on the texts of one flush of each feed.
+func eachFlush(b *testing.B, run func(b *testing.B, texts []string)) {
+	for _, shape := range turbines.Shapes() {
+		feed := turbines.Feed{Shape: shape, Table: "m", Gateways: turbines.FullGateways, Start: 1.8e18}
+		var texts []string
+		for _, post := range feed.Posts(0)[:flushPosts] {
+			texts = append(texts, string(feed.AppendPost(nil, post)))
+		}
+		b.Run(shape.Name, func(b *testing.B) { run(b, texts) })
+	}
+}
+
+func parsedAll(b *testing.B, texts []string) (writes []write) {
+	for _, text := range texts {
+		writes = append(writes, parsed(b, text))
+	}
+	return writes
+}
+
+func BenchmarkParse(b *testing.B) {
+	eachFlush(b, func(b *testing.B, texts []string) {
+		enginetest.TimePerPoint(b, flushPosts*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
+			parsedAll(b, texts)
+			return nil
+		})
+	})
+}
+
+// BenchmarkIngest parses the posts of a flush, and makes its file.
+func BenchmarkIngest(b *testing.B) {
+	eachFlush(b, func(b *testing.B, texts []string) {
+		n := newFakeNode()
+		n.Rules.StripeTag = turbines.TurbineTag
+		var objects []tableObject
+		enginetest.TimePerPoint(b, flushPosts*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
+			tables, _ := new(place).standing(parsedAll(b, texts))
+			objects, err = encode(b.Context(), tables, 1, nil, filesPerFlush, n.Policy)
+			return err
+		})
+		b.ReportMetric(float64(len(objects[0].Body))/flushPosts/turbines.PointsPerPost, "stored-B/point")
+	})
+}

@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAWriteIsChargedForItsColumns(t *testing.T) {
+	n := newFakeNode()
+	var wide strings.Builder
+	for table := range 20 {
+		fmt.Fprintf(&wide, "m%d,t=a f=1 1\nm%[1]d,t=a f=1i 2\n", table)
+	}
+	const needs = 20*3 - freeColumns
+	for _, room := range []int64{needs - 1, needs} {
+		n.Ingest.columns = semaphore.NewWeighted(room)
+		if code := n.Post(wide.String()).Code; code != map[bool]int{false: http.StatusTooManyRequests, true: http.StatusNoContent}[room == needs] {
+			t.Errorf("with room for %d columns: %d", room, code)
+		}
+		if saved := len(n.Files) > 0; saved != (room == needs) {
+			t.Errorf("with room for %d columns, %d files were saved", room, len(n.Files))
+		}
+		if !n.Ingest.columns.TryAcquire(room) {
+			t.Fatal("the columns were not given back")
+		}
+		if room == needs {
+			n.MustWrite(t, "m,t=a f=1 1") // A narrow write needs no room.
+		}
+	}
+}
+
+func TestAWriteThatCouldNeverHaveRoomIsToBeSplit(t *testing.T) {
+	c := columnCharge{held: charge{budget: semaphore.NewWeighted(bufferColumns)}}
+	if err := c.widen(requestColumns); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.widen(1); !errors.Is(err, errTooManyColumns) {
+		t.Error(err)
+	}
+}
+
+func TestAWideFlushHasFewerFilesAndEndsAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	wide, narrow := []*points.Pile{{Vectors: points.Vectors{Columns: make([]points.Column, points.MaxColumns)}}}, []*points.Pile{{}}
+	for _, c := range []struct {
+		piles         []*points.Pile
+		tables, files int
+	}{{narrow, 1, filesPerFlush}, {narrow, 1000, minFilesPerTable}, {wide, 1, 1048}, {wide, 1000, 1}} {
+		tables := map[string][]*points.Pile{}
+		for i := range c.tables {
+			tables[fmt.Sprint(i)] = c.piles
+		}
+		if got := filesPerTable(tables, filesPerFlush); got != c.files {
+			t.Errorf("%d tables of %d fields get %d files each, not %d", c.tables, len(c.piles[0].Columns), got, c.files)
+		}
+	}
+	if cuts := cutsFor([]int64{-1 << 62, -1, 0, 1 << 62}, model.Policy{}, 1); len(cuts) > 0 {
+		t.Errorf("one file is cut at %v", cuts)
+	}
+	late, end := context.WithCancel(t.Context())
+	end()
+	point := &points.Pile{Vectors: points.Vectors{Times: []int64{1}}}
+	if _, err := encode(late, map[string][]*points.Pile{"m": {point}}, 1, nil, 1, newFakeNode().Policy); !errors.Is(err, context.Canceled) {
+		t.Errorf("past its deadline: %v", err)
+	}
+}

@@ -1,0 +1,72 @@
+package ingest
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// dialect is what sets one version of InfluxDB's write API apart from the others.
+type dialect struct {
+	path string
+	// bucket is the parameter that names what version 2 calls a bucket.
+	bucket     string
+	precisions map[string]time.Duration
+	// closed is the status for sound lines that a table turns away, and busy for a writer that has no room.
+	closed, busy int
+	body         func(failure) errorBody
+}
+
+var (
+	// Telegraf drops a batch on any 4xx from version 1, even 429.
+	version1 = dialect{
+		"/write", "db", precisions(time.Nanosecond, map[string]time.Duration{"n": time.Nanosecond, "u": time.Microsecond, "µ": time.Microsecond, "m": time.Minute, "h": time.Hour}),
+		http.StatusBadRequest, http.StatusServiceUnavailable, failure.inVersions1And3,
+	}
+	version2 = dialect{
+		"/api/v2/write", "bucket", precisions(time.Nanosecond, map[string]time.Duration{}),
+		http.StatusUnprocessableEntity, http.StatusTooManyRequests, failure.inVersion2,
+	}
+	version3 = dialect{
+		"/api/v3/write_lp", "db", precisions(points.Guessed, map[string]time.Duration{
+			"auto": points.Guessed, "nanosecond": time.Nanosecond, "microsecond": time.Microsecond, "millisecond": time.Millisecond, "second": time.Second,
+		}),
+		http.StatusBadRequest, http.StatusTooManyRequests, failure.inVersions1And3,
+	}
+)
+
+// precisions adds the spellings that every version takes.
+func precisions(unnamed time.Duration, own map[string]time.Duration) map[string]time.Duration {
+	own[""], own["ns"], own["us"], own["ms"], own["s"] = unnamed, time.Nanosecond, time.Microsecond, time.Millisecond, time.Second
+	return own
+}
+
+// options are the parameters of a write.
+type options struct {
+	precision time.Duration
+	origin    origin
+	// partial saves the good lines of a request that has others.
+	partial bool
+}
+
+func (d *dialect) options(rawQuery string) (o options, err error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return o, model.Refuse(model.Invalid, "the parameters are malformed: %.100v", err)
+	}
+	var known bool
+	if o.precision, known = d.precisions[strings.ToLower(query.Get("precision"))]; !known {
+		return o, model.Refuse(model.Invalid, "precision %.20q is not one of ns, us, ms and s", query.Get("precision"))
+	}
+	if o.partial, err = strconv.ParseBool(cmp.Or(query.Get("accept_partial"), "true")); err != nil {
+		return o, model.Refuse(model.Invalid, "accept_partial %.20q is neither true nor false", query.Get("accept_partial"))
+	}
+	o.origin, err = newOrigin(cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket), query.Get("rp"))
+	return o, err
+}

@@ -1,0 +1,76 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// minFilesPerTable is what each table of a flush may have, however many share it.
+const minFilesPerTable = 4
+
+// filesPerTable shares out a flush's files. Each column of each file takes time to encode, however few cells it has. So all
+// files together get no more than the widest request has, or it could never be saved in time.
+func filesPerTable(tables map[string][]*points.Pile, files int) int {
+	columns := 0
+	for _, piles := range tables {
+		widest := 1
+		for _, pile := range piles {
+			widest = max(widest, len(pile.Tags)+len(pile.Columns))
+		}
+		columns += widest
+	}
+	return min(max(minFilesPerTable, files/len(tables)), max(1, requestColumns/columns))
+}
+
+type tableObject struct {
+	table, stripeTag string
+	model.Output
+}
+
+// encode returns files that share no point, as files that will have one log index must. Their rows
+// carry the version, unless it is zero.
+func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
+	limit := filesPerTable(tables, files)
+	for table, piles := range tables {
+		policy := policyOf(table)
+		var flush parquetfile.Flush
+		if version != 0 {
+			flush = parquetfile.Flush{Index: version, Origin: origins[table]}
+		}
+		outputs, err := encodeTable(ctx, table, piles, flush, policy, limit)
+		if err != nil {
+			return nil, fmt.Errorf("table %q: %w", table, err)
+		}
+		for _, output := range outputs {
+			objects = append(objects, tableObject{table, policy.StripeTag, output})
+		}
+	}
+	return objects, nil
+}
+
+// encodeTable holds several writes together to the limits that the parser has held each one to.
+func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush parquetfile.Flush, policy model.Policy, limit int) (outputs []model.Output, err error) {
+	all := points.Join(piles)
+	sorted := all.Sort(points.Order{Within: model.AllTime(), Cuts: cutsFor(all.Times, policy, limit), StripeTag: policy.StripeTag})
+	for part := range sorted.Stretches(func(model.Stripes) int { return 0 }) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		rows, schema := sorted.Slice(part.Run), parquetfile.NewSchema()
+		schema.Add(rows)
+		if columns := len(schema) - 1; len(piles) > 1 && (columns > points.MaxColumns || columns*len(rows.Times) > points.MaxSlots) {
+			return nil, errNotTogether
+		}
+		output, err := flush.Encode(table, schema, rows)
+		if err != nil {
+			return nil, err
+		}
+		output.Stripes = part.Stripes
+		outputs = append(outputs, output)
+	}
+	return outputs, nil
+}

@@ -1,0 +1,332 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var errLost = errors.New("the reply was lost")
+
+func parsed(t enginetest.Failer, text string) write {
+	t.Helper()
+	parser := points.Parser{Precision: time.Nanosecond, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
+	batch := parser.Parse([]byte(text))
+	if batch.Refused > 0 {
+		t.Fatalf("%v", batch.Named)
+	}
+	return write{tables: batch.Tables, arrived: time.Now(), client: context.Background(), done: make(chan error, 1)}
+}
+
+// postTogether sends the texts during the pause after another flush, and returns their statuses.
+func postTogether(t *testing.T, n *fakeNode, texts ...string) []int {
+	n.MustWrite(t, "first f=1")
+	statuses := make([]int, len(texts))
+	var clients sync.WaitGroup
+	for i, text := range texts {
+		clients.Go(func() { statuses[i] = n.Post(text).Code })
+	}
+	clients.Wait()
+	time.Sleep(maxPause)
+	return statuses
+}
+
+func TestWritesThatArriveTogetherShareOneChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		postTogether(t, n, "m f=1 1", "m f=2 2\nother f=1 1", "m f=4 3")
+		if sum := n.Total(t, "m", "f").Sum; n.Index != 2 || len(n.Files) != 3 || sum != 7 {
+			t.Fatalf("%d changes, %d files, sum %v", n.Index, len(n.Files), sum)
+		}
+	})
+}
+
+func TestLineThatExpiresOnTheWayCostsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		// The cutoff passes after the engine has checked it.
+		n.OnCommit = func(change model.Change, apply func()) error {
+			for _, file := range change.Add {
+				if file.Table == "old" {
+					n.Expired.Store("old", true)
+					return model.Refuse(model.Precondition, "expired")
+				}
+			}
+			apply()
+			return nil
+		}
+		statuses := postTogether(t, n, "m f=1 1", "m f=2 2\nold f=1 1", "m f=4 3", "m f=8 4")
+		if sum := n.Total(t, "m", "f").Sum; fmt.Sprint(statuses) != "[204 422 204 204]" || sum != 15 {
+			t.Fatalf("statuses %v, sum %v", statuses, sum)
+		}
+	})
+}
+
+// The retention was lengthened before the write was sent, and this writer has yet to apply that.
+func TestAWriterThatLagsTurnsNoLineAwayForGood(t *testing.T) {
+	for want, unconfirmed := range map[string]error{"[204 204] 6": nil, "[503 503] 0": model.Refuse(model.NoMajority, "no leader")} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.Expired.Store("m", true)
+			n.OnConfirm = func() error {
+				if unconfirmed == nil {
+					n.Expired.Delete("m")
+				}
+				return unconfirmed
+			}
+			statuses := postTogether(t, n, "m f=2 2", "other f=1 1\nm f=4 3")
+			if got := fmt.Sprint(statuses, n.Total(t, "m", "f").Sum); got != want {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		})
+	}
+}
+
+func TestClientIsToldToRetryAfterAFaultOfTheCluster(t *testing.T) {
+	for _, refusal := range []error{model.Refuse(model.Precondition, "halted"), model.Refuse(model.Invalid, "the id is ahead")} {
+		n := newFakeNode()
+		n.OnCommit = func(model.Change, func()) error { return refusal }
+		if reply := n.Post("m f=1 1"); reply.Code != http.StatusServiceUnavailable || reply.Header().Get("Retry-After") == "" {
+			t.Errorf("%v: %d %s", refusal, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestWritesThatAreOnlyTooWideTogetherAreSaved(t *testing.T) {
+	wide := func(prefix string, tags int) string {
+		line := "m"
+		for i := range tags {
+			line += fmt.Sprintf(",%s%d=v", prefix, i)
+		}
+		return line + " f=1 1"
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		statuses := postTogether(t, n, wide("a", 600), wide("b", 600), wide("c", 1000))
+		if count := n.Total(t, "m", "f").Count; fmt.Sprint(statuses) != "[204 204 400]" || count != 2 {
+			t.Fatalf("statuses %v, count %v", statuses, count)
+		}
+	})
+}
+
+// A second change after an unknown outcome could be overtaken by the first.
+func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
+	for answer, want := range map[error]string{
+		errLost: "503 the points may or may not have been saved",
+		model.Refuse(model.NoMajority, "no majority"): "503 nothing was written: no majority",
+		model.Refuse(model.Overloaded, "full"):        "429 nothing was written: full",
+	} {
+		n, commits := newFakeNode(), 0
+		n.OnCommit = func(model.Change, func()) error {
+			commits++
+			return answer
+		}
+		writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
+		n.Ingest.queue.flush(writes)
+		for _, w := range writes {
+			reply := httptest.NewRecorder()
+			version2.writeError(reply, <-w.done)
+			status, message, _ := strings.Cut(want, " ")
+			if strconv.Itoa(reply.Code) != status || !strings.Contains(reply.Body.String(), message) || commits != 1 || len(n.Objects) != 1 {
+				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.Objects))
+			}
+		}
+		for key := range n.Objects {
+			if _, marked := n.Refused.Load(key); marked != strings.Contains(want, "nothing was written") {
+				t.Errorf("%v: the object's mark as refused is %v", answer, marked)
+			}
+		}
+	}
+}
+
+func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
+	for failures, want := range map[int]int{uploadAttempts - 1: http.StatusNoContent, uploadAttempts: http.StatusServiceUnavailable} {
+		n := newFakeNode()
+		n.OnUpload = func(apply func()) error {
+			apply()
+			if failures--; failures >= 0 {
+				return errLost
+			}
+			return nil
+		}
+		status := n.Post("m f=1 1").Code
+		if count := n.Total(t, "m", "f").Count; status != want || (count == 1) != (status == http.StatusNoContent) {
+			t.Errorf("status %d, want %d; count %d", status, want, count)
+		}
+		for key := range n.Objects {
+			if _, marked := n.Refused.Load(key); marked != (status != http.StatusNoContent) {
+				t.Errorf("after status %d, the mark of %s as refused is %v", status, key, marked)
+			}
+		}
+	}
+}
+
+func TestWriteWhoseClientHasLeftIsNotSaved(t *testing.T) {
+	for when, arrange := range map[string]func(n *fakeNode, leave func()){
+		"before the flush": func(_ *fakeNode, leave func()) { leave() },
+		"during the upload": func(n *fakeNode, leave func()) {
+			n.OnUpload = func(apply func()) error { leave(); apply(); return nil }
+		},
+		"while the commit is held up": func(n *fakeNode, leave func()) {
+			n.OnCommit = func(change model.Change, _ func()) error {
+				leave()
+				n.OnCommit = nil
+				n.Skew.Add(int64(firstLease + time.Second))
+				return n.Admit(change)
+			}
+		},
+	} {
+		n, stayed, left := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
+		var leave context.CancelFunc
+		left.client, leave = context.WithCancel(t.Context())
+		arrange(n, leave)
+		n.Ingest.queue.flush([]write{left, stayed})
+		if sum := n.Total(t, "m", "f").Sum; sum != 1 || <-left.done == nil || <-stayed.done != nil {
+			t.Errorf("%s: the sum is %v, or an answer was wrong", when, sum)
+		}
+	}
+}
+
+// The cluster's clock runs on while a writer's machine is suspended, and its own does not.
+func TestWriteIsSavedWithinSecondsOrNever(t *testing.T) {
+	for delay, want := range map[time.Duration]int{3 * time.Second: http.StatusNoContent, 6 * time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusServiceUnavailable} {
+		n := newFakeNode()
+		n.OnCommit = func(change model.Change, _ func()) error {
+			n.Skew.Add(int64(delay))
+			return n.Admit(change)
+		}
+		if reply := n.Post("m f=1 1"); reply.Code != want || (len(n.Files) == 1) != (want == http.StatusNoContent) {
+			t.Errorf("commits of %v: %d %s, and %d files", delay, reply.Code, reply.Body, len(n.Files))
+		}
+	}
+}
+
+// frozen is a door that is closed in some spans. It names the last, which a door is free to do.
+type frozen []model.Span
+
+func (f frozen) Closed(span model.Span) (model.Span, error) {
+	for _, part := range slices.Backward(f) {
+		if part.Overlaps(span) {
+			return part, errors.New("it is frozen")
+		}
+	}
+	return model.Span{}, nil
+}
+
+func TestOnlyTheLinesInAFrozenSpanAreRefused(t *testing.T) {
+	n := newFakeNode()
+	n.Rules.Door = frozen{{Min: 10, Max: 19}, {Min: 30, Max: 39}, {Min: 50, Max: 59}}
+	reply := n.Post("m f=1 9\nm f=100 10\nm f=2 20\nm f=4 29\nm f=100 39\nm f=8 40\nm f=16 60")
+	if sum := n.Total(t, "m", "f").Sum; reply.Code != http.StatusUnprocessableEntity || sum != 31 || len(n.Files) != 4 ||
+		!strings.Contains(reply.Body.String(), "line 2: it is frozen; 2 lines were refused (2, 5); saved 5 of 7 lines") {
+		t.Fatalf("%d %s; %d files sum to %v", reply.Code, reply.Body, len(n.Files), sum)
+	}
+}
+
+func TestLatePointsAreFiledApartFromFreshOnes(t *testing.T) {
+	n := newFakeNode()
+	n.Rules.Window = 100
+	n.MustWrite(t, "m f=1 5\nm f=1 9900\nm f=1 99\nm f=1 9999")
+	if len(n.Files) != 2 || len(n.FilesOf("m", model.Span{Min: 100, Max: 9899})) != 0 {
+		t.Fatalf("files: %v", n.Files)
+	}
+}
+
+func TestSparseBackfillMakesBoundedFiles(t *testing.T) {
+	n := newFakeNode()
+	n.Rules.Window = 1
+	text := fmt.Appendf(nil, "m f=1 %d\nm f=1 %d\n", math.MinInt64+2, math.MaxInt64-1)
+	for i := range 3 * filesPerFlush {
+		text = fmt.Appendf(text, "m f=1 %d\n", i*7)
+	}
+	n.MustWrite(t, string(text))
+	if count := n.Total(t, "m", "f").Count; len(n.Files) > filesPerFlush || count != 3*filesPerFlush+2 {
+		t.Fatalf("%d files, %d points", len(n.Files), count)
+	}
+}
+
+func TestAFlushFitsASlowBucket(t *testing.T) {
+	for name, line := range map[string]string{"many windows": "m f=1 %[1]d\n", "many tables and windows": "m%[2]d f=1 %[1]d\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.Rules.Window = 1
+			n.OnUpload = func(apply func()) error { time.Sleep(300 * time.Millisecond); apply(); return nil }
+			n.MustWrite(t, "first f=1")
+			var text []byte
+			for i := range filesPerFlush {
+				text = fmt.Appendf(text, line, i, i/3)
+			}
+			if began := time.Now(); n.Post(string(text)).Code != http.StatusNoContent || time.Since(began) > 5*time.Second {
+				t.Errorf("%s: it failed, or took %v", name, time.Since(began))
+			}
+			time.Sleep(maxPause)
+		})
+	}
+}
+
+func TestAWriterThatLagsStillSaves(t *testing.T) {
+	n := newFakeNode()
+	n.OnCommit = func(change model.Change, apply func()) error {
+		if n.Now().Add(3*time.Second).UnixNano() > change.NotAfter {
+			return model.Refuse(model.Precondition, "late")
+		}
+		apply()
+		return nil
+	}
+	n.MustWrite(t, "m f=1 1")
+}
+
+func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {
+	const seconds = 300
+	// Requests a second that arrive at random, or else one client that waits for each answer.
+	for rate, want := range map[float64][2]int{20: {4, 8}, 100: {4, 5}, 0: {15, 50}} {
+		synctest.Test(t, func(t *testing.T) {
+			var flushes atomic.Int64
+			q, random := newFlushQueue(func(writes []write) {
+				flushes.Add(1)
+				time.Sleep(5 * time.Millisecond)
+				for _, w := range writes {
+					w.done <- nil
+				}
+			}), rand.New(rand.NewPCG(1, 2))
+			save := func() { _ = q.save(write{tables: map[string]*points.Pile{"m": nil}, bytes: requestBytes}) }
+			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {
+				if rate == 0 {
+					save()
+					continue
+				}
+				go save()
+				time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+			}
+			time.Sleep(2 * maxPause)
+			if t.Log(rate, float64(flushes.Load())/seconds); int(flushes.Load()) < want[0]*seconds || int(flushes.Load()) > want[1]*seconds {
+				t.Errorf("%v requests a second made %d files", rate, flushes.Load())
+			}
+		})
+	}
+}
+
+func TestAFlushNamesItsStripes(t *testing.T) {
+	n := newFakeNode()
+	n.Rules.StripeTag = "turbine"
+	n.MustWrite(t, "m,turbine=t7 f=1 1\nm f=1 2")
+	if want := (model.Striping{Tag: "turbine", Stripes: model.StripeOf("t7") | model.StripeOf("")}); n.Files[0].Striping != want {
+		t.Errorf("got %v, want %v", n.Files[0].Striping, want)
+	}
+}

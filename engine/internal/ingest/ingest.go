@@ -1,0 +1,163 @@
+// Package ingest takes InfluxDB line protocol over HTTP, gathers it into flushes, uploads their files and
+// commits them.
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// bufferBytes bounds the line protocol that a writer has taken and not yet answered.
+	bufferBytes = 128 << 20
+	// bodyTimeout keeps a stalled client from holding on to the buffer.
+	bodyTimeout   = time.Minute
+	writePatience = time.Second
+)
+
+// Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
+// the good lines of one are saved, together, before the others are named.
+type Service struct {
+	catalog host.Catalog
+	buffer  *semaphore.Weighted
+	columns *semaphore.Weighted
+	cores   cores.Pool
+	queue   *flushQueue
+}
+
+// New returns a service that commits to the catalog what it has uploaded.
+func New(c host.Catalog, objects host.Uploader) *Service {
+	cores := cores.Quarter()
+	return &Service{
+		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores,
+		queue: newFlushQueue(newFlusher(c, objects, cores).flush),
+	}
+}
+
+// Handlers returns the write endpoints by path.
+func (in *Service) Handlers() map[string]http.Handler {
+	handlers := map[string]http.Handler{}
+	for _, d := range []*dialect{&version1, &version2, &version3} {
+		handlers[d.path] = in.handler(d)
+	}
+	return handlers
+}
+
+func (in *Service) handler(d *dialect) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
+		o, err := d.options(r.URL.RawQuery)
+		if err == nil {
+			err = in.write(r, o)
+		}
+		if err != nil {
+			// A client that is still sending would see a reset connection in place of the answer. The deadline bounds this.
+			_, _ = io.Copy(io.Discard, r.Body)
+			d.writeError(w, err)
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func (in *Service) write(r *http.Request, o options) error {
+	if in.catalog.Overloaded() {
+		return model.Refuse(model.Overloaded, "this writer is overloaded")
+	}
+	if in.catalog.Policy("").Stale {
+		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
+	}
+	held := charge{budget: in.buffer}
+	defer held.release()
+	text := bodyBuffers.Get().(*bytes.Buffer)
+	defer recycle(text)
+	if err := readBody(r, text, &held); err != nil {
+		return err
+	}
+	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
+	return in.saveLines(w, text.Bytes(), o)
+}
+
+// saveLines reads the text again if the catalog refuses its points. A policy may have changed since
+// they passed the door, and that must cost only the lines which it turns away.
+func (in *Service) saveLines(w write, text []byte, o options) error {
+	parser, read := points.Parser{Precision: o.precision}, time.Now()
+	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
+	columns := &columnCharge{held: charge{budget: in.columns}}
+	defer columns.reset()
+	var refusal error
+	for tried, current := -1, false; ; {
+		batch, err := in.parseStamped(w.client, &parser, columns, text, read)
+		switch {
+		case err != nil:
+			return err
+		case batch.Closed > 0 && !current:
+			if err := in.catchUp(w.client); err != nil {
+				return err
+			}
+			current = true
+			continue
+		case batch.Refused > 0 && (batch.Taken == 0 || !o.partial):
+			return &linesError{Batch: batch}
+		case batch.Taken == 0:
+			return nil
+		case batch.Refused <= tried:
+			return refusal
+		}
+		w.tables, tried = batch.Tables, batch.Refused
+		refusal = in.queue.save(w)
+		if refusal == nil && batch.Refused > 0 {
+			return &linesError{batch, batch.Taken}
+		}
+		if host.ReasonOf(refusal) != model.Precondition {
+			return refusal
+		}
+	}
+}
+
+// catchUp returns once this writer's policies are as new as the request. The log catches a line that an
+// old policy has let through, but one that it has turned away would never be sent again.
+func (in *Service) catchUp(client context.Context) error {
+	const anyTable = "any"
+	if _, _, err := in.catalog.Scan(client, model.Selection{Table: anyTable}, model.Freshness{Linearizable: true}); err != nil {
+		return fmt.Errorf("nothing was written: this writer cannot tell whether its policies are current: %w", err)
+	}
+	return nil
+}
+
+// parseStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
+func (in *Service) parseStamped(client context.Context, parser *points.Parser, columns *columnCharge, text []byte, read time.Time) (points.Batch, error) {
+	var known bool
+	parser.Now, known = stampOf(in.catalog, read)
+	batch, err := in.parse(client, parser, columns, text)
+	if err != nil || !batch.Untimed || known {
+		return batch, err
+	}
+	if parser.Now, err = awaitStamp(client, in.catalog, read); err != nil {
+		return batch, err
+	}
+	return in.parse(client, parser, columns, text)
+}
+
+func (in *Service) parse(client context.Context, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {
+	waiting, cancel := cores.Patience(client, writePatience)
+	defer cancel()
+	return cores.Do(waiting, in.cores, func() (points.Batch, error) {
+		columns.reset() // An earlier batch is given up.
+		parser.Widened = columns.widen
+		batch := parser.Parse(text)
+		return batch, batch.Err
+	})
+}

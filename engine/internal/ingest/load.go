@@ -1,0 +1,29 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// Load saves texts of line protocol in one flush, at once, with no door and no buffer. Tests and
+// benchmarks use it to choose which points share a file.
+func (in *Service) Load(texts ...string) error {
+	parser := points.Parser{Precision: time.Nanosecond, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
+	var writes []write
+	for _, text := range texts {
+		batch := parser.Parse([]byte(text))
+		if batch.Refused > 0 {
+			return &linesError{Batch: batch}
+		}
+		writes = append(writes, write{tables: batch.Tables, arrived: in.catalog.Now(), client: context.Background(), done: make(chan error, 1)})
+	}
+	in.queue.flush(writes)
+	var failures []error
+	for _, w := range writes {
+		failures = append(failures, <-w.done)
+	}
+	return errors.Join(failures...)
+}

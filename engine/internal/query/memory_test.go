@@ -1,0 +1,157 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAnAnswerIsBoundedInBytes(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	n.WriteSeconds(t, 1000)
+	question := &api.QueryRequest{Table: "wind", Field: "kw", GroupBy: []string{strings.Repeat("x", 256<<10)}}
+	if rows, err := n.Query(question); err != nil || len(rows) != 1 {
+		t.Errorf("one row with a long name: %d rows, %v", len(rows), err)
+	}
+	question.Every = durationpb.New(time.Second)
+	if _, err := n.Query(question); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("an answer of 256 MB: %v", err)
+	}
+}
+
+func TestALongAnswerNeedsRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const rows, memory = 40_000, 6 << 20
+		n := newFakeNode()
+		n.WriteSeconds(t, rows)
+		var lines strings.Builder
+		for turbine := range rows {
+			fmt.Fprintf(&lines, "fleet,turbine=t%036d kw=1 5\n", turbine)
+		}
+		n.MustWrite(t, lines.String())
+		ask := func() (error, error) {
+			_, ofRows := n.Query(&api.QueryRequest{Table: "wind", Field: "kw", Every: durationpb.New(time.Second)})
+			_, ofNames := n.Queries.ListTagValues(t.Context(), connect.NewRequest(&api.ListTagValuesRequest{Table: "fleet", Tag: "turbine"}))
+			return ofRows, ofNames
+		}
+		if err := errors.Join(ask()); err != nil || !n.Queries.memory.TryAcquire(allQueriesBytes) {
+			t.Fatalf("with room they fail, or keep it: %v", err)
+		}
+		n.Queries.memory = semaphore.NewWeighted(memory)
+		if ofRows, ofNames := ask(); connect.CodeOf(ofRows) != connect.CodeResourceExhausted || connect.CodeOf(ofNames) != connect.CodeResourceExhausted {
+			t.Errorf("with no room: %v, and %v", ofRows, ofNames)
+		}
+		if n.Total(t, "wind", "kw").Count != rows || !n.Queries.memory.TryAcquire(memory) {
+			t.Error("a short answer is wrong, or room was kept")
+		}
+	})
+}
+
+func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const files = 2 * fewFiles
+		n := newFakeNode()
+		for first := 0; first < files; first += fewFiles {
+			var lines strings.Builder
+			for hour := range fewFiles {
+				fmt.Fprintf(&lines, "wind kw=1 %d\n", time.Duration(first+hour)*time.Hour)
+			}
+			n.MustWrite(t, lines.String())
+		}
+		listed := n.FilesOf("wind", model.AllTime())
+		if got := n.Total(t, "wind", "kw"); len(listed) != files || got.Count != files {
+			t.Fatalf("%d files hold %v", len(listed), got)
+		}
+		var stored int64
+		for _, file := range listed {
+			stored += int64(file.Bytes)
+		}
+		n.Queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + stored)
+		if _, err := n.Query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("with room for all but its files: %v", err)
+		}
+	})
+}
+
+func TestAQueryIsChargedForEachDifferentListOfDeletes(t *testing.T) {
+	t.Parallel()
+	n, deletes := newFakeNode(), make([]model.Delete, 1000)
+	n.WriteSeconds(t, 1)
+	for i := range deletes {
+		deletes[i] = model.Delete{ID: model.NewID(), Index: uint64(i), Tags: map[string]string{"turbine": "t2"}}
+	}
+	file := n.FilesOf("wind", model.AllTime())[0]
+	collect := func(files, lists int) (readable, error) {
+		return collectReadable(func(yield func(model.File) bool) {
+			for i := range files {
+				if file.PendingDeletes = deletes[i%lists:]; !yield(file) {
+					return
+				}
+			}
+		}, &reading.Selection{Span: model.AllTime()}, fewFiles*listedFileBytes)
+	}
+	if same, err := collect(500, 1); err != nil || len(same.files) != 500 {
+		t.Errorf("%d files with one list were kept: %v", len(same.files), err)
+	}
+	deletes = deletes[:100]
+	if cycling, err := collect(500, 100); err != nil || cycling.memory > 500*listedFileBytes+100*100*pendingDeleteBytes {
+		t.Errorf("100 lists that each come five times take %d bytes: %v", cycling.memory, err)
+	}
+	deletes = deletes[:cap(deletes)]
+	if differing, err := collect(500, 500); err != nil || len(differing.files) > 10 || differing.memory < 500*750*100 {
+		t.Errorf("%d files were kept with no reservation, and all take %d bytes: %v", len(differing.files), differing.memory, err)
+	}
+	if _, err := collect(10_000, 500); err == nil {
+		t.Errorf("with lists that no query has room for: %v", err)
+	}
+}
+
+func TestAQueryWaitsForRoomToDecodeARowGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.WriteLongSeries(t, func(int) int { return 1 })
+		enginetest.MustWaitForRoom(t, n.Queries.decoded, func() error {
+			_, err := n.Query(&api.QueryRequest{Table: "m", Field: "f"})
+			return err
+		})
+	})
+}
+
+func TestAQueryNeedsRoomForWhatItsFilesHide(t *testing.T) {
+	t.Parallel()
+	for name, hide := range map[string]func(*model.File, model.Span){
+		"deletes": func(f *model.File, span model.Span) {
+			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: model.NewID(), Span: span})
+		},
+		"expired ranges": func(f *model.File, span model.Span) { f.Expired = append(f.Expired, span) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.WriteSeconds(t, 1)
+			n.Queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + int64(n.Files[0].Bytes) + 2*listedFileBytes)
+			n.Total(t, "wind", "kw")
+			for i := range int64(100) {
+				hide(&n.Files[0], model.Span{Min: 2*i - 1000, Max: 2*i - 1000})
+			}
+			if _, err := n.Query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
+				t.Errorf("with room for all but its %s: %v", name, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// ListFields implements api.QueryServiceHandler.
+func (s *Service) ListFields(ctx context.Context, request *connect.Request[api.ListFieldsRequest]) (*connect.Response[api.ListFieldsResponse], error) {
+	q, err := parseQuestion(request.Msg)
+	if err != nil {
+		return nil, api.ErrorOf(err)
+	}
+	q.NoTexts = true
+	var fields, tags nameSet
+	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+		size := namesSize{answerSize: answerSize{room: l.room}}
+		fields, tags = nameSet{}, nameSet{}
+		return l.inTurn(ctx, func(g *reading.Group) error {
+			eachField(g, size.adding(fields))
+			eachTag(g, size.adding(tags))
+			return size.err
+		})
+	})
+	if err != nil {
+		return nil, api.ErrorOf(err)
+	}
+	return connect.NewResponse(&api.ListFieldsResponse{Fields: fields.sorted(), Tags: tags.sorted(), Read: api.ReadOf(label)}), nil
+}
+
+// ListTagValues implements api.QueryServiceHandler.
+func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[api.ListTagValuesRequest]) (*connect.Response[api.ListTagValuesResponse], error) {
+	q, err := parseQuestion(request.Msg)
+	if err == nil && request.Msg.Tag == "" {
+		err = model.Refuse(model.Invalid, "tag is empty")
+	}
+	if err != nil {
+		return nil, api.ErrorOf(err)
+	}
+	q.NoCells = true
+	var values nameSet
+	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+		size := namesSize{answerSize: answerSize{room: l.room}}
+		values = nameSet{}
+		return l.inTurn(ctx, func(g *reading.Group) error {
+			if tag, present := g.Tag(request.Msg.Tag); present {
+				eachValue(tag, g.Runs, size.adding(values))
+			}
+			return size.err
+		})
+	})
+	if err != nil {
+		return nil, api.ErrorOf(err)
+	}
+	return connect.NewResponse(&api.ListTagValuesResponse{Values: values.sorted(), Read: api.ReadOf(label)}), nil
+}
+
+// inTurn visits row groups one at a time. An overwrite changes no name, so it needs no tally.
+func (l listed) inTurn(ctx context.Context, visit func(*reading.Group) error) error {
+	return l.reader.Each(ctx, reading.Request{Selection: l.selection, Files: l.files}, func(g *reading.Group) error {
+		if err := g.AwaitTurn(); err != nil {
+			return err
+		}
+		return visit(g)
+	})
+}
+
+// namesSize counts the names of an answer, and keeps the error of the first that does not fit.
+type namesSize struct {
+	answerSize
+	count int
+	err   error
+}
+
+// adding returns a function that adds a name to a set, while they fit.
+func (s *namesSize) adding(set nameSet) func(string) {
+	const nameBytes, advice = 96, "narrow the time range, or give tags"
+	return func(name string) {
+		if s.err != nil || set[name] {
+			return
+		}
+		if s.count++; s.count > maxQueryRows {
+			s.err = model.Refuse(model.Invalid, "the answer has over %d names: %s", maxQueryRows, advice)
+		} else if s.err = s.grow(nameBytes+len(name), len(name), advice); s.err == nil {
+			set.add(name)
+		}
+	}
+}
+
+type nameSet map[string]bool
+
+// add copies the name, which would otherwise keep its whole dictionary.
+func (n nameSet) add(name string) { n[strings.Clone(name)] = true }
+
+func (n nameSet) sorted() []string { return slices.Sorted(maps.Keys(n)) }
+
+func eachField(g *reading.Group, visit func(string)) {
+	visible := make([]bool, len(g.Times))
+	for _, run := range g.Runs {
+		for row := run.From; row < run.To; row++ {
+			visible[row] = true
+		}
+	}
+	for _, c := range g.Columns {
+		if len(c.Rows) == 0 || slices.ContainsFunc(c.Rows, func(row uint32) bool { return visible[row] }) {
+			visit(c.Field)
+		}
+	}
+}
+
+func eachTag(g *reading.Group, visit func(string)) {
+	for _, tag := range g.Tags {
+		eachValue(tag, g.Runs, func(value string) {
+			if tag.Name != "" {
+				visit(tag.Name)
+				return
+			}
+			for name := range points.Series(value).Tags() {
+				visit(name)
+			}
+		})
+	}
+}
+
+// eachValue visits each entry of a dictionary that is in a run, but for the empty one.
+func eachValue(tag points.Tag, runs []reading.Run, visit func(string)) {
+	seen := make([]bool, len(tag.Values))
+	for _, run := range runs {
+		if entry := tag.Of[run.From]; !seen[entry] && tag.Values[entry] != "" {
+			seen[entry] = true
+			visit(tag.Values[entry])
+		}
+	}
+}

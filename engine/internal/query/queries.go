@@ -1,0 +1,242 @@
+// Package query answers aggregate queries and lists names, from the files that the catalog lists.
+package query
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The limits of queries.
+const (
+	maxQueries    = 256 // running or waiting on one node
+	queryPatience = 5 * time.Second
+	maxQueryFiles = 200_000
+	maxQueryRows  = 200_000
+)
+
+// The memory of queries. Each is first tried as a small one, so that hundreds can wait for the bucket at once.
+const (
+	allQueriesBytes = 1 << 30
+	smallQueryBytes = 3 << 20 // which holds 25,000 series
+	largeQueryBytes = 192 << 20
+	queryAheadBytes = 32 << 20
+	cacheBytes      = 256 << 20
+	// queriedGroupsBytes is for the row groups that all of them are decoding, however many cores there are.
+	queriedGroupsBytes = 256 << 20
+	// A file takes listedFileBytes in a query, and more for what it hides. One that has no reservation yet keeps only a few.
+	listedFileBytes    = 768
+	pendingDeleteBytes = 128
+	expiredSpanBytes   = 32
+	fewFiles           = 1024
+	maxListedBytes     = 640 << 20 // which leaves a large query the rest of its memory
+)
+
+// The reasons for which a query fails whole rather than give part of an answer.
+const (
+	// ObjectGone says that a listed file is not in the bucket, as on a reader that is staler than
+	// the delete grace.
+	ObjectGone model.Reason = "object_gone"
+	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
+	ForeignFile model.Reason = "foreign_file"
+)
+
+// Service is the QueryService. This file has what its calls share: admission, the listing and its label.
+type Service struct {
+	catalog  host.Catalog
+	objects  model.Objects
+	cache    *reading.Cache
+	cores    cores.Pool
+	admitted *semaphore.Weighted
+	memory   *semaphore.Weighted
+	decoded  *reading.Allowance
+	// small and large are the memory of one query.
+	small, large int64
+}
+
+// New returns a service with an empty cache.
+func New(c host.Catalog, objects model.Objects) *Service {
+	return &Service{
+		catalog: c, objects: objects, cache: reading.NewCache(objects, cacheBytes), cores: cores.Half(), decoded: reading.NewAllowance(queriedGroupsBytes),
+		admitted: semaphore.NewWeighted(maxQueries), memory: semaphore.NewWeighted(allQueriesBytes), small: smallQueryBytes, large: largeQueryBytes,
+	}
+}
+
+// question says which points a call is about.
+type question struct {
+	table string
+	reading.Selection
+	freshness model.Freshness
+}
+
+type questionRequest interface {
+	api.ReadOptions
+	GetTable() string
+	GetTags() map[string]string
+	GetMinTime() *timestamppb.Timestamp
+	GetMaxTime() *timestamppb.Timestamp
+}
+
+func parseQuestion(request questionRequest) (q question, err error) {
+	q.table, q.Tags = request.GetTable(), request.GetTags()
+	if err := model.ValidateTable(q.table); err != nil {
+		return q, err
+	}
+	if q.Span, err = api.ParseSpan(request.GetMinTime(), request.GetMaxTime()); err != nil {
+		return q, err
+	}
+	q.freshness, err = api.ParseFreshness(request)
+	return q, err
+}
+
+// listed is the files that bear on a question, and the means to read them.
+type listed struct {
+	files []*model.File
+	// grain is as in a shape, and the selection begins with the window that holds the question's start.
+	grain     time.Duration
+	selection reading.Selection
+	reader    reading.Reader
+	memory    int64
+	large     bool
+	room      *room
+}
+
+// answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.
+type answerer func(context.Context, listed) error
+
+func (s *Service) serve(ctx context.Context, q question, answer answerer) (model.Read, error) {
+	if !s.admitted.TryAcquire(1) {
+		return model.Read{}, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
+	}
+	defer s.admitted.Release(1)
+	label, err := s.attempt(ctx, q, answer)
+	if errors.Is(err, model.ErrNoObject) {
+		label, err = s.attempt(ctx, q, answer) // a newer listing may name the file's successor
+	}
+	if errors.Is(err, model.ErrNoObject) {
+		err = model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
+	}
+	return label, err
+}
+
+func (s *Service) attempt(ctx context.Context, q question, answer answerer) (model.Read, error) {
+	grain := s.catalog.Policy(q.table).Grain
+	l := listed{grain: max(grain, 1), selection: q.Selection, memory: s.small}
+	l.selection.Span.Min = points.WindowStart(q.Span.Min, l.grain)
+	listing, label, err := s.catalog.Scan(ctx, model.Selection{Table: q.table, Span: l.selection.Span}, q.freshness)
+	if err != nil {
+		return label, err
+	}
+	if s.catalog.Policy(q.table).Grain != grain { // the node has caught up with a new rollup
+		return s.attempt(ctx, q, answer)
+	}
+	began := time.Now()
+	waiting, cancel := cores.Patience(ctx, queryPatience)
+	defer cancel()
+	found, err := cores.Do(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles*listedFileBytes) })
+	if err != nil {
+		return label, err
+	}
+	if err = s.read(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
+		l.memory, l.large = s.large, true
+		err = s.read(ctx, l, found, answer)
+	}
+	if err != nil {
+		return label, err
+	}
+	return aged(label, time.Since(began), q.freshness)
+}
+
+func (s *Service) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
+	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes, Decoded: s.decoded}
+	if found.stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
+		l.reader.Objects = s.cache
+	}
+	waiting, cancel := cores.Patience(ctx, queryPatience)
+	defer cancel()
+	memory := l.memory + l.memory/4 + min(found.stored, queryAheadBytes) + found.memory
+	if s.memory.Acquire(waiting, memory) != nil {
+		return context.Cause(waiting)
+	}
+	defer s.memory.Release(memory)
+	if len(found.files) < found.count {
+		if found, err = cores.Do(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, math.MaxInt64) }); err != nil {
+			return err
+		}
+	}
+	l.files = found.files
+	if !l.large {
+		l.room = &room{memory: s.memory}
+		defer l.room.release()
+	}
+	err = answer(ctx, l)
+	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
+		s.cache.Forget(unread.Key) // It may have been damaged on the way.
+	}
+	return err
+}
+
+// readable is the files of a listing that bear on a selection.
+type readable struct {
+	listing iter.Seq[model.File]
+	// files holds the first of so many, which have so many bytes in the bucket and in memory.
+	files          []*model.File
+	count          int
+	stored, memory int64
+}
+
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, memory int64) (readable, error) {
+	found := readable{listing: listing}
+	var lists model.DeleteLists
+	for file := range listing {
+		switch {
+		case allHidden(&file):
+		case !host.Owns(file):
+			return found, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+		case !selection.MayPick(&file):
+		case found.count == maxQueryFiles:
+			return found, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		case found.memory > maxListedBytes:
+			return found, model.Refuse(model.Invalid, "the query's files have too many pending deletes: narrow its time range, or ask again when they have finished")
+		default:
+			found.memory += int64(listedFileBytes + lists.Share(&file)*pendingDeleteBytes + len(file.Expired)*expiredSpanBytes)
+			if found.count, found.stored = found.count+1, found.stored+int64(file.Bytes); found.memory <= memory {
+				found.files = append(found.files, new(file))
+			}
+		}
+	}
+	return found, nil
+}
+
+// allHidden reports whether one delete or expiry has taken every row of a file, whoever wrote it.
+func allHidden(file *model.File) bool {
+	covers := func(span model.Span) bool { return span.Covers(file.Span) }
+	return slices.ContainsFunc(file.Expired, covers) || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool {
+		return len(d.Tags) == 0 && d.Striping.All() && covers(d.Span)
+	})
+}
+
+// aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
+func aged(label model.Read, spent time.Duration, demand model.Freshness) (model.Read, error) {
+	if label.Staleness == model.UnknownStaleness {
+		return label, nil
+	}
+	label.Staleness += spent
+	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
+		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", spent, label.Staleness, *demand.MaxStaleness)
+	}
+	return label, nil
+}
