@@ -14,9 +14,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -144,7 +144,7 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 		w.Kill()
 	}
 	store := c.objects()
-	fence, _, err := maintenance.ReadHead(c.ctx(), store)
+	fence, _, err := layout.ReadHead(c.ctx(), store)
 	c.check(err)
 
 	content, err := os.ReadFile(backup)

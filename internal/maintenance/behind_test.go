@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -182,6 +183,6 @@ func TestAnUnfitStoreStopsWhoeverFindsIt(t *testing.T) {
 		}
 		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx)
 		c.equal("the follower is stopped", errors.Is(err, bucket.ErrUnfit), true)
-		c.equal("size of the head", c.size(HeadKey), -1)
+		c.equal("size of the head", c.size(layout.HeadKey), -1)
 	})
 }

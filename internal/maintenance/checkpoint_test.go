@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -230,7 +231,7 @@ func TestACheckpointCannotReviveOrCondemnWhatItShouldNot(t *testing.T) {
 			return err
 		}
 		c.refused(land([]string{retired}, nil), model.Conflict, "neither its own")
-		for _, key := range []string{c.view().Jobs().Checkpoint().Keys[0], live.Key, HeadKey, checkpoint.PackKey(model.NewID())} {
+		for _, key := range []string{c.view().Jobs().Checkpoint().Keys[0], live.Key, layout.HeadKey, checkpoint.PackKey(model.NewID())} {
 			c.refused(land(nil, []string{key}), model.Invalid, "in use")
 		}
 	})

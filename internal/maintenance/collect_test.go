@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -210,7 +211,7 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 		kept = append(kept,
 			c.put("theirs/"+idAged(time.Hour), "x"), c.put("database/"+idAged(time.Hour), "x"), c.put(model.OwnPrefix+idAged(time.Hour), "x"),
 			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(SealLife-time.Hour), ""),
-			c.put("data/guest/"+HeadKey, "x"), c.put("data/guest/data/"+idAged(time.Hour), "x"),
+			c.put("data/guest/"+layout.HeadKey, "x"), c.put("data/guest/data/"+idAged(time.Hour), "x"),
 			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
 			c.put("data/"+model.OwnPrefix+idAged(-2*longestLead), "x"), c.write("raw", point(0, "a", 1)).Key)
 		orphans := []string{c.put(own+"seal/"+idAged(SealLife+time.Hour), ""), c.put("zebra/inner/"+idAged(time.Hour), "x")}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 )
 
 // errHeadMissing stops maintenance: without the head, nothing shows that this log is the latest.
-var errHeadMissing = errors.New(HeadKey + " has been deleted; put it back, or restore the cluster")
+var errHeadMissing = errors.New(layout.HeadKey + " has been deleted; put it back, or restore the cluster")
 
 // fence is one term's hold on the head.
 type fence struct {
@@ -46,7 +47,7 @@ type fence struct {
 	fresh bool
 	etag  string
 	// found is the head that was last read.
-	found    Head
+	found    layout.Head
 	attempts uint64
 	patience time.Duration
 	swapped  time.Time
@@ -63,7 +64,7 @@ func newFence(w *Runner, term Term, progress *progress) *fence {
 
 // inspect returns once it has found a head that this leader may swap. It precedes the first intent,
 // which could otherwise hide a rollback.
-func (f *fence) inspect(ctx context.Context) (head Head, err error) {
+func (f *fence) inspect(ctx context.Context) (head layout.Head, err error) {
 	err = f.persist(ctx, func() bool {
 		head = f.found
 		return f.fresh
@@ -148,7 +149,7 @@ func (f *fence) read(ctx context.Context) error {
 	var err error
 	head, etag, peeked := f.peek.result(ctx, f.Runtime)
 	if f.peek = nil; !peeked {
-		head, etag, err = ReadHead(ctx, f.head)
+		head, etag, err = layout.ReadHead(ctx, f.head)
 	}
 	view := f.Replica.View()
 	switch {
@@ -159,7 +160,7 @@ func (f *fence) read(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	if err := head.check(f.term.Term(), view); err != nil {
+	if err := checkHead(head, f.term.Term(), view); err != nil {
 		return err
 	}
 	f.etag, f.found = etag, head
@@ -174,12 +175,12 @@ func (f *fence) read(ctx context.Context) error {
 func (f *fence) swap(ctx context.Context) error {
 	view := f.Replica.View()
 	f.attempts++
-	head := Head{
+	head := layout.Head{
 		Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch,
 		Term: f.term.Term(), Nonce: f.nonce, Attempt: f.attempts, Node: f.Node,
 	}
 	head.Index, _ = view.Jobs().LatestIntent(head.Term, head.Nonce) // whoever waits has committed one
-	etag, err := WriteHead(ctx, f.head, head, f.etag)
+	etag, err := layout.WriteHead(ctx, f.head, head, f.etag)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -24,8 +25,8 @@ func (c *cluster) dueWindow() {
 	c.write("raw", point(-10*time.Minute, "a", 1), point(-10*time.Minute, "b", 2))
 }
 
-func (c *cluster) head() Head {
-	head, _, err := ReadHead(c.ctx, c.store)
+func (c *cluster) head() layout.Head {
+	head, _, err := layout.ReadHead(c.ctx, c.store)
 	c.check(err)
 	return head
 }
@@ -237,10 +238,10 @@ func TestARolledBackClusterHalts(t *testing.T) {
 func TestAHeadOfAnEarlierEpochIsTakenOver(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		roster := c.view().Roster()
-		restoredOver := Head{Cluster: roster.Cluster, Epoch: roster.Epoch - 1, Term: 99, Index: 1 << 40}
-		c.check(restoredOver.check(2, c.view()))
-		for _, h := range []Head{{Cluster: roster.Cluster, Epoch: roster.Epoch + 1}, {Cluster: "another", Epoch: roster.Epoch}} {
-			if err := h.check(2, c.view()); !errors.Is(err, errOvertaken) {
+		restoredOver := layout.Head{Cluster: roster.Cluster, Epoch: roster.Epoch - 1, Term: 99, Index: 1 << 40}
+		c.check(checkHead(restoredOver, 2, c.view()))
+		for _, h := range []layout.Head{{Cluster: roster.Cluster, Epoch: roster.Epoch + 1}, {Cluster: "another", Epoch: roster.Epoch}} {
+			if err := checkHead(h, 2, c.view()); !errors.Is(err, errOvertaken) {
 				t.Errorf("%+v: got %v", h, err)
 			}
 		}
@@ -254,9 +255,9 @@ func TestAMissingOrUnknownHeadStopsMaintenanceAloud(t *testing.T) {
 				first := c.elect()
 				time.Sleep(time.Second)
 				first.stop()
-				c.check(c.store.Delete(c.ctx, []string{HeadKey}))
+				c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
 				if body != "" {
-					_, err := c.store.Create(c.ctx, HeadKey, []byte(body))
+					_, err := c.store.Create(c.ctx, layout.HeadKey, []byte(body))
 					c.check(err)
 				}
 				c.dueWindow()
@@ -341,7 +342,7 @@ func TestOneSwapGatesManyJobs(t *testing.T) {
 func TestAStoreThatTakesOneWriteASecondToAKeyLeavesNoLeaderBehind(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var written time.Time // the fence makes one call at a time
-		leader := c.elect(latency(40*time.Millisecond), on("swap "+HeadKey, func(_ context.Context, call func() error) error {
+		leader := c.elect(latency(40*time.Millisecond), on("swap "+layout.HeadKey, func(_ context.Context, call func() error) error {
 			if time.Since(written) < time.Second {
 				return bucket.ErrThrottled
 			}

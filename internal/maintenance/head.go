@@ -1,93 +1,37 @@
 package maintenance
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
-const (
-	// HeadKey names the one object through which every leader's maintenance passes.
-	HeadKey = model.OwnPrefix + "head"
-
-	headFormat = 1
-)
-
-// Head names the latest intent that passed the gate. It changes only by If-Match, and is never
-// deleted. No two swaps have the same body, because an ETag may be a hash of the body, and a
-// repeated one would let a late request through.
-type Head struct {
-	Format  int    `json:"format"`
-	Cluster string `json:"cluster"`
-	Epoch   uint64 `json:"epoch"`
-	Term    uint64 `json:"term"`
-	Nonce   uint64 `json:"nonce,string"`
-	Index   uint64 `json:"index"`
-	// Attempt counts the swaps that were sent under this nonce.
-	Attempt uint64 `json:"attempt"`
-	Node    string `json:"node"`
-}
-
-// ErrHeadDamaged says that the object at HeadKey is no head. Only a restore replaces it.
-var ErrHeadDamaged = errors.New(HeadKey + " is damaged")
-
-// ReadHead returns the head and its ETag, or bucket.ErrNotFound. ErrHeadDamaged comes with the ETag too.
-func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, err error) {
-	body, etag, err := store.Get(ctx, HeadKey)
-	if err != nil {
-		return head, "", fmt.Errorf("read %s: %w", HeadKey, err)
-	}
-	if err := bucket.UnmarshalRecord(body, &head); err != nil || head.Format == 0 {
-		return Head{}, etag, cmp.Or(bucket.Confirm(ctx, store, HeadKey, body), ErrHeadDamaged)
-	}
-	if head.Format != headFormat {
-		return head, "", fmt.Errorf("%s has format %d, and this build reads only format %d", HeadKey, head.Format, headFormat)
-	}
-	return head, etag, nil
-}
-
-// WriteHead replaces the head that has the ETag, or with none creates it, and returns the new ETag.
-func WriteHead(ctx context.Context, store bucket.Store, head Head, etag string) (string, error) {
-	head.Format = headFormat
-	body, err := bucket.MarshalRecord(head)
-	if err == nil {
-		etag, err = bucket.Replace(ctx, store, HeadKey, body, etag)
-	}
-	if err != nil {
-		return "", fmt.Errorf("write %s: %w", HeadKey, err)
-	}
-	return etag, nil
-}
-
-// shutsOut reports whether a job of an earlier term can write nothing once this head is replaced. Either it has not
+// shutsOut reports whether a job of an earlier term can write nothing once the head is replaced. Either it has not
 // passed the gate, or a later leader has already made sure of that, or sealed it. The zero Head stands for none.
-func (h Head) shutsOut(job *logpb.Job, epoch uint64) bool {
-	return h == Head{} || h.Epoch == epoch && (h.Term != job.Term || h.Index < job.Index)
+func shutsOut(h layout.Head, job *logpb.Job, epoch uint64) bool {
+	return h == layout.Head{} || h.Epoch == epoch && (h.Term != job.Term || h.Index < job.Index)
 }
 
 // errOvertaken says that the head comes from a future which this leader does not know. Either a
 // later leader wrote it, or this cluster's log has been rolled back.
 var errOvertaken = errors.New("the bucket is ahead of this log")
 
-// check returns errOvertaken unless a leader of the given term and state may swap the head.
-func (h Head) check(term uint64, view *state.View) error {
+// checkHead returns errOvertaken unless a leader of the given term and state may swap the head.
+func checkHead(h layout.Head, term uint64, view *state.View) error {
 	switch roster := view.Roster(); {
 	case h.Epoch < roster.Epoch:
 		return nil
 	case h.Cluster != roster.Cluster:
-		return fmt.Errorf("%w: %s belongs to cluster %s", errOvertaken, HeadKey, h.Cluster)
+		return fmt.Errorf("%w: %s belongs to cluster %s", errOvertaken, layout.HeadKey, h.Cluster)
 	case h.Epoch > roster.Epoch:
-		return fmt.Errorf("%w: %s is in epoch %d, and the log in epoch %d", errOvertaken, HeadKey, h.Epoch, roster.Epoch)
+		return fmt.Errorf("%w: %s is in epoch %d, and the log in epoch %d", errOvertaken, layout.HeadKey, h.Epoch, roster.Epoch)
 	case h.Term > term:
-		return fmt.Errorf("%w: %s is in term %d, and the log in term %d", errOvertaken, HeadKey, h.Term, term)
+		return fmt.Errorf("%w: %s is in term %d, and the log in term %d", errOvertaken, layout.HeadKey, h.Term, term)
 	case !view.Jobs().HasIntent(h.Term, h.Nonce, h.Index):
-		return fmt.Errorf("%w: the log lacks the intent at index %d of term %d, which %s names", errOvertaken, h.Index, h.Term, HeadKey)
+		return fmt.Errorf("%w: the log lacks the intent at index %d of term %d, which %s names", errOvertaken, h.Index, h.Term, layout.HeadKey)
 	}
 	return nil
 }

@@ -4,20 +4,22 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		leader := c.elect()
 		c.sleep(time.Second)
-		head, _, err := c.store.Get(c.ctx, HeadKey)
+		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
 		c.check(err)
-		c.check(c.store.Delete(c.ctx, []string{HeadKey}))
+		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
 		c.sleep(checkpointInterval + lastingHoldup/2)
 		c.equal("the holdup at first", leader.runner.Holdup(), "")
 		c.until("it is named", lastingHoldup, func() bool { return strings.Contains(leader.runner.Holdup(), errHeadMissing.Error()) })
 
-		_, err = c.store.Create(c.ctx, HeadKey, head)
+		_, err = c.store.Create(c.ctx, layout.HeadKey, head)
 		c.check(err)
 		c.until("it has ended", 5*time.Second, func() bool { return leader.runner.Holdup() == "" })
 	})

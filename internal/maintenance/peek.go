@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // peek is a read of the head that began during an election, so that the winner need not start with one. It is
@@ -13,7 +14,7 @@ type peek struct {
 	began time.Time
 	// done is raised once the rest is set. Only one term waits for it, once.
 	done machine.Signal
-	head Head
+	head layout.Head
 	etag string
 	err  error
 }
@@ -25,13 +26,13 @@ func (w *Runner) Peek(ctx context.Context) {
 	p := &peek{began: w.deps.Runtime.Now(), done: w.deps.Runtime.NewSignal()}
 	defer p.done.Raise()
 	w.peeked.Store(p)
-	p.head, p.etag, p.err = ReadHead(ctx, w.head)
+	p.head, p.etag, p.err = layout.ReadHead(ctx, w.head)
 }
 
 // result finds nothing in a peek that is nil, has failed, or is of an earlier election.
-func (p *peek) result(ctx context.Context, runtime machine.Runtime) (head Head, etag string, found bool) {
+func (p *peek) result(ctx context.Context, runtime machine.Runtime) (head layout.Head, etag string, found bool) {
 	if p == nil || runtime.Now().Sub(p.began) > minPatience || p.done.Wait(ctx) != nil || p.err != nil {
-		return Head{}, "", false
+		return layout.Head{}, "", false
 	}
 	return p.head, p.etag, true
 }

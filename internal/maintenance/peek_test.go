@@ -6,11 +6,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func (c *cluster) awaitHead(term uint64) {
 	c.until("the head", 5*time.Second, func() bool {
-		head, _, _ := ReadHead(c.ctx, c.store)
+		head, _, _ := layout.ReadHead(c.ctx, c.store)
 		return head.Term == term
 	})
 }
@@ -23,7 +25,7 @@ func TestAHeadThatWasReadDuringTheElectionIsNotReadAgain(t *testing.T) {
 		next := c.newNode("next", atRealisticSpeed)
 		next.runner.Peek(c.ctx)
 		c.awaitHead(next.lead().term)
-		c.equal("reads", len(next.answers("get "+HeadKey)), 1)
+		c.equal("reads", len(next.answers("get "+layout.HeadKey)), 1)
 	})
 }
 
@@ -34,19 +36,19 @@ func TestAHeadThatChangedAfterItWasReadStillFences(t *testing.T) {
 		old.stop()
 		next := c.newNode("next")
 		next.runner.Peek(c.ctx)
-		head, etag, err := ReadHead(c.ctx, c.store)
+		head, etag, err := layout.ReadHead(c.ctx, c.store)
 		c.check(err)
 		head.Term += 10
-		_, err = WriteHead(c.ctx, c.store, head, etag)
+		_, err = layout.WriteHead(c.ctx, c.store, head, etag)
 		c.check(err)
 		next.lead()
 		c.until("the halt", time.Second, func() bool { return c.view().Jobs().Halt() != "" })
-		c.all412("swaps", next.answers("swap "+HeadKey))
+		c.all412("swaps", next.answers("swap "+layout.HeadKey))
 	})
 }
 
 func TestALostRequestCostsOneHedge(t *testing.T) {
-	for _, lost := range []string{"get " + HeadKey, "swap " + HeadKey, "range data/raw", "create data/sums"} {
+	for _, lost := range []string{"get " + layout.HeadKey, "swap " + layout.HeadKey, "range data/raw", "create data/sums"} {
 		t.Run(lost, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				old := c.elect()

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -199,8 +200,8 @@ func (r *rehearsal) passGate(ctx context.Context) error {
 // readGate returns what a takeover would write.
 func (r *rehearsal) readGate(ctx context.Context) ([]object, error) {
 	view := r.Replica.View()
-	term, writes := view.Position().Term, []object{{key: HeadKey}}
-	switch head, _, err := ReadHead(ctx, r.Bucket); {
+	term, writes := view.Position().Term, []object{{key: layout.HeadKey}}
+	switch head, _, err := layout.ReadHead(ctx, r.Bucket); {
 	case errors.Is(err, bucket.ErrNotFound) && view.Jobs().Gated():
 		return nil, errHeadMissing
 	case errors.Is(err, bucket.ErrNotFound):
@@ -208,7 +209,7 @@ func (r *rehearsal) readGate(ctx context.Context) ([]object, error) {
 	case err != nil:
 		return nil, err
 	case head.Epoch != view.Roster().Epoch || head.Term != term: // The leader's own may be ahead of this log.
-		if err := head.check(term, view); err != nil {
+		if err := checkHead(head, term, view); err != nil {
 			return nil, err
 		}
 	}

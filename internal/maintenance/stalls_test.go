@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -63,7 +64,7 @@ func (c *cluster) freezeBeforeTheGate() (f *freezer, uploads *atomic.Int32) {
 	c.elect(on("create data/sums", func(_ context.Context, call func() error) error {
 		uploads.Add(1)
 		return call()
-	}), f.before("create "+HeadKey))
+	}), f.before("create "+layout.HeadKey))
 	f.await()
 	c.equal("the rollup is open", slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool { return job.Kind == jobs.Rollup }), true)
 	return f, uploads
@@ -83,19 +84,19 @@ func TestAJobThatPassesTheGateJustBeforeItsSuccessorNeedsItsSeal(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		held := make(chan func() error, 100)
-		old := c.elect(onWrite(HeadKey, func(ctx context.Context, call func() error) error {
+		old := c.elect(onWrite(layout.HeadKey, func(ctx context.Context, call func() error) error {
 			held <- call
 			return hang(ctx, call)
 		}))
 		time.Sleep(time.Second)
 		old.stop()
 		term := c.view().Position().Term
-		c.electWithoutSeals(onWrite(HeadKey, once(func(_ context.Context, call func() error) error {
+		c.electWithoutSeals(onWrite(layout.HeadKey, once(func(_ context.Context, call func() error) error {
 			c.check((<-held)())
 			return call()
 		})))
 		time.Sleep(time.Minute)
-		head, _, err := ReadHead(c.ctx, c.store)
+		head, _, err := layout.ReadHead(c.ctx, c.store)
 		c.check(err)
 		c.equal("the head's term", head.Term, term)
 	})

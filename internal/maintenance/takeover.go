@@ -94,7 +94,7 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 			return true
 		}
 		step.fail(err)
-		if head, err := l.fence.inspect(ctx); err != nil || head.shutsOut(job, l.Replica.View().Roster().Epoch) {
+		if head, err := l.fence.inspect(ctx); err != nil || shutsOut(head, job, l.Replica.View().Roster().Epoch) {
 			return false
 		}
 		if !sealBacksOff(l.Replica.View(), job) {

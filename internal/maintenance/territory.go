@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -115,7 +115,7 @@ func (c *Claims) inOtherCluster(ctx context.Context, dir string) (guest bool, er
 // model.OwnPrefix will do: a table of that name has its files there, and would stop the sweep of all
 // the tables beside it.
 func (c *Claims) isClusterPrefix(ctx context.Context, dir string) (bool, error) {
-	for _, name := range []string{discovery.ClaimKey, HeadKey} {
+	for _, name := range []string{layout.ClaimKey, layout.HeadKey} {
 		key := dir + "/" + name
 		found, _, err := c.store.List(ctx, key, "")
 		if err != nil || slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key }) {

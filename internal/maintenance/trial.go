@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // A trial asks whether another writer would get done what the leader does not. A follower rehearses the
@@ -84,7 +85,7 @@ type trials struct {
 	term  uint64
 	rests map[string]trialRest
 	// head is the last that was read.
-	head Head
+	head layout.Head
 }
 
 type trialRest struct {
@@ -144,7 +145,7 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 	r := w.newRehearsal()
 	if u.job == nil {
 		reading, cancel := r.Runtime.WithTimeout(ctx, stallAfter)
-		w.trials.head, _, _ = ReadHead(reading, w.head) // If that fails, so does the rehearsal.
+		w.trials.head, _, _ = layout.ReadHead(reading, w.head) // If that fails, so does the rehearsal.
 		if cancel(); gateIsOpen(w.trials.head, r.Replica.View()) {
 			return got, 0
 		}
@@ -255,7 +256,7 @@ func (t tally) fit() float64 {
 }
 
 // gateIsOpen reports whether a head is the leader's, and names each job that has had time to pass.
-func gateIsOpen(head Head, view *state.View) bool {
+func gateIsOpen(head layout.Head, view *state.View) bool {
 	return head.Epoch == view.Roster().Epoch && head.Term == view.Position().Term &&
 		!slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
 			return job.Kind != jobs.Compaction && job.Index > head.Index && settled(view, job)

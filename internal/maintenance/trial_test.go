@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -91,7 +92,7 @@ var faults = []fault{
 	{"probe denied", "probe", aRollup, always(unprobed, onWrite("_keelson/probe", denied))},
 	{"bucket hangs", "gate", aRollup, always(onBucket(hang))},
 	{"bucket throttles", "gate", aRollup, always(onBucket(failWith(bucket.ErrThrottled)))},
-	{"head read-only", "gate", aRollup, always(onWrite(HeadKey, denied))},
+	{"head read-only", "gate", aRollup, always(onWrite(layout.HeadKey, denied))},
 	{"seal denied", "seal", anInterruptedRollup, always(onWrite("data", denied))},
 	{"seal hangs", "seal", anInterruptedRollup, always(onWrite("data", hang))},
 	{"upload denied", "denied", aRollup, always(onWrite("data", denied))},
@@ -247,7 +248,7 @@ func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 		old := c.elect()
 		time.Sleep(time.Second)
 		old.stop()
-		c.check(c.store.Delete(c.ctx, []string{HeadKey}))
+		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
 		c.dueWindow()
 	}, aRollup.done}
 	misplaced := func(*cluster) option { return using(misplacing{}) }
@@ -281,7 +282,7 @@ func (misplacing) Rollup(context.Context, model.Objects, model.RollupTask) (mode
 }
 
 func TestTheEndOfASharedFaultMovesNothing(t *testing.T) {
-	for _, prefix := range []string{"range data", "get " + HeadKey} {
+	for _, prefix := range []string{"range data", "get " + layout.HeadKey} {
 		for lasts := 3 * time.Second; lasts < 20*time.Second; lasts += 1700 * time.Millisecond {
 			t.Run(fmt.Sprint(prefix, " for ", lasts), func(t *testing.T) {
 				scenario(t, func(c *cluster) {
@@ -301,7 +302,7 @@ func TestTheEndOfASharedFaultMovesNothing(t *testing.T) {
 }
 
 func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
-	for _, calls := range []string{"", "range data", "swap " + HeadKey} {
+	for _, calls := range []string{"", "range data", "swap " + layout.HeadKey} {
 		for _, share := range []float64{0.5, 0.7, 0.9} {
 			t.Run(fmt.Sprint(share, " of ", calls), func(t *testing.T) {
 				scenario(t, func(c *cluster) {
@@ -545,7 +546,7 @@ func TestALeaderThatCannotMaintainGivesWayOnASlowBucket(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		slow := latency(900 * time.Millisecond)
-		w, _ := c.newWriters(always(slow, onWrite(HeadKey, denied))(c), slow, slow)
+		w, _ := c.newWriters(always(slow, onWrite(layout.HeadKey, denied))(c), slow, slow)
 		c.until("the rollup", 30*time.Second, func() bool { return aRollup.done(c) })
 		time.Sleep(time.Minute)
 		c.equal("moves", w.moved(), 1)

@@ -8,24 +8,20 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // A restored state may be about to delete objects whose rows are to be taken back. The restore lists those, a key
 // to a line. While the sweep is held they are spared as orphans are, and once it is released it finds them.
-
-func wantedKey(epoch uint64) string {
-	return fmt.Sprintf("%srestores/%d.wanted", model.OwnPrefix, epoch)
-}
 
 // WriteWanted is for the restore that begins an epoch.
 func WriteWanted(ctx context.Context, store bucket.Store, epoch uint64, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	_, etag, _ := store.Get(ctx, wantedKey(epoch)) // A restore that was broken off may have left one.
-	if _, err := bucket.Replace(ctx, store, wantedKey(epoch), []byte(strings.Join(keys, "\n")), etag); err != nil {
-		return fmt.Errorf("write %s: %w", wantedKey(epoch), err)
+	_, etag, _ := store.Get(ctx, layout.WantedKey(epoch)) // A restore that was broken off may have left one.
+	if _, err := bucket.Replace(ctx, store, layout.WantedKey(epoch), []byte(strings.Join(keys, "\n")), etag); err != nil {
+		return fmt.Errorf("write %s: %w", layout.WantedKey(epoch), err)
 	}
 	return nil
 }
@@ -37,7 +33,7 @@ func (l *leader) wantedKeys(ctx context.Context, view *state.View) (map[string]b
 	} else if l.wanted == nil {
 		ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
 		defer cancel()
-		key := wantedKey(view.Roster().Epoch)
+		key := layout.WantedKey(view.Roster().Epoch)
 		body, _, err := l.Bucket.Get(ctx, key)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return nil, fmt.Errorf("read %s: %w", key, err)

@@ -10,9 +10,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
@@ -71,7 +71,7 @@ func (n *Node) checkTraces(ctx context.Context, own discovery.Cluster) (reached 
 func checkLatest(own discovery.Cluster, traces []discovery.Cluster) error {
 	for _, other := range traces {
 		if other.Ends(own) || !slices.ContainsFunc(traces, func(c discovery.Cluster) bool { return c.ID == own.ID }) {
-			return fmt.Errorf("this directory belongs to cluster %v, but %s is lost and the bucket holds objects of cluster %v", own, discovery.ClaimKey, other)
+			return fmt.Errorf("this directory belongs to cluster %v, but %s is lost and the bucket holds objects of cluster %v", own, layout.ClaimKey, other)
 		}
 	}
 	return nil
@@ -83,7 +83,7 @@ func (n *Node) checkVacant(ctx context.Context) error {
 	traces, err := n.traces(ctx)
 	if err == nil && len(traces) > 0 {
 		return fmt.Errorf("%s is lost, but the bucket holds objects of cluster %s; its leader puts the claim back, "+
-			"and if it has no writers left, `keelson restore` does", discovery.ClaimKey, traces[0].ID)
+			"and if it has no writers left, `keelson restore` does", layout.ClaimKey, traces[0].ID)
 	}
 	return err
 }
@@ -104,10 +104,10 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 	for _, l := range ledgers {
 		clusters = append(clusters, l.Cluster)
 	}
-	switch head, _, err := maintenance.ReadHead(ctx, n.cfg.Bucket); {
+	switch head, _, err := layout.ReadHead(ctx, n.cfg.Bucket); {
 	case err == nil:
 		clusters = append(clusters, discovery.Cluster{ID: head.Cluster, Epoch: head.Epoch})
-	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, maintenance.ErrHeadDamaged):
+	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, layout.ErrHeadDamaged):
 		return nil, err
 	}
 	switch manifest, err := checkpoint.Newest(ctx, n.cfg.Bucket, checkpoint.AnyEpoch); {
@@ -154,9 +154,9 @@ func (w *writer) checkOwnBucket(ctx context.Context) error {
 		err = checkLatest(w.cluster, traces)
 	}
 	if err != nil {
-		w.cfg.Logger.Error(discovery.ClaimKey+" is lost, and cannot be put back", "error", err)
+		w.cfg.Logger.Error(layout.ClaimKey+" is lost, and cannot be put back", "error", err)
 		return err
 	}
-	w.cfg.Logger.Warn(discovery.ClaimKey + " is lost; putting it back")
+	w.cfg.Logger.Warn(layout.ClaimKey + " is lost; putting it back")
 	return nil
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,7 +19,7 @@ import (
 // An older copy of the bucket has the claim too, so in a new place the writer must also have compared its witness.
 
 var (
-	errEpochUnseen  = errors.New("cannot read " + discovery.ClaimKey)
+	errEpochUnseen  = errors.New("cannot read " + layout.ClaimKey)
 	errNotWitnessed = errors.New("this process has yet to store its witness")
 )
 
@@ -57,8 +57,8 @@ func (n *Node) seeEpoch(ctx context.Context, id identity) error {
 // checkHead fails while a restore is ending the epoch. It replaces the head first and the claim last, and in
 // between it no longer looks whether the cluster saves.
 func (n *Node) checkHead(ctx context.Context, id identity) error {
-	switch head, _, err := maintenance.ReadHead(ctx, n.records); {
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, maintenance.ErrHeadDamaged):
+	switch head, _, err := layout.ReadHead(ctx, n.records); {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, layout.ErrHeadDamaged):
 		return nil
 	case err == nil && (discovery.Cluster{ID: head.Cluster, Epoch: head.Epoch}).Ends(id.Cluster):
 		return fmt.Errorf("a restore has begun epoch %d", head.Epoch)

@@ -14,14 +14,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -150,15 +149,15 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c := newSettledCluster(t)
 	backup := c.backUp()
 	c.stopAll()
-	claim, _, err := c.bucket.Get(c.Context(), discovery.ClaimKey)
+	claim, _, err := c.bucket.Get(c.Context(), layout.ClaimKey)
 	c.must(err)
 	c.restore(backup, 0)
-	restored, _, err := c.bucket.Get(c.Context(), discovery.ClaimKey)
+	restored, _, err := c.bucket.Get(c.Context(), layout.ClaimKey)
 	c.must(err)
-	c.put(discovery.ClaimKey, claim) // A restore writes it last.
+	c.put(layout.ClaimKey, claim) // A restore writes it last.
 	c.startWriters(threeWriters...)
 	c.checkNoCommit()
-	c.put(discovery.ClaimKey, restored)
+	c.put(layout.ClaimKey, restored)
 	c.awaitRestored()
 	c.checkSaved()
 }
@@ -396,7 +395,7 @@ func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
 			return err == nil
 		},
 		"maintenance": func(moved *cluster, head string) bool {
-			_, etag, _ := maintenance.ReadHead(moved.Context(), moved.bucket)
+			_, etag, _ := layout.ReadHead(moved.Context(), moved.bucket)
 			return etag != head
 		},
 	} {
@@ -404,7 +403,7 @@ func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
 			c := newSettledCluster(t)
 			c.stopAll()
 			moved := c.copyBucket()
-			_, head, _ := maintenance.ReadHead(t.Context(), moved.bucket)
+			_, head, _ := layout.ReadHead(t.Context(), moved.bucket)
 			witnessed := func() (indexes []string) {
 				for _, name := range threeWriters {
 					identity, err := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
@@ -435,7 +434,7 @@ func TestAWriterThatRestartsAfterRecordingAMoveAloneLandsNoMaintenance(t *testin
 	moved := c.copyBucket()
 	moved.sockets = c.sockets
 	headTag := func() string {
-		_, etag, err := maintenance.ReadHead(t.Context(), moved.bucket)
+		_, etag, err := layout.ReadHead(t.Context(), moved.bucket)
 		if !errors.Is(err, bucket.ErrNotFound) {
 			c.must(err)
 		}
@@ -495,7 +494,7 @@ type pairingStore struct {
 func (s pairingStore) Get(ctx context.Context, key string) ([]byte, string, error) {
 	if strings.HasPrefix(key, "_keelson/writers/") {
 		s.ask()
-	} else if key == discovery.ClaimKey {
+	} else if key == layout.ClaimKey {
 		select {
 		case <-s.asked:
 		case <-ctx.Done():

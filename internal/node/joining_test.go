@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -139,10 +140,10 @@ func TestAStoppedClusterMovesToACopyOfItsBucket(t *testing.T) {
 
 func TestALostClaimFoundsNoSecondClusterAndIsPutBack(t *testing.T) {
 	for name, lose := range map[string]func(*cluster){
-		"deleted":     func(c *cluster) { c.must(c.bucket.Delete(c.Context(), []string{discovery.ClaimKey})) },
-		"overwritten": func(c *cluster) { c.put(discovery.ClaimKey, []byte("notes")) },
+		"deleted":     func(c *cluster) { c.must(c.bucket.Delete(c.Context(), []string{layout.ClaimKey})) },
+		"overwritten": func(c *cluster) { c.put(layout.ClaimKey, []byte("notes")) },
 		"with the witnesses and the ledger": func(c *cluster) {
-			c.must(c.bucket.Delete(c.Context(), append(append(c.keys("_keelson/writers/"), c.keys("_keelson/ledger/")...), discovery.ClaimKey)))
+			c.must(c.bucket.Delete(c.Context(), append(append(c.keys("_keelson/writers/"), c.keys("_keelson/ledger/")...), layout.ClaimKey)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -185,11 +185,11 @@ func (p *past) standingHolds() []*logpb.Hold {
 // learnEnd goes by the head, which a leader swaps before it deletes.
 func (r *Restore) learnEnd(ctx context.Context) error {
 	r.past.ended = time.Now()
-	for o, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
+	for o, err := range bucket.Objects(ctx, r.store, layout.HeadKey) {
 		if err != nil {
 			return err
 		}
-		if o.Key == maintenance.HeadKey {
+		if o.Key == layout.HeadKey {
 			r.past.ended = o.Modified.Add(time.Second) // The bucket counts whole seconds.
 		}
 	}
@@ -201,7 +201,7 @@ func isGone(err error) bool {
 }
 
 // isFork reports whether a state has halted, or would at a gate with some head.
-func isFork(view *state.View, head maintenance.Head) bool {
+func isFork(view *state.View, head layout.Head) bool {
 	return view.Jobs().Halt() != "" ||
 		head.Epoch == view.Roster().Epoch && head.Index <= view.Position().Index && !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index)
 }

@@ -8,14 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -209,14 +208,14 @@ func TestAForkThatHasNotHaltedIsKnownToEveryAttempt(t *testing.T) {
 	rolledBack := r.backUp(t)
 	saved := r.save(t, firstHour)
 	r.checkpoint(t)
-	head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
+	head, etag, _ := layout.ReadHead(t.Context(), r.store)
 	head.Index = r.State.Position().Index
-	must(maintenance.WriteHead(t.Context(), r.store, head, etag))
+	must(layout.WriteHead(t.Context(), r.store, head, etag))
 	r.State, r.Term = rolledBack, r.Term+1000
 	for range 100 {
 		r.Pass(time.Second)
 	}
-	if must(recovery.Survey(t.Context(), dying{r.store, discovery.ClaimKey, false}, r.backUp(t), recovery.Watch{})).Apply(t.Context(), 0) == nil {
+	if must(recovery.Survey(t.Context(), dying{r.store, layout.ClaimKey, false}, r.backUp(t), recovery.Watch{})).Apply(t.Context(), 0) == nil {
 		t.Fatal("the first attempt did not fail")
 	}
 	for attempt := range 2 {

@@ -15,17 +15,16 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // The log of a cluster below level 3 cannot hold a backup's objects, yet a backup from just before the
 // finish is the way back from an upgrade. Its hold therefore waits in the bucket, as a note.
 
-func notePrefix(epoch uint64) string { return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, epoch) }
-
 // noteKey keeps the hold of a history that has ended from the third release, which would take it for one of its own.
 func noteKey(epoch uint64, hold *logpb.Hold) string {
-	key := notePrefix(epoch) + model.ID(hold.Id).String()
+	key := layout.BackupPrefix(epoch) + model.ID(hold.Id).String()
 	if hold.Lost {
 		key += ".lost"
 	}
@@ -80,7 +79,7 @@ func isLate(hold *logpb.Hold, view *state.View) bool {
 
 // listNotes returns the keys of an epoch's notes, newest first.
 func listNotes(ctx context.Context, store bucket.Store, epoch uint64) (keys []string, err error) {
-	for note, err := range bucket.Objects(ctx, store, notePrefix(epoch)) {
+	for note, err := range bucket.Objects(ctx, store, layout.BackupPrefix(epoch)) {
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // progress holds a mark for each object of the agenda, and is kept beside the report. By a later run, the rows that were
@@ -81,7 +82,7 @@ func (r *Report) notBack(objects []Object, marks []byte) (ranges []Range) {
 	return ranges
 }
 
-func progressKey(report *Report) string { return ReportKey(report.Start.Epoch) + ".taken" }
+func progressKey(report *Report) string { return layout.ReportKey(report.Start.Epoch) + ".taken" }
 
 // readProgress takes an object that is absent, or is none of Keelson's, for no progress.
 func readProgress(ctx context.Context, store bucket.Store, report *Report, objects int) (p progress, etag string, _ error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // A receipt is a copy of an order that a restore must not lose. It is put into the bucket once the order is saved and
@@ -35,12 +35,11 @@ func WantsReceipt(order *logpb.Order) bool {
 }
 
 func receiptPrefix(view *state.View) string {
-	return model.OwnPrefix + "orders/" + view.Roster().Cluster + "/"
+	return layout.OrderPrefix(view.Roster().Cluster)
 }
 
-// receiptKey has the time too, since disks that are rolled back use an index twice.
 func receiptKey(view *state.View, order *logpb.Order) string {
-	return fmt.Sprintf("%s%020d-%d", receiptPrefix(view), order.Index, order.At)
+	return layout.OrderKey(view.Roster().Cluster, order.Index, order.At)
 }
 
 // LeaveReceipt is for the order that a view has applied at an index. It is safe to repeat.

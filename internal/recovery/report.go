@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -194,14 +195,11 @@ func (o Object) isUnsaved() bool { return o.Fate == NeverSaved && !o.Overdue }
 
 func byID(a, b Object) int { return a.id().Compare(b.id()) }
 
-// ReportKey returns where a restore leaves its report.
-func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
-
 var errNoReport = errors.New("it is no report of that restore")
 
 // readReport returns the report of the restore that began an epoch, bucket.ErrNotFound or errNoReport.
 func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report, error) {
-	key, report := ReportKey(epoch), new(Report)
+	key, report := layout.ReportKey(epoch), new(Report)
 	body, _, err := store.Get(ctx, key)
 	if err == nil && (json.Unmarshal(body, report) != nil || report.Start.Epoch != epoch) {
 		err = errNoReport

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -53,8 +54,8 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 		return err
 	}
 	epoch := state.Epoch{Number: r.Start.Epoch, Position: model.Position{Index: r.Start.Index, Term: r.Start.Term}, Nonce: rand.Uint64()}
-	head := maintenance.Head{Cluster: r.Cluster, Epoch: epoch.Number, Term: epoch.Term, Nonce: epoch.Nonce, Index: epoch.Index, Node: "restore"}
-	_, err := maintenance.WriteHead(ctx, r.store, head, r.found.headETag)
+	head := layout.Head{Cluster: r.Cluster, Epoch: epoch.Number, Term: epoch.Term, Nonce: epoch.Nonce, Index: epoch.Index, Node: "restore"}
+	_, err := layout.WriteHead(ctx, r.store, head, r.found.headETag)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 		}
 	}
 	if err := discovery.Replace(ctx, r.store, claim, r.found.claimETag); err != nil {
-		return fmt.Errorf("write %s: %w", discovery.ClaimKey, err)
+		return fmt.Errorf("write %s: %w", layout.ClaimKey, err)
 	}
 	r.tidy(ctx)
 	return nil
@@ -204,7 +205,7 @@ func (r *Restore) writeReport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.overwrite(ctx, ReportKey(r.Start.Epoch), body)
+	return r.overwrite(ctx, layout.ReportKey(r.Start.Epoch), body)
 }
 
 func (r *Restore) overwrite(ctx context.Context, key string, body []byte) error {

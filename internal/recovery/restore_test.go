@@ -11,12 +11,12 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,7 +57,7 @@ func newRuinAt(t *testing.T, at level.Level) ruin {
 		must(r.store.Create(t.Context(), key, []byte("rows")))
 	}
 	must(discovery.Stake(t.Context(), r.store, discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1}, func() error { return nil }))
-	must(maintenance.WriteHead(t.Context(), r.store, maintenance.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
+	must(layout.WriteHead(t.Context(), r.store, layout.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
 	return r
 }
 
@@ -81,7 +81,7 @@ func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 
 	r.State, r.Term, r.Now = r.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
 	view := r.State.View()
-	head, _, _ := maintenance.ReadHead(t.Context(), r.store)
+	head, _, _ := layout.ReadHead(t.Context(), r.store)
 	if at := view.Position(); at.Index <= 5000 || at.Term <= 9 || head.Epoch != 2 || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
 		t.Errorf("the state is at %+v, and the head at %+v", at, head)
 	}
@@ -103,9 +103,9 @@ func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 func TestRestoreYieldsToAClusterThatWorks(t *testing.T) {
 	r := newRuin(t)
 	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
-	head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
+	head, etag, _ := layout.ReadHead(t.Context(), r.store)
 	head.Attempt++
-	must(maintenance.WriteHead(t.Context(), r.store, head, etag))
+	must(layout.WriteHead(t.Context(), r.store, head, etag))
 	if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) || must(discovery.ReadClaim(t.Context(), r.store)).Epoch != 1 {
 		t.Fatalf("got %v", err)
 	}
@@ -149,7 +149,7 @@ func (d dying) Swap(ctx context.Context, key string, body []byte, etag string) (
 }
 
 func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
-	for _, prefix := range []string{maintenance.HeadKey, "_keelson/checkpoints/packs", "_keelson/checkpoints/seeds", "_keelson/restores", discovery.ClaimKey} {
+	for _, prefix := range []string{layout.HeadKey, "_keelson/checkpoints/packs", "_keelson/checkpoints/seeds", "_keelson/restores", layout.ClaimKey} {
 		for _, applies := range []bool{false, true} {
 			r := newRuin(t)
 			if must(recovery.Survey(t.Context(), dying{r.store, prefix, applies}, r.State, recovery.Watch{})).Apply(t.Context(), 0) == nil {
@@ -157,7 +157,7 @@ func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
 			}
 			again := must(recovery.Survey(t.Context(), r.store, newRuin(t).State, recovery.Watch{}))
 			check(t, again.Apply(t.Context(), 0))
-			head, _, _ := maintenance.ReadHead(t.Context(), r.store)
+			head, _, _ := layout.ReadHead(t.Context(), r.store)
 			if view := r.restored(t).View(); view.Roster().Epoch != head.Epoch || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
 				t.Errorf("after a failure at %s: epoch %d, and the head %+v", prefix, view.Roster().Epoch, head)
 			}
@@ -181,7 +181,7 @@ func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 
 func TestRestoreYieldsToAClusterThatHasOnlyLostItsClaim(t *testing.T) {
 	r := newRuin(t)
-	check(t, r.store.Delete(t.Context(), []string{discovery.ClaimKey}))
+	check(t, r.store.Delete(t.Context(), []string{layout.ClaimKey}))
 	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
 	keeper := discovery.NewKeeper(r.store, discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1})
 	check(t, keeper.Raise(t.Context(), discovery.Progress{Term: 9, Commit: model.Position{Index: 5001, Term: 9}}))
@@ -193,7 +193,7 @@ func TestRestoreYieldsToAClusterThatHasOnlyLostItsClaim(t *testing.T) {
 func TestRestoreReplacesForeignObjectsAtItsKeys(t *testing.T) {
 	for _, body := range []string{"", "notes", "{}"} {
 		r := newRuin(t)
-		keys := []string{discovery.ClaimKey, maintenance.HeadKey, recovery.ReportKey(2), "_keelson/ledger/test/1"}
+		keys := []string{layout.ClaimKey, layout.HeadKey, layout.ReportKey(2), "_keelson/ledger/test/1"}
 		check(t, r.store.Delete(t.Context(), keys))
 		for _, key := range keys {
 			must(r.store.Create(t.Context(), key, []byte(body)))

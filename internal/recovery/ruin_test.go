@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -123,7 +124,7 @@ func (r ruin) leaveReceipt(t *testing.T, index uint64) {
 }
 
 func (r ruin) rewriteReport(t *testing.T, report recovery.Report) {
-	key := recovery.ReportKey(report.Start.Epoch)
+	key := layout.ReportKey(report.Start.Epoch)
 	_, etag, _ := r.store.Get(t.Context(), key)
 	must(bucket.Replace(t.Context(), r.store, key, must(json.Marshal(report)), etag))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -138,7 +139,7 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 	}
 	t.report, err = readReport(ctx, store, view.Roster().Epoch)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, model.Refuse(model.NotFound, "the bucket has no %s, so no restore began this epoch", ReportKey(view.Roster().Epoch))
+		return nil, model.Refuse(model.NotFound, "the bucket has no %s, so no restore began this epoch", layout.ReportKey(view.Roster().Epoch))
 	}
 	if err != nil {
 		return nil, err

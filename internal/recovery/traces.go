@@ -7,15 +7,15 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // traces is what the old cluster has left in the bucket. An ETag is empty for an absent object.
 type traces struct {
 	claim               discovery.Claim
-	head                maintenance.Head
+	head                layout.Head
 	claimETag, headETag string
 	witnesses           []discovery.Witness
 	ledgers             []discovery.Cluster
@@ -31,8 +31,8 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 	if t.claim, t.claimETag, err = discovery.ReadClaimToReplace(ctx, store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return t, err
 	}
-	t.head, t.headETag, err = maintenance.ReadHead(ctx, store)
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, maintenance.ErrHeadDamaged) {
+	t.head, t.headETag, err = layout.ReadHead(ctx, store)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, layout.ErrHeadDamaged) {
 		return t, err
 	}
 	t.cluster = cmp.Or(t.claim.ID, t.head.Cluster)

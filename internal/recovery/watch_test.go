@@ -12,9 +12,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // In each case the witness stands still, as it does when a writer cannot write it.
@@ -60,9 +60,9 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 			check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
 			if tc.checkpoint {
 				time.AfterFunc(31*time.Second, func() {
-					head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
+					head, etag, _ := layout.ReadHead(t.Context(), r.store)
 					head.Attempt++
-					must(maintenance.WriteHead(t.Context(), r.store, head, etag))
+					must(layout.WriteHead(t.Context(), r.store, head, etag))
 				})
 			}
 			watch, began := recovery.NewWatch(here), time.Now()
@@ -125,7 +125,7 @@ type beforeTheHead struct {
 }
 
 func (b beforeTheHead) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
-	if key == maintenance.HeadKey {
+	if key == layout.HeadKey {
 		b.do()
 	}
 	return b.Store.Swap(ctx, key, body, etag)

@@ -14,13 +14,12 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 const (
 	// version is the format of every object but the claim, whose version is the cluster's level.
 	version = 1
-	// ClaimKey is written by the founder, and again by a restore, when the level rises, or if it is lost.
-	ClaimKey = "_keelson/cluster"
 	// longGone is the founder in a claim that was put back. No directory has that id, so none founds again.
 	longGone = math.MaxUint64
 	// maxObjectBytes is more than any witness or ledger takes. A larger object in a listing is not read.
@@ -87,9 +86,9 @@ func Stake(ctx context.Context, store bucket.Store, claim Claim, vacant func() e
 
 // ReadClaimToReplace is ReadClaim with the ETag that Replace needs, also after bucket.ErrNotFound.
 func ReadClaimToReplace(ctx context.Context, store bucket.Store) (Claim, string, error) {
-	stored, etag, err := readUpTo[Claim](ctx, store, ClaimKey, int(level.Newest))
+	stored, etag, err := readUpTo[Claim](ctx, store, layout.ClaimKey, int(level.Newest))
 	if err == nil && (stored.Value.ID == "" || stored.Value.Epoch == 0) {
-		return Claim{}, etag, errForeign(ClaimKey)
+		return Claim{}, etag, errForeign(layout.ClaimKey)
 	}
 	stored.Value.Level = level.Level(stored.Version)
 	return stored.Value, etag, err
@@ -97,7 +96,7 @@ func ReadClaimToReplace(ctx context.Context, store bucket.Store) (Claim, string,
 
 // Replace writes the claim if the stored one has the ETag, or with none if it is absent.
 func Replace(ctx context.Context, store bucket.Store, claim Claim, etag string) error {
-	_, err := versioned[Claim]{int(max(claim.Level, level.One)), claim}.write(ctx, store, ClaimKey, etag)
+	_, err := versioned[Claim]{int(max(claim.Level, level.One)), claim}.write(ctx, store, layout.ClaimKey, etag)
 	return err
 }
 

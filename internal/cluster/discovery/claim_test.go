@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func vacant() error { return nil }
@@ -39,7 +40,7 @@ func TestAClaimThatIsPutBackMakesNobodyAFounder(t *testing.T) {
 	occupied := func() error { return errTraces }
 	for _, body := range []string{"", "notes", "[]", "{}", `{"version":1}`, `{"version":1,"value":7}`} {
 		store, own := bucket.NewMemory(time.Now), discovery.Claim{Cluster: ours, Level: level.Two}
-		if _, err := store.Create(t.Context(), discovery.ClaimKey, []byte(body)); err != nil {
+		if _, err := store.Create(t.Context(), layout.ClaimKey, []byte(body)); err != nil {
 			t.Fatal(err)
 		}
 		joiner := discovery.Claim{Cluster: discovery.Cluster{ID: "second", Epoch: 1}, Founder: 7}

@@ -11,9 +11,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -95,11 +95,11 @@ func TestNoFlippedBitMakesARecordSayAnotherThing(t *testing.T) {
 		},
 		"head": {
 			func(s bucket.Store) error {
-				_, err := maintenance.WriteHead(ctx, s, maintenance.Head{Cluster: "c", Epoch: 1, Term: 2}, "")
+				_, err := layout.WriteHead(ctx, s, layout.Head{Cluster: "c", Epoch: 1, Term: 2}, "")
 				return err
 			},
 			func(s bucket.Store) any {
-				if head, _, err := maintenance.ReadHead(ctx, s); !errors.Is(err, maintenance.ErrHeadDamaged) {
+				if head, _, err := layout.ReadHead(ctx, s); !errors.Is(err, layout.ErrHeadDamaged) {
 					return head
 				}
 				return nil

@@ -13,22 +13,19 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 const (
-	ledgerPrefix = bucket.LedgerPrefix
 	// The ledger is tried every trialInterval.
 	trialInterval = 4 * time.Second
 )
 
-// ledgerKey differs for each epoch, so that no writer from before a restore can touch the new one.
-func ledgerKey(cluster Cluster) string {
-	return fmt.Sprintf("%s%s/%d", ledgerPrefix, cluster.ID, cluster.Epoch)
-}
+func ledgerKey(cluster Cluster) string { return layout.LedgerKey(cluster.ID, cluster.Epoch) }
 
 // ledgerOwner undoes ledgerKey.
 func ledgerOwner(key string) (cluster Cluster, ok bool) {
-	id, epoch, _ := strings.Cut(strings.TrimPrefix(key, ledgerPrefix), "/")
+	id, epoch, _ := strings.Cut(strings.TrimPrefix(key, layout.LedgerPrefix), "/")
 	number, err := strconv.ParseUint(epoch, 10, 64)
 	cluster = Cluster{id, number}
 	return cluster, err == nil && ledgerKey(cluster) == key
@@ -42,7 +39,7 @@ type EpochLedger struct {
 
 // AllLedgers returns the ledgers of every cluster and epoch.
 func AllLedgers(ctx context.Context, store bucket.Store) (ledgers []EpochLedger, err error) {
-	keys, err := listOwn(ctx, store, ledgerPrefix, func(key string) bool { _, ok := ledgerOwner(key); return ok })
+	keys, err := listOwn(ctx, store, layout.LedgerPrefix, func(key string) bool { _, ok := ledgerOwner(key); return ok })
 	for _, key := range keys {
 		cluster, _ := ledgerOwner(key)
 		stored, err := ReadLedger(ctx, store, cluster)
@@ -98,7 +95,7 @@ func WriteLedger(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, writer string, members func() roster.Roster) {
 	bucket.KeepOffering(ctx, runtime, store, func() (string, time.Duration) {
 		if r := members(); len(r.Writers()) > 1 {
-			return ledgerPrefix + r.Cluster + "/" + writer, trialInterval
+			return layout.LedgerPrefix + r.Cluster + "/" + writer, trialInterval
 		}
 		return "", 0
 	})
@@ -107,7 +104,7 @@ func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket
 // Try shows whether this writer could raise its witness, and changes nothing. It names another key, since
 // some stores take only one write of a key in a second.
 func (k *Keeper) Try(ctx context.Context) error {
-	return bucket.Offer(ctx, k.store, witnessKey(k.own.Writer)+bucket.TrialSuffix, []byte("{}"))
+	return bucket.Offer(ctx, k.store, layout.WitnessKey(k.own.Writer)+bucket.TrialSuffix, []byte("{}"))
 }
 
 // ReadRecords reads the ledger and the witnesses, for a writer that has restarted.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,7 +45,7 @@ func (t *Tenure) Renew(ctx context.Context, progress Progress, now time.Time) er
 // Watch is Renew for a process that lacks saved changes. That one can never lead, so it leaves the lease to one that
 // holds them, and stops once that shows itself.
 func (t *Tenure) Watch(ctx context.Context, now time.Time) error {
-	stored, _, err := readOwn[Witness](ctx, t.store, witnessKey(t.own.Writer))
+	stored, _, err := readOwn[Witness](ctx, t.store, layout.WitnessKey(t.own.Writer))
 	if err == nil && stored.Cluster == t.own.Cluster && stored.Boot != t.own.Boot {
 		_, err = t.mayReplace(stored, now)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,10 +12,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-const witnessPrefix = "_keelson/writers/"
 
 // readWidth is how many witnesses are read at once.
 const readWidth = 16
@@ -49,14 +47,12 @@ func (w Witness) Member() roster.Member {
 	return roster.Member{ID: w.Writer, Name: w.Name, Role: model.Writer, Address: w.Address}
 }
 
-func witnessKey(id uint64) string { return fmt.Sprintf("%s%016x", witnessPrefix, id) }
-
 // Witnesses returns the witnesses of a cluster. Those of the writers that are expected are read beside
 // the listing, which saves a round trip if there are no others.
 func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster, expected ...roster.Member) ([]Witness, error) {
 	var keys []string
 	for _, m := range expected {
-		keys = append(keys, witnessKey(m.ID))
+		keys = append(keys, layout.WitnessKey(m.ID))
 	}
 	var early []Witness
 	var earlyErr error
@@ -70,13 +66,13 @@ func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store,
 
 // ReadWitness returns a writer's witness, which is zero if it has none.
 func ReadWitness(ctx context.Context, store bucket.Store, writer uint64) (Witness, error) {
-	witness, _, err := readOwn[Witness](ctx, store, witnessKey(writer))
+	witness, _, err := readOwn[Witness](ctx, store, layout.WitnessKey(writer))
 	return witness, err
 }
 
 // Witnessed returns the index that a writer's witness names, which is zero if it has none or that is damaged.
 func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (index uint64, damaged bool, err error) {
-	witness, etag, err := readOwn[Witness](ctx, store, witnessKey(writer))
+	witness, etag, err := readOwn[Witness](ctx, store, layout.WitnessKey(writer))
 	return witness.Commit.Index, etag != "" && witness.ID == "", err
 }
 
@@ -90,9 +86,9 @@ func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Sto
 }
 
 func listWitnesses(ctx context.Context, store bucket.Store) (keys []string, err error) {
-	return listOwn(ctx, store, witnessPrefix, func(key string) bool {
-		id, err := strconv.ParseUint(strings.TrimPrefix(key, witnessPrefix), 16, 64)
-		return err == nil && witnessKey(id) == key
+	return listOwn(ctx, store, layout.WitnessPrefix, func(key string) bool {
+		id, err := strconv.ParseUint(strings.TrimPrefix(key, layout.WitnessPrefix), 16, 64)
+		return err == nil && layout.WitnessKey(id) == key
 	})
 }
 
@@ -106,7 +102,7 @@ func readWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.St
 			return nil, err
 		}
 		for i, w := range found {
-			if w.ID != "" && witnessKey(w.Writer) == keys[i] {
+			if w.ID != "" && layout.WitnessKey(w.Writer) == keys[i] {
 				witnesses = append(witnesses, w)
 			}
 		}
@@ -118,7 +114,7 @@ func readWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.St
 func Dismiss(ctx context.Context, store bucket.Store, retired []roster.Retired) error {
 	keys := make([]string, len(retired))
 	for i, r := range retired {
-		keys[i] = witnessKey(r.ID)
+		keys[i] = layout.WitnessKey(r.ID)
 	}
 	return store.Delete(ctx, keys)
 }
@@ -148,7 +144,7 @@ func (k *Keeper) Raise(ctx context.Context, now Progress) error {
 
 // raise asks before it replaces the witness of another process.
 func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witness) (bool, error)) error {
-	key := witnessKey(k.own.Writer)
+	key := layout.WitnessKey(k.own.Writer)
 	if k.etag == "" {
 		stored, etag, err := readOwn[Witness](ctx, k.store, key)
 		if err != nil {

@@ -38,7 +38,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 		"Snapshots, checkpoints and backups": "internal/storage/snapshot/manifest.go",
 		"Commands":                           "internal/state/schema.go",
 		"`_keelson/writers/`":                "internal/cluster/discovery/claim.go",
-		"`_keelson/head`":                    "internal/maintenance/head.go",
+		"`_keelson/head`":                    "internal/storage/layout/head.go",
 		"The engine's Parquet files":         "engine/internal/parquetfile/schema.go",
 		"Between nodes, `keelson-peer`":      "internal/cluster/peer/handshake.go",
 		"The data of `keelson bucket`":       "internal/lab/s3server/disk/disk.go",

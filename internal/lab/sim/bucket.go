@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -150,7 +150,7 @@ func (b bucketClient) Create(ctx context.Context, key string, body []byte) (stri
 func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (string, error) {
 	if strings.HasPrefix(key, ledgerPrefix) {
 		b.p.c.reach(atLedgerWrite, b.p.node)
-	} else if key == maintenance.HeadKey {
+	} else if key == layout.HeadKey {
 		b.p.c.reach(atGate, b.p.node)
 	}
 	return b.write(ctx, key, body, old)

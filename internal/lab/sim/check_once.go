@@ -11,11 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -208,12 +208,12 @@ func (c *Cluster) visible(view *state.View, table string) []row {
 func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	d := &c.data
 	c.absorb(uint64(len(body)))
-	if c.Trace != nil && (err != nil || key == maintenance.HeadKey || key[0] != '_') {
+	if c.Trace != nil && (err != nil || key == layout.HeadKey || key[0] != '_') {
 		c.tracef(from.Name, "puts %d bytes at %s: %v", len(body), key, err)
 	}
-	var head maintenance.Head
+	var head layout.Head
 	switch reserved := d.reservedAt[key]; {
-	case key == maintenance.HeadKey && json.Unmarshal(body, &head) == nil:
+	case key == layout.HeadKey && json.Unmarshal(body, &head) == nil:
 		c.checkGate(from, head, err == nil)
 	case strings.HasPrefix(key, ledgerPrefix), strings.HasPrefix(key, witnessPrefix):
 		if err == nil {
@@ -237,7 +237,7 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	}
 }
 
-func (c *Cluster) checkGate(from *Node, head maintenance.Head, passed bool) {
+func (c *Cluster) checkGate(from *Node, head layout.Head, passed bool) {
 	term := head.Term
 	switch old := term < c.data.headTerm; {
 	case old && passed:
@@ -276,7 +276,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		switch buried, file := c.data.buried[key]; {
 		case view == nil:
 			c.violate(Once, "%s deleted %s before there was a cluster", from.Name, key)
-		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
+		case file && buried == 0, key == layout.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
 			c.violate(Once, "%s deleted %s, which is live", from.Name, key)
 		case file && time.Duration(buried)+c.Settings.WithDefaults().Grace > c.now:
 			c.violate(Once, "%s deleted %s within its grace", from.Name, key)

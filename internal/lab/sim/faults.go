@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -248,7 +248,7 @@ func denyWrites(s *scenario, n *Node) {
 		return
 	}
 	s.note(n.Name, "writes are denied")
-	n.denied = pick(s.Cluster, "_keelson/probe/", maintenance.HeadKey, sumsOf(keptTable))
+	n.denied = pick(s.Cluster, "_keelson/probe/", layout.HeadKey, sumsOf(keptTable))
 	s.undo(func() { n.denied = "" })
 	if n.Up() && s.chance(0.7) {
 		n.Crash()

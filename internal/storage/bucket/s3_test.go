@@ -13,11 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 var testKey = bucket.Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}
@@ -273,7 +272,7 @@ func TestAHugeObjectIsNotReadWholeForARecordOrARange(t *testing.T) {
 		_, _ = w.Write(huge)
 	})
 	for key, want := range map[string]int{
-		discovery.ClaimKey: 1 << 20, maintenance.HeadKey: 1 << 20, "_keelson/ledger/a": 1 << 20, "_keelson/checkpoints/packs/a": len(huge),
+		layout.ClaimKey: 1 << 20, layout.HeadKey: 1 << 20, "_keelson/ledger/a": 1 << 20, "_keelson/checkpoints/packs/a": len(huge),
 	} {
 		if body, etag, err := store.Get(t.Context(), key); len(body) != want || etag == "" || err != nil {
 			t.Errorf("%s: %d bytes, ETag %q, %v", key, len(body), etag, err)
