@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive/archivepb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// An object holds the format as one byte, an archivepb.Segment in one zstd frame, and 8 bytes of checksum.
+const (
+	format   = 1
+	sumBytes = 8
+	// maxDecoded leaves room for the largest entry, for the orders and for the framing of many small entries.
+	maxDecoded = 32 * MaxBytes
+)
+
+// ErrDamaged says that an object is not the segment that its key names.
+var ErrDamaged = errors.New("the segment is damaged")
+
+// The options are constant and valid, so neither constructor fails.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+		return encoder
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecoded))
+		return decoder
+	})
+)
+
+// checksum covers the key too, so that no segment passes for another, or for one of another epoch.
+func checksum(key string, content []byte) uint64 {
+	digest := xxhash.New()
+	_, _ = digest.WriteString(key) // A digest never fails.
+	_, _ = digest.Write(content)
+	return digest.Sum64()
+}
+
+// encode returns the object for a key, and sets the segment's cursor.
+func (s *Segment) encode(key string, created int64) ([]byte, error) {
+	after := s.After
+	stored := &archivepb.Segment{
+		After:   &archivepb.Cursor{Number: after.Number, Index: after.Last.Index, Term: after.Last.Term, Sum: after.Sum, Created: after.Created},
+		Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
+	}
+	if r := s.Resume; r != nil {
+		stored.Resume = &archivepb.Checkpoint{Key: r.Key, Index: r.Position.Index, Term: r.Position.Term}
+	}
+	entries := make([]archivepb.Entry, len(s.Entries))
+	for i, e := range s.Entries {
+		if want := s.Start().Index + 1 + uint64(i); e.Index != want {
+			return nil, fmt.Errorf("%s would have entry %d in place of %d", key, e.Index, want)
+		}
+		entries[i] = archivepb.Entry{Term: e.Term, Data: e.Data, Reconfigures: e.Reconfigures, Verdict: string(e.Verdict)}
+		stored.Entries[i] = &entries[i]
+	}
+	plain, err := proto.Marshal(stored)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s: %w", key, err)
+	}
+	content := compressor().EncodeAll(plain, []byte{format})
+	s.setCursor(checksum(key, content), created)
+	return binary.BigEndian.AppendUint64(content, s.Cursor.Sum), nil
+}
+
+func decode(key string, object []byte) (*Segment, error) {
+	end := len(object) - sumBytes
+	if end < 1 || binary.BigEndian.Uint64(object[end:]) != checksum(key, object[:end]) {
+		return nil, fmt.Errorf("%s: %w", key, ErrDamaged)
+	}
+	if object[0] != format {
+		return nil, fmt.Errorf("%s has format %d, and this build reads only format %d", key, object[0], format)
+	}
+	var stored archivepb.Segment
+	plain, err := decompressor().DecodeAll(object[1:end], nil)
+	if err == nil {
+		err = proto.Unmarshal(plain, &stored)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", key, ErrDamaged, err)
+	}
+	after := stored.GetAfter()
+	s := &Segment{
+		After: Cursor{Number: after.GetNumber(), Last: model.Position{Index: after.GetIndex(), Term: after.GetTerm()}, Sum: after.GetSum(), Created: after.GetCreated()},
+		Fence: stored.GetFence(), Orders: stored.GetOrders(), Hash: stored.GetHash(), Entries: make([]Entry, len(stored.GetEntries())),
+	}
+	if r := stored.GetResume(); r != nil {
+		s.Resume = &Checkpoint{Key: r.GetKey(), Position: model.Position{Index: r.GetIndex(), Term: r.GetTerm()}}
+	}
+	for i, e := range stored.GetEntries() {
+		s.Entries[i].Entry = state.Entry{Index: s.Start().Index + 1 + uint64(i), Term: e.GetTerm(), Data: e.GetData(), Reconfigures: e.GetReconfigures()}
+		s.Entries[i].Verdict = state.Verdict(e.GetVerdict())
+	}
+	s.setCursor(binary.BigEndian.Uint64(object[end:]), stored.GetCreated())
+	return s, nil
+}
