@@ -15,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
-	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -77,7 +77,7 @@ func (c Config) validate() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("the listen address %q is not HOST:PORT", c.Listen)
-	case c.Credentials == "" && !server.IsLoopback(host):
+	case c.Credentials == "" && !access.IsLoopback(host):
 		return fmt.Errorf("refusing to listen on %s without credentials: listen on 127.0.0.1, or make credentials with `keelson init`", c.Listen)
 	case c.Dir == "":
 		return errors.New("no data directory is given")

@@ -18,6 +18,8 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -25,7 +27,7 @@ import (
 func TestAWebPageCannotDriveALoopbackNode(t *testing.T) {
 	r := start(t)
 	commit := func(host string, header http.Header) *http.Request {
-		req := r.request(api.CatalogServiceCommitProcedure, strings.NewReader(protojson.Format(api.CommitRequestOf(adding("wind", 1)))))
+		req := r.request(api.CatalogServiceCommitProcedure, strings.NewReader(protojson.Format(api.CommitRequestOf(servertest.Adding("wind", 1)))))
 		req.Host = host
 		maps.Copy(req.Header, header)
 		return req
@@ -41,7 +43,7 @@ func TestAWebPageCannotDriveALoopbackNode(t *testing.T) {
 	} {
 		r.expect(http.DefaultClient, req, http.StatusForbidden, refusedDetail)
 	}
-	if n := r.solo.replica.View().Catalog().Len(); n != 0 {
+	if n := r.solo.Replica.View().Catalog().Len(); n != 0 {
 		t.Errorf("%d files were added", n)
 	}
 	for _, host := range []string{"LocalHost:7401", "127.0.0.1:7401", "[::1]:7401"} {
@@ -73,7 +75,7 @@ func assembleSecured(t *testing.T) secured {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := secured{rig: assemble(t, roster.Found("test", 1, founder, 1), credentials), dir: dir}
+	s := secured{rig: assemble(t, roster.Found("test", 1, servertest.Founder, 1), credentials), dir: dir}
 	s.authority, err = identity.OpenAuthority(filepath.Join(dir, identity.AuthorityDir))
 	s.check(err)
 	ca, err := os.ReadFile(filepath.Join(dir, "writer", identity.CAFile))
@@ -126,7 +128,7 @@ func TestEachRouteDemandsItsRight(t *testing.T) {
 func TestOnlyAnAdministratorRemovesFiles(t *testing.T) {
 	s := startSecured(t)
 	ingest := s.client(client.Config{TLS: s.plain.Transport.(*http.Transport).TLSClientConfig, Token: s.token(model.IngestRight)})
-	change := adding("wind", 1)
+	change := servertest.Adding("wind", 1)
 	_, err := ingest.Commit(t.Context(), change)
 	s.check(err)
 
@@ -156,7 +158,7 @@ func TestAConnectionWithAWithdrawnCertificateIsNotKept(t *testing.T) {
 	credentials, err := identity.Load(filepath.Join(s.dir, "reader"))
 	s.check(err)
 	s.check(os.WriteFile(filepath.Join(s.dir, "writer", identity.RevokedFile), []byte("reader\n"), 0o600))
-	pooled := newWriters(credentials).client
+	pooled := peers.NewWriters(s.node, credentials).Client
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		res, err := pooled.Do(s.request("/metrics", nil))
 		s.check(err)

@@ -15,29 +15,14 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// h2c speaks HTTP/2, and takes only so many bytes of a reply that nobody reads.
-func h2c(t testing.TB, window int) *http.Client {
-	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: window}}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	t.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport}
-}
 
 func (r *rig) deleteTurbines(table string, n int) {
 	for turbine := range n {
 		r.maintain("Delete", fmt.Sprintf(`{"id":"ID","table":%q,%s,"tags":{"turbine":"t%d"}}`, table, allTime, turbine), http.StatusOK)
-	}
-}
-
-func (r *rig) await(what string, done func() bool) {
-	r.t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.t.Fatal("timed out until", what)
-		}
 	}
 }
 
@@ -66,7 +51,7 @@ func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) 
 	r.add("wind", 300)
 	r.add("heavy", 1)
 	r.deleteTurbines("heavy", 300)
-	r.replies.held.Add(maxReplyMemory)
+	r.gate.Replies.Add(r.gate.Replies.Limit())
 
 	listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})
 	if err != nil || len(listing.Files) != 300 {
@@ -78,36 +63,36 @@ func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) 
 	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
 	batch := &api.CommitBatchRequest{}
 	for range 2000 {
-		batch.Changes = append(batch.Changes, api.CommitRequestOf(adding("solar", 1)))
+		batch.Changes = append(batch.Changes, api.CommitRequestOf(servertest.Adding("solar", 1)))
 	}
 	_, err = r.catalog().CommitBatch(t.Context(), connect.NewRequest(batch))
 	r.check(err)
 
 	// A watch waits for room, and skips nothing.
-	time.AfterFunc(100*time.Millisecond, func() { r.replies.held.Add(-maxReplyMemory) })
+	time.AfterFunc(100*time.Millisecond, func() { r.gate.Replies.Add(-r.gate.Replies.Limit()) })
 	for event, err := range r.client(client.Config{}).Watch(t.Context(), "wind", 0) {
-		if err != nil || len(event.Add) != 300 || r.replies.tight() {
-			t.Errorf("an event of %d files, with %d bytes held: %v", len(event.Add), r.replies.held.Load(), err)
+		if err != nil || len(event.Add) != 300 || r.gate.Replies.Held() > r.gate.Replies.Limit()/2 {
+			t.Errorf("an event of %d files, with %d bytes held: %v", len(event.Add), r.gate.Replies.Held(), err)
 		}
 		break
 	}
-	r.await("nothing is held", func() bool { return r.replies.held.Load() == 0 })
+	r.await("nothing is held", func() bool { return r.gate.Replies.Held() == 0 })
 }
 
 func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
 	t.Parallel()
 	r := start(t)
 	r.add("wind", 5000)
-	r.replies.held.Add(maxReplyMemory / 2)
+	r.gate.Replies.Add(r.gate.Replies.Limit() / 2)
 	quiet, err := r.catalog().Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))
 	r.check(err)
 	defer quiet.Close()
 	quiet.Receive()
 
-	stalled, err := h2c(t, 16<<10).Do(r.request(api.CatalogServiceListFilesProcedure, strings.NewReader(`{"table":"wind","pageSize":5000}`)))
+	stalled, err := servertest.H2C(t, 16<<10).Do(r.request(api.CatalogServiceListFilesProcedure, strings.NewReader(`{"table":"wind","pageSize":5000}`)))
 	r.check(err)
 	defer stalled.Body.Close()
-	r.await("the reply is given up", func() bool { return r.replies.held.Load() == maxReplyMemory/2 })
+	r.await("the reply is given up", func() bool { return r.gate.Replies.Held() == r.gate.Replies.Limit()/2 })
 	if _, err := io.ReadAll(stalled.Body); err == nil {
 		t.Error("the client was not told that its reply is cut short")
 	}
@@ -119,20 +104,20 @@ func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
 func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 	t.Parallel()
 	r := start(t)
-	const room = memoryPerBodyByte * 200 << 10
-	r.requests.held.Add(maxHeldBytes - room)
+	const room = admit.MemoryPerBodyByte * 200 << 10
+	r.gate.Requests.Add(r.gate.Requests.Limit() - room)
 	for _, protocol := range []connect.ClientOption{connect.WithProtoJSON(), connect.WithGRPC(), connect.WithGRPCWeb()} {
-		zipping := api.NewCatalogServiceClient(h2c(t, 0), r.url, protocol, connect.WithSendGzip())
-		change := adding("wind", 300)
+		zipping := api.NewCatalogServiceClient(servertest.H2C(t, 0), r.url, protocol, connect.WithSendGzip())
+		change := servertest.Adding("wind", 300)
 		_, err := zipping.Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(change)))
 		r.check(err)
-		change = adding("wind", 300)
+		change = servertest.Adding("wind", 300)
 		for i := range change.Add {
 			change.Add[i].Meta = make([]byte, model.MaxMetaBytes)
 		}
 		_, err = zipping.Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(change)))
 		r.expectRefusal(err, model.Overloaded)
-		_, err = zipping.Commit(t.Context(), connect.NewRequest(&api.CommitRequest{Id: strings.Repeat("0", room/memoryPerBodyByte)}))
+		_, err = zipping.Commit(t.Context(), connect.NewRequest(&api.CommitRequest{Id: strings.Repeat("0", room/admit.MemoryPerBodyByte)}))
 		r.expectRefusal(err, model.Overloaded)
 
 		stream, err := zipping.Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))
@@ -141,11 +126,11 @@ func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 		}
 		stream.Close()
 	}
-	r.requests.held.Add(room - maxHeldBytes)
+	r.gate.Requests.Add(room - r.gate.Requests.Limit())
 
 	var bomb bytes.Buffer
 	zipper := gzip.NewWriter(&bomb)
-	_, _ = zipper.Write(bytes.Repeat([]byte(" "), maxRequestBytes+1))
+	_, _ = zipper.Write(bytes.Repeat([]byte(" "), admit.MaxRequestBytes+1))
 	r.check(zipper.Close())
 	for cause, body := range map[string][]byte{"larger than 32 MiB": bomb.Bytes(), "unexpected EOF": bomb.Bytes()[:100], "as gzip": []byte(`{"id": "plain"}`)} {
 		req := r.request(api.CatalogServiceCommitProcedure, bytes.NewReader(body))
@@ -163,7 +148,7 @@ func TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing(t *testing.T) {
 		r.maintain("Delete", fmt.Sprintf(`{"id":"ID","table":"wind",%s,"tags":{"turbine":"%01000d"}}`, allTime, turbine), http.StatusOK)
 	}
 	for _, files := range []int{10, 200} {
-		late := adding("wind", files)
+		late := servertest.Adding("wind", files)
 		late.AsOf = before.Index
 		_, err := c.Commit(t.Context(), late)
 		r.check(err)
@@ -178,5 +163,14 @@ func TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing(t *testing.T) {
 	listing, err := c.List(t.Context(), everything("wind"), model.Freshness{})
 	if r.check(err); added != 10 || len(listing.Files) != 211 {
 		t.Errorf("the watch added %d files, and a listing has %d", added, len(listing.Files))
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatal("timed out until", what)
+		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/server/access"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,7 +31,7 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	if len(changes) > maxBatchChanges {
 		return nil, model.Refuse(model.Invalid, "the batch has %d changes, and the most is %d", len(changes), maxBatchChanges)
 	}
-	if err := requestOf(ctx).take(int64(max(len(changes)-1, 0)) * changeBytes); err != nil {
+	if err := admit.RequestOf(ctx).Take(int64(max(len(changes)-1, 0)) * changeBytes); err != nil {
 		return nil, err
 	}
 	results := make([]*api.CommitResult, len(changes))
@@ -42,14 +44,14 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 }
 
 func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (model.Position, error) {
-	if err := checkDecoded(req); err != nil {
+	if err := admit.CheckDecoded(req); err != nil {
 		return model.Position{}, err
 	}
 	change, err := req.Model()
 	if err != nil {
 		return model.Position{}, err
 	}
-	if callerOf(ctx).May(model.AdminRight) {
+	if access.CallerOf(ctx).May(model.AdminRight) {
 		return c.s.node.Commit(ctx, change)
 	}
 	return c.s.node.Ingest(ctx, change)

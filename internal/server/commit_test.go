@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +19,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,12 +29,12 @@ const refusedDetail = "keelson.v1.Refused"
 func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 	r := start(t)
 	edited := func(edit func(*api.CommitRequest)) io.Reader {
-		req := api.CommitRequestOf(adding("wind", 1))
+		req := api.CommitRequestOf(servertest.Adding("wind", 1))
 		edit(req)
 		return strings.NewReader(protojson.Format(req))
 	}
-	huge := bytes.Repeat([]byte(" "), maxRequestBytes+1)
-	before := r.solo.replica.Position()
+	huge := bytes.Repeat([]byte(" "), admit.MaxRequestBytes+1)
+	before := r.solo.Replica.Position()
 	for _, bad := range []struct {
 		cause string
 		body  io.Reader
@@ -46,7 +47,7 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 		{"add[0]: maxTime is missing", edited(func(c *api.CommitRequest) { c.Add[0].MaxTime = nil })},
 		{"1678", edited(func(c *api.CommitRequest) { c.Add[0].MaxTime.Seconds = 1e11 })},
 		{"_keelson/", edited(func(c *api.CommitRequest) { c.Add[0].Key = "_keelson/" + c.Add[0].Id })},
-		{"nested objects", strings.NewReader(`{"add": [` + strings.Repeat("{},", maxMessages) + "{}]}")},
+		{"nested objects", strings.NewReader(`{"add": [` + strings.Repeat("{},", admit.MaxMessages) + "{}]}")},
 		{"larger than 32 MiB", bytes.NewReader(huge)},
 		{"larger than 32 MiB", io.MultiReader(bytes.NewReader(huge))}, // of unstated length
 	} {
@@ -56,16 +57,16 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 	form.Header.Set("Content-Type", "application/x-www-form-urlencoded") // what curl -d sends
 	r.expect(http.DefaultClient, form, http.StatusBadRequest, "Content-Type: application/json")
 
-	later := api.CommitRequestOf(adding("wind", 1))
+	later := api.CommitRequestOf(servertest.Adding("wind", 1))
 	later.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	_, err := r.catalog().Commit(t.Context(), connect.NewRequest(later))
 	r.expectRefusal(err, model.Invalid)
 
-	hollow := &api.CommitRequest{Add: slices.Repeat([]*api.File{{}}, maxMessages)}
+	hollow := &api.CommitRequest{Add: slices.Repeat([]*api.File{{}}, admit.MaxMessages)}
 	_, err = r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{hollow}}))
 	r.expectRefusal(err, model.Invalid)
 
-	if after := r.solo.replica.Position(); after != before {
+	if after := r.solo.Replica.Position(); after != before {
 		t.Errorf("the log moved from %v to %v", before, after)
 	}
 }
@@ -73,17 +74,17 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 func TestAFullNodeRefusesAndRecovers(t *testing.T) {
 	r := start(t)
 	commit := func() error {
-		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(adding("wind", 100))))
+		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(servertest.Adding("wind", 100))))
 		return err
 	}
-	for held, limit := range map[*atomic.Int64]int64{&r.requests.held: maxHeldBytes, &r.inFlight: maxInFlight} {
-		held.Add(limit)
+	for limit, add := range map[int64]func(int64){r.gate.Requests.Limit(): r.gate.Requests.Add, admit.MaxInFlight: func(n int64) { r.gate.InFlight.Add(n) }} {
+		add(limit)
 		r.expectRefusal(commit(), model.Overloaded)
-		held.Add(-limit)
+		add(-limit)
 		r.check(commit())
 	}
-	if r.halt(); r.requests.held.Load() != 0 || r.inFlight.Load() != 0 {
-		t.Errorf("%d requests and %d bytes are still counted", r.inFlight.Load(), r.requests.held.Load())
+	if r.halt(); r.gate.Requests.Held() != 0 || r.gate.InFlight.Load() != 0 {
+		t.Errorf("%d requests and %d bytes are still counted", r.gate.InFlight.Load(), r.gate.Requests.Held())
 	}
 }
 
@@ -95,11 +96,11 @@ func TestAnUnknownFieldIsRefusedAtAnyDepth(t *testing.T) {
 		"a file":   func(c *api.CommitRequest) proto.Message { return c.Add[1] },
 		"a time":   func(c *api.CommitRequest) proto.Message { return c.Add[1].MaxTime },
 	} {
-		change := api.CommitRequestOf(adding("wind", 2))
+		change := api.CommitRequestOf(servertest.Adding("wind", 2))
 		part(change).ProtoReflect().SetUnknown(later)
 		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(change))
 		r.expectRefusal(err, model.Invalid)
-		res, err := r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{change, api.CommitRequestOf(adding("wind", 1))}}))
+		res, err := r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{change, api.CommitRequestOf(servertest.Adding("wind", 1))}}))
 		if r.check(err); res.Msg.Results[0].Refused.GetReason() != string(model.Invalid) || res.Msg.Results[1].Code != 0 {
 			t.Errorf("with an unknown field in %s, a batch gets %v", name, res.Msg.Results)
 		}
@@ -108,14 +109,14 @@ func TestAnUnknownFieldIsRefusedAtAnyDepth(t *testing.T) {
 
 func TestJSONMayBeSavedByAnyEditor(t *testing.T) {
 	r := start(t)
-	body := "\uFEFF" + strings.ReplaceAll(protojson.Format(api.CommitRequestOf(adding("wind", 1))), "\n", "\r\n") + "\r\n"
+	body := "\uFEFF" + strings.ReplaceAll(protojson.Format(api.CommitRequestOf(servertest.Adding("wind", 1))), "\n", "\r\n") + "\r\n"
 	r.expect(http.DefaultClient, r.request(api.CatalogServiceCommitProcedure, strings.NewReader(body)), http.StatusOK, `"index"`)
 	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("")), http.StatusOK, "writer-1")
 }
 
 func TestOnlyACertainFailureCarriesTheRefusedDetail(t *testing.T) {
 	r := start(t)
-	expired := adding("wind", 1)
+	expired := servertest.Adding("wind", 1)
 	expired.ID = ulid.MustNewDefault(time.Now().Add(-time.Hour))
 	for _, c := range []struct {
 		name    string
@@ -124,12 +125,12 @@ func TestOnlyACertainFailureCarriesTheRefusedDetail(t *testing.T) {
 		code    connect.Code
 		refused bool
 	}{
-		{"conflict", model.Change{ID: model.NewID(), Remove: adding("wind", 1).Add}, nil, connect.CodeAborted, true},
+		{"conflict", model.Change{ID: model.NewID(), Remove: servertest.Adding("wind", 1).Add}, nil, connect.CodeAborted, true},
 		{"expired id", expired, nil, connect.CodeFailedPrecondition, false},
-		{"no majority", adding("wind", 1), model.Refuse(model.NoMajority, "no leader"), connect.CodeUnavailable, true},
-		{"lost answer", adding("wind", 1), errors.New("the link to the leader broke"), connect.CodeUnavailable, false},
+		{"no majority", servertest.Adding("wind", 1), model.Refuse(model.NoMajority, "no leader"), connect.CodeUnavailable, true},
+		{"lost answer", servertest.Adding("wind", 1), errors.New("the link to the leader broke"), connect.CodeUnavailable, false},
 	} {
-		r.solo.change(func(s *solo) { s.failure = c.failure })
+		r.solo.Change(func(s *servertest.Solo) { s.Failure = c.failure })
 		request := api.CommitRequestOf(c.change)
 		_, alone := r.catalog().Commit(t.Context(), connect.NewRequest(request))
 		batch, err := r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{request}}))
@@ -150,7 +151,7 @@ func TestConcurrentCommitsEachGetTheirOwnAnswer(t *testing.T) {
 	var committing sync.WaitGroup
 	for i := range 500 {
 		committing.Go(func() {
-			change := adding("wind", 1)
+			change := servertest.Adding("wind", 1)
 			if i%5 == 0 {
 				change.Add[0].Key = "no-id"
 				_, err := c.Commit(t.Context(), change)
@@ -178,8 +179,8 @@ func TestConcurrentCommitsEachGetTheirOwnAnswer(t *testing.T) {
 func TestStoppingAnswersWhatWasAccepted(t *testing.T) {
 	r := start(t)
 	r.expect(http.DefaultClient, r.request("/readyz", nil), http.StatusOK)
-	r.solo.change(func(s *solo) {
-		s.proposed = func() {
+	r.solo.Change(func(s *servertest.Solo) {
+		s.Proposed = func() {
 			go r.halt()
 			for !r.node.Stopping() {
 				time.Sleep(time.Millisecond)
@@ -187,7 +188,7 @@ func TestStoppingAnswersWhatWasAccepted(t *testing.T) {
 			time.Sleep(linger + 3*drainStep)
 		}
 	})
-	_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(adding("wind", 1))))
+	_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(servertest.Adding("wind", 1))))
 	r.check(err)
 	r.halt()
 	if r.node.Waiting() == "" {
@@ -198,7 +199,7 @@ func TestStoppingAnswersWhatWasAccepted(t *testing.T) {
 // BenchmarkCommit measures the client and the server together, without consensus.
 func BenchmarkCommit(b *testing.B) {
 	r := start(b)
-	r.solo.change(func(s *solo) { s.discard = true })
+	r.solo.Change(func(s *servertest.Solo) { s.Discard = true })
 	c := r.client(client.Config{})
 	h2c := &http.Transport{Protocols: new(http.Protocols)}
 	h2c.Protocols.SetUnencryptedHTTP2(true)
@@ -217,7 +218,7 @@ func BenchmarkCommit(b *testing.B) {
 			b.SetParallelism(64)
 			b.RunParallel(func(pb *testing.PB) {
 				for pb.Next() {
-					if err := commit(adding("wind", 1)); err != nil {
+					if err := commit(servertest.Adding("wind", 1)); err != nil {
 						b.Error(err)
 					}
 				}

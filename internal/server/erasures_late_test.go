@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -27,12 +29,12 @@ func (r *rig) sendJobs(id model.ID, command *logpb.JobsCommand) {
 // expectLate demands that a delete which stands still is a problem after a minute, and says what it waits for.
 func (r *rig) expectLate(waitsFor string) {
 	r.t.Helper()
-	view := r.solo.replica.View()
+	view := r.solo.Replica.View()
 	after := func(d time.Duration) []*api.Problem {
 		now := time.Unix(0, view.Clock().Wall).Add(d)
-		return problemsOf(&api.GetStatusResponse{Leader: founder.Name, Time: api.TimeOf(now.UnixNano()), Work: jobsOf(view, pendingDeletes(view.Jobs(), now), "", now)})
+		return health.ProblemsOf(&api.GetStatusResponse{Leader: servertest.Founder.Name, Time: api.TimeOf(now.UnixNano()), Work: health.JobsOf(view, health.PendingDeletes(view.Jobs(), now), "", now)})
 	}
-	named := func(p *api.Problem) bool { return p.Kind == deleteLate && strings.Contains(p.Message, waitsFor) }
+	named := func(p *api.Problem) bool { return p.Kind == "delete_late" && strings.Contains(p.Message, waitsFor) }
 	if early, late := after(time.Second), after(time.Minute); len(early) > 0 || !slices.ContainsFunc(late, named) {
 		r.t.Errorf("after a second: %v; after a minute: %v", early, late)
 	}
@@ -43,7 +45,7 @@ func (r *rig) land(job *logpb.Job, result *logpb.JobResult) {
 	r.t.Helper()
 	job.Id = model.NewID().Bytes()
 	r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: 1, Jobs: []*logpb.Job{job}}}})
-	result.ReadIndex = r.solo.replica.Position().Index
+	result.ReadIndex = r.solo.Replica.Position().Index
 	r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: result}}})
 }
 
@@ -51,7 +53,7 @@ func (r *rig) land(job *logpb.Job, result *logpb.JobResult) {
 func (r *rig) erase(files []model.File) {
 	r.t.Helper()
 	r.maintain("Delete", deleteAll, http.StatusOK)
-	result := &logpb.JobResult{Passes: []*logpb.JobResult_Pass{{Delete: r.solo.replica.Position().Index}}}
+	result := &logpb.JobResult{Passes: []*logpb.JobResult_Pass{{Delete: r.solo.Replica.Position().Index}}}
 	for _, file := range files {
 		result.Dropped = append(result.Dropped, jobs.InputOf(file))
 	}
@@ -71,7 +73,7 @@ func TestADeleteBehindAPausedRollupIsLate(t *testing.T) {
 	r := start(t).reading()
 	r.setRollup("wind")
 	files, _ := r.add("wind", 2)
-	work, window := r.solo.replica.View().Jobs(), jobs.Window(0, int64(time.Minute))
+	work, window := r.solo.Replica.View().Jobs(), jobs.Window(0, int64(time.Minute))
 	tier := work.Table("rollup").Rollup
 	job := work.NewRollupJob(tier, window, model.Striping{})
 	job.Outputs = []string{"data/" + model.NewID().String() + ".bin"}
@@ -86,13 +88,13 @@ func TestAFailedRewriteIsNotListedOnceItIsClosedAndItsWorkIsDone(t *testing.T) {
 	files, _ := r.add("wind", 2)
 	failed := &logpb.Job{Id: model.NewID().Bytes(), Kind: jobs.Delete, Table: "wind", MaxTime: int64(time.Second), Inputs: [][]byte{files[0].ID.Bytes()}}
 	r.maintain("Delete", deleteAll, http.StatusOK)
-	failed.Cause = r.solo.replica.Position().Index
+	failed.Cause = r.solo.Replica.Position().Index
 	r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: 1, Jobs: []*logpb.Job{failed}}}})
 	end := func(end *logpb.JobEnd) {
 		r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
 	}
 	expectFailing := func(when string, want bool) {
-		listed := jobsOf(r.solo.replica.View(), nil, "", time.Now()).Jobs
+		listed := health.JobsOf(r.solo.Replica.View(), nil, "", time.Now()).Jobs
 		if slices.ContainsFunc(listed, func(job *api.Job) bool { return job.State == "failing" }) != want {
 			t.Errorf("%s, the jobs are %v", when, listed)
 		}

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func startAt(t *testing.T, at level.Level) *rig {
-	members := roster.Found("test", 1, founder, 1)
+	members := roster.Found("test", 1, servertest.Founder, 1)
 	members.Level = at
 	return startWith(t, members).reading()
 }
@@ -47,15 +48,15 @@ func (tagged) Abilities() model.Abilities { return model.Abilities{KeepsTags: tr
 
 func TestAReaderAsksTheWritersWhetherTheirRollupsKeepTags(t *testing.T) {
 	for _, keep := range []bool{false, true} {
-		members, _ := fleet(1, 1)
+		members, _ := servertest.Fleet(1, 1)
 		writer := startWith(t, members).reading()
 		members.Members = slices.Clone(members.Members)
 		members.Members[0].Address = strings.TrimPrefix(writer.url, "http://")
 		reader := startWith(t, members).reading()
-		reader.solo.change(func(c *solo) { c.news.Self = members.Members[1] })
+		reader.solo.Change(func(c *servertest.Solo) { c.News.Self = members.Members[1] })
 		map[bool]*rig{true: writer, false: reader}[keep].node.SetExecutor(tagged{})
 		reader.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
-		if d := slices.Collect(reader.solo.replica.View().Jobs().Orders())[0].GetDelete(); d.Opaque == keep {
+		if d := slices.Collect(reader.solo.Replica.View().Jobs().Orders())[0].GetDelete(); d.Opaque == keep {
 			t.Errorf("the writer's rollups keep tags: %v, and the delete is %v", keep, d)
 		}
 	}

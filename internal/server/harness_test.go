@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -16,84 +15,23 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// solo is the consensus of a cluster of one writer: it applies each command at once, on the real
-// state machine. A test changes its news to play a follower or a node that is cut off.
-type solo struct {
-	replica *replica.Replica
-
-	mu       sync.Mutex
-	news     roster.Status
-	cutOff   bool
-	failure  error  // of every proposal
-	discard  bool   // answers without applying
-	proposed func() // runs before each
-}
-
-func (c *solo) change(edit func(*solo)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	edit(c)
-}
-
-func (c *solo) ProposeAsOf(ctx context.Context, command []byte, _ uint64) (model.Position, error) {
-	return c.Propose(ctx, command)
-}
-
-func (c *solo) Propose(_ context.Context, command []byte) (model.Position, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.proposed != nil {
-		c.proposed()
-	}
-	if c.failure != nil || c.discard {
-		return model.Position{}, c.failure
-	}
-	outcome := c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: command}})[0]
-	return outcome.Position, outcome.Err()
-}
-
-func (c *solo) ReadIndex(context.Context) (uint64, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.cutOff {
-		return 0, model.Refuse(model.NoMajority, "no leader")
-	}
-	return c.replica.Position().Index, nil
-}
-
-func (c *solo) Status() roster.Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.news
-}
-
-func (*solo) Transfer(context.Context, string) (uint64, error) { return 1, nil }
-
-func (*solo) Remove(_ context.Context, name string) (uint64, error) {
-	return 0, model.Refuse(model.NotFound, "no member is named %q", name)
-}
 
 // rig is a Server on a loopback port.
 type rig struct {
 	*Server
 	t    testing.TB
-	solo *solo
+	solo *servertest.Solo
 	url  string
 	// halt stops the server gracefully, and waits until it has stopped.
 	halt func()
 }
 
-var founder = roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: "127.0.0.1:1", Seat: roster.Voter}
-
-func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, founder, 1)) }
+func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, servertest.Founder, 1)) }
 
 func startWith(t testing.TB, members roster.Roster, edits ...func(*Config)) *rig {
 	t.Helper()
@@ -102,18 +40,12 @@ func startWith(t testing.TB, members roster.Roster, edits ...func(*Config)) *rig
 
 func assemble(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {
 	t.Helper()
-	c := &solo{replica: replica.New(), news: roster.Status{
-		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
-	}}
-	c.replica.Restore(state.New(members))
-	cfg := Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Bucket: bucket.NewMemory(time.Now), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
+	c := servertest.NewSolo(t, members)
+	cfg := Config{Node: service.New(service.Config{Replica: c.Replica, Consensus: c}), Bucket: bucket.NewMemory(time.Now), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
 	for _, edit := range edits {
 		edit(&cfg)
 	}
-	r := &rig{t: t, solo: c, Server: New(cfg)}
-	_, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0))
-	r.check(err)
-	return r
+	return &rig{t: t, solo: c, Server: New(cfg)}
 }
 
 func (r *rig) serve() *rig {
@@ -157,19 +89,10 @@ func (r *rig) catalog() api.CatalogServiceClient {
 // add commits n new files to a table.
 func (r *rig) add(table string, n int) ([]model.File, model.Position) {
 	r.t.Helper()
-	change := adding(table, n)
+	change := servertest.Adding(table, n)
 	at, err := r.node.Commit(r.t.Context(), change)
 	r.check(err)
 	return change.Add, at
-}
-
-func adding(table string, n int) model.Change {
-	change := model.Change{ID: model.NewID()}
-	for i := range int64(n) {
-		id := model.NewID()
-		change.Add = append(change.Add, model.File{ID: id, Key: fmt.Sprintf("data/%s.bin", id), Table: table, Span: model.Span{Min: i, Max: i}})
-	}
-	return change
 }
 
 func everything(table string) model.Selection {

@@ -7,13 +7,14 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAListedFileHasNoFieldThatAMemberMayRefuse(t *testing.T) {
 	for _, at := range []level.Level{level.Three, level.Four} {
-		members, change := roster.Found("test", 1, founder, 1), adding("wind", 1)
+		members, change := roster.Found("test", 1, servertest.Founder, 1), servertest.Adding("wind", 1)
 		members.Level, change.Add[0].Striping = at, model.Striping{Tag: "turbine", Stripes: 1}
 		r := startWith(t, members)
 		saved, err := r.node.Commit(t.Context(), change)

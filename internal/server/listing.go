@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -41,14 +42,6 @@ type listing struct {
 	readAt    time.Time // no later than when read was true
 }
 
-// aged makes a label that was true at some time since readAt true now.
-func aged(read model.Read, readAt time.Time) model.Read {
-	if read.Staleness != model.UnknownStaleness {
-		read.Staleness += replica.Elapsed(readAt, time.Now())
-	}
-	return read
-}
-
 // fitLevel leaves out what the third release's API lacks, while a member may be of it. Files are removed as they
 // were listed, through any node, and that release refuses unknown JSON.
 func (s *Server) fitLevel(files []*api.File) {
@@ -68,14 +61,14 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	if req.Msg.PageSize != 0 {
 		size = int(min(req.Msg.PageSize, maxPageSize))
 	}
-	files, more := fillPage(l.view.FilesAfter(l.selection, after), size, replyTo(ctx))
+	files, more := fillPage(l.view.FilesAfter(l.selection, after), size, admit.ReplyTo(ctx))
 	if more && len(files) == 0 {
-		return nil, errNoRoomToReply
+		return nil, admit.ErrNoRoomToReply
 	}
 	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
 	c.s.fitLevel(page.Files)
 	if req.Msg.PageToken != "" {
-		page.Read = api.ReadOf(aged(l.read, l.readAt))
+		page.Read = api.ReadOf(replica.Aged(l.read, l.readAt, time.Now()))
 		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.
 	}
 	if more {
@@ -88,11 +81,11 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 }
 
 // fillPage takes files until the page is full by count or by bytes, or the node has no room for more.
-func fillPage(files iter.Seq[model.File], size int, out *reply) (page []model.File, more bool) {
+func fillPage(files iter.Seq[model.File], size int, out *admit.Reply) (page []model.File, more bool) {
 	total := 0
 	for file := range files {
 		bytes := api.SizeOf(&file)
-		if total += bytes; len(page) == size || total > maxPageBytes && len(page) > 0 || !out.hasRoom(bytes) {
+		if total += bytes; len(page) == size || total > maxPageBytes && len(page) > 0 || !out.HasRoom(bytes) {
 			return page, true
 		}
 		page = append(page, file)
@@ -143,9 +136,11 @@ func (c catalogService) ListTables(ctx context.Context, req *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	return listAs(ctx, c.s, fresh, func(view *state.View, read *api.Read) *api.ListTablesResponse {
-		return &api.ListTablesResponse{Tables: slices.Collect(view.Tables()), Read: read}
+	var res api.ListTablesResponse
+	err = c.s.node.Scan(ctx, fresh, func(view *state.View, read model.Read) {
+		res.Tables, res.Read = slices.Collect(view.Tables()), api.ReadOf(read)
 	})
+	return connect.NewResponse(&res), err
 }
 
 // listings holds the listings that have further pages. When it is full, a finished one goes first,

@@ -1,30 +1,26 @@
 package server
 
 import (
-	"math"
-	"slices"
-	"strings"
-	"sync"
+	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/server/health"
 )
 
 // maxScrapes bounds the copies of the metrics that wait for their clients.
 const maxScrapes = 16
 
-func newRegistry(s *Server) *prometheus.Registry {
+func (s *Server) metricsHandler(traffic health.Traffic) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		&statusCollector{server: s, changes: map[string]float64{}})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.monitor.Collector(), s.served)
 	registry.MustRegister(s.node.Collectors()...)
-	if registry.MustRegister(s.served); s.traffic != nil {
-		registry.MustRegister(s.traffic.Collector())
+	if traffic != nil {
+		registry.MustRegister(traffic.Collector())
 	}
-	return registry
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }
 
 func newServed() *prometheus.HistogramVec {
@@ -32,138 +28,4 @@ func newServed() *prometheus.HistogramVec {
 		Name: "keelson_request_seconds", Help: "Writes of points, queries and the database's other requests, by route and HTTP status.",
 		Buckets: prometheus.ExponentialBuckets(0.002, 3, 9),
 	}, []string{"route", "code"})
-}
-
-// statusCollector exports the status, as it is at each scrape.
-type statusCollector struct {
-	server *Server
-
-	// The roster keeps only the latest terms, so they are counted as they pass.
-	mu          sync.Mutex
-	countedTerm uint64
-	changes     map[string]float64 // by reason
-}
-
-// Describe says nothing, which lets Collect describe each metric where it is computed.
-func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
-	status, out := c.server.withProblems(c.server.status()), exporter(ch)
-	out.node(status)
-	out.members(status)
-	out.maintenance(status)
-	if credentials := c.server.credentials; credentials != nil {
-		out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(credentials.Expires().Unix()))
-	}
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, term := range status.Terms {
-		if term.Term > c.countedTerm {
-			reason, _, _ := strings.Cut(term.Reason, ":")
-			c.changes[reason]++
-			c.countedTerm = term.Term
-		}
-	}
-	for reason, count := range c.changes {
-		out.send(prometheus.CounterValue, "leader_changes_total", "Changes of leader, by reason.", count, "reason", reason)
-	}
-}
-
-type exporter chan<- prometheus.Metric
-
-func (e exporter) node(status *api.GetStatusResponse) {
-	staleness := math.Inf(1)
-	if status.Staleness != nil {
-		staleness = status.Staleness.AsDuration().Seconds()
-	}
-	e.gauge("node_info", "Which node this is.", 1, "name", status.Name, "role", status.Role, "version", status.Version)
-	e.gauge("ready", "Whether this node passes /readyz.", one(status.Waiting == ""))
-	e.gauge("term", "The newest term that this node knows of.", float64(status.Term))
-	e.gauge("has_leader", "Whether this node knows of a leader.", one(status.Leader != ""))
-	e.gauge("is_leader", "Whether this node leads.", one(status.Leader == status.Name))
-	e.gauge("applied_index", "The last log index that this node has applied.", float64(status.AppliedIndex))
-	e.gauge("staleness_seconds", "The bound on this node's staleness; +Inf if it has none.", staleness)
-	e.gauge("catalog_files", "Live files in the catalog.", float64(status.Files))
-	if status.CheckpointTime != nil {
-		e.gauge("checkpoint_age_seconds", "The age of the state in the newest checkpoint.", status.Time.AsTime().Sub(status.CheckpointTime.AsTime()).Seconds())
-	}
-	count := map[string]float64{}
-	for _, problem := range status.Problems {
-		count[problem.Kind]++
-	}
-	for _, kind := range problemKinds {
-		e.gauge("problems", "Things that need a person, by kind. keelson status describes them.", count[kind], "kind", kind)
-	}
-}
-
-func (e exporter) members(status *api.GetStatusResponse) {
-	if spare := status.FailureTolerance; spare != nil {
-		e.gauge("failure_tolerance", "How many more voters can fail with the rest still saving; negative with no majority.", float64(*spare))
-	}
-	count, voters := map[string]float64{}, 0.0
-	var own *api.Report
-	for _, m := range status.Members {
-		count[m.Role]++
-		voters += one(m.Voter)
-		if m.Name == status.Name && (own == nil || m.Report.GetLive()) { // two share a name during a replacement
-			own = m.Report
-		}
-	}
-	e.gauge("voters", "Writers that vote.", voters)
-	for _, role := range roleOrder {
-		e.gauge("members", "Members, by role.", count[string(role)], "role", string(role))
-	}
-	if h := own.GetHealth(); status.Role == string(model.Writer) && h != nil {
-		e.gauge("uploads_fail", "Whether the bucket fails this writer's uploads of data.", one(own.UploadsFail))
-		for source, strain := range map[string]float64{"cpu": h.Cpu, "disk": h.Disk, "bucket": h.Bucket, "load": h.Load} {
-			e.gauge("writer_strain", "The strain on this writer, by source. 1 or more is sickness.", strain, "source", source)
-		}
-	}
-}
-
-func (e exporter) maintenance(status *api.GetStatusResponse) {
-	type policies struct{ kind, table string }
-	late, idle, paused := map[policies]float64{}, map[policies]float64{}, map[policies]bool{}
-	for _, p := range status.Policies {
-		these := policies{p.Kind, p.Table}
-		late[these], paused[these] = max(late[these], p.Late.AsDuration().Seconds()), paused[these] || p.Paused
-		if !p.Paused {
-			idle[these] = max(idle[these], p.Idle.AsDuration().Seconds())
-		}
-	}
-	for p, seconds := range late {
-		e.gauge("maintenance_late_seconds", "How long the oldest due work of a table's retention or rollups has waited.", seconds, "kind", p.kind, "table", p.table)
-		e.gauge("maintenance_idle_seconds", "How much of that wait has passed with no progress, unless paused.", idle[p], "kind", p.kind, "table", p.table)
-		e.gauge("policy_paused", "Whether a table's retention, or one of its rollups, is paused.", one(paused[p]), "kind", p.kind, "table", p.table)
-	}
-	work, count := status.Work, map[string]float64{}
-	for _, job := range work.GetJobs() {
-		count[job.State]++
-	}
-	for _, state := range []string{"open", "pending", "failing", "parked"} {
-		e.gauge("jobs", "Maintenance jobs, by state.", count[state], "state", state)
-	}
-	e.gauge("tombstones", "Objects that wait for deletion.", float64(work.GetTombstones()))
-	e.gauge("collection_late_seconds", "How long the first of them has waited past the grace.", work.GetCollectionLate().AsDuration().Seconds())
-	e.gauge("clock_behind_seconds", "How far the clock of retention and deletion is behind the writers' clocks.", work.GetClockBehind().AsDuration().Seconds())
-}
-
-func (e exporter) gauge(name, help string, value float64, labelPairs ...string) {
-	e.send(prometheus.GaugeValue, name, help, value, labelPairs...)
-}
-
-func (e exporter) send(kind prometheus.ValueType, name, help string, value float64, labelPairs ...string) {
-	labels := prometheus.Labels{}
-	for pair := range slices.Chunk(labelPairs, 2) {
-		labels[pair[0]] = pair[1]
-	}
-	e <- prometheus.MustNewConstMetric(prometheus.NewDesc("keelson_"+name, help, nil, labels), kind, value)
-}
-
-func one(b bool) float64 {
-	if b {
-		return 1
-	}
-	return 0
 }

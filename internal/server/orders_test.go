@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -31,7 +32,7 @@ func (r *rig) maintain(method, body string, status int, phrases ...string) {
 // twice demands that a retry gets the first answer.
 func (r *rig) twice(method, body string) {
 	r.t.Helper()
-	index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
+	index := fmt.Sprintf(`"index":"%d"`, r.solo.Replica.Position().Index+1)
 	r.maintain(method, body, http.StatusOK, index)
 	r.maintain(method, body, http.StatusOK, index)
 }
@@ -40,7 +41,7 @@ const allTime = `"minTime":"0001-01-01T00:00:00Z","maxTime":"9999-01-01T00:00:00
 
 func TestMalformedOrdersNameTheirCause(t *testing.T) {
 	r := start(t)
-	before := r.solo.replica.Position()
+	before := r.solo.Replica.Position()
 	for _, c := range [][3]string{
 		{"SetRetention", `{"id":"x","table":"t","keep":"1s"}`, "not a ULID"},
 		{"SetRetention", `{"id":"00000000000000000000000000","table":"t","keep":"1s"}`, "id is zero"},
@@ -66,7 +67,7 @@ func TestMalformedOrdersNameTheirCause(t *testing.T) {
 	} {
 		r.maintain(c[0], c[1], http.StatusBadRequest, c[2], "Refused")
 	}
-	if r.solo.replica.Position() != before {
+	if r.solo.Replica.Position() != before {
 		t.Error("a malformed order reached the log")
 	}
 }
@@ -77,7 +78,7 @@ func TestADryRunCountsAndChangesNothing(t *testing.T) {
 	r.maintain("SetRetention", `{"table":"t","keep":"1s","dryRun":true}`, http.StatusOK, `"files":"20"`, `"large":true`)
 	r.maintain("Delete", `{"table":"t","minTime":"1970-01-01T00:00:00Z","maxTime":"1970-01-01T00:00:00Z","tags":{"a":"b"},"dryRun":true}`,
 		http.StatusOK, `"files":"1"`, `"partialFiles":"1"`, `"tableFiles":"20"`)
-	if r.solo.replica.Position() != before {
+	if r.solo.Replica.Position() != before {
 		t.Error("a dry run reached the log")
 	}
 }
@@ -107,7 +108,7 @@ func TestPoliciesAreGuardedListedAndRecorded(t *testing.T) {
 
 func TestTheGuardCountsDataAndNotFiles(t *testing.T) {
 	r := start(t)
-	change := adding("t", 30)
+	change := servertest.Adding("t", 30)
 	for i := range change.Add {
 		change.Add[i].Rows, change.Add[i].Bytes = 1, 1000
 	}
@@ -129,7 +130,7 @@ func TestAPolicySetAgainKeepsItsIndex(t *testing.T) {
 	for method, body := range map[string]string{
 		"SetRetention": `{"id":"ID","table":"t","keep":"60s"}`, "SetRollup": `{"id":"ID","table":"t","into":"u","window":"60s"}`,
 	} {
-		index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
+		index := fmt.Sprintf(`"index":"%d"`, r.solo.Replica.Position().Index+1)
 		r.maintain(method, body, http.StatusOK, index)
 		r.maintain(method, body, http.StatusOK, index)
 	}
@@ -140,7 +141,7 @@ func TestARetriedPolicyGetsItsFirstAnswerAfterAChange(t *testing.T) {
 	for method, body := range map[string]string{
 		"SetRetention": `{"id":%q,"table":"t","keep":"%ds"}`, "SetRollup": `{"id":%q,"table":"t","into":"u","window":"60s","delay":"%ds"}`,
 	} {
-		index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
+		index := fmt.Sprintf(`"index":"%d"`, r.solo.Replica.Position().Index+1)
 		first, again := fmt.Sprintf(body, model.NewID(), 60), fmt.Sprintf(body, model.NewID(), 60)
 		r.maintain(method, first, http.StatusOK, index)
 		r.maintain(method, again, http.StatusOK, index)
@@ -151,7 +152,7 @@ func TestARetriedPolicyGetsItsFirstAnswerAfterAChange(t *testing.T) {
 }
 
 func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
-	members, _ := fleet(2, 0)
+	members, _ := servertest.Fleet(2, 0)
 	other := startWith(t, members)
 	members.Members = slices.Clone(members.Members)
 	members.Members[1].Address = strings.TrimPrefix(other.url, "http://")
@@ -170,7 +171,7 @@ func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 }
 
 func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
-	members := roster.Found("test", 1, founder, 1)
+	members := roster.Found("test", 1, servertest.Founder, 1)
 	members.Level = level.Two
 	r := startWith(t, members).reading()
 	r.add("t", 1)
@@ -193,17 +194,17 @@ func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
 }
 
 func TestADeleteThatTheFinishOvertakesIsRepeatedForRollupsWithoutTags(t *testing.T) {
-	members := roster.Found("test", 1, founder, 1)
+	members := roster.Found("test", 1, servertest.Founder, 1)
 	members.Level = level.Two
 	r := startWith(t, members).reading()
 	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
-	r.solo.change(func(c *solo) {
-		c.proposed = func() {
-			c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: state.EncodeRaise(level.Three)}})
+	r.solo.Change(func(c *servertest.Solo) {
+		c.Proposed = func() {
+			c.Replica.Apply([]state.Entry{{Index: c.Replica.Position().Index + 1, Term: 1, Data: state.EncodeRaise(level.Three)}})
 		}
 	})
 	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
-	if orders := slices.Collect(r.solo.replica.View().Jobs().Orders()); !orders[0].GetDelete().GetOpaque() {
+	if orders := slices.Collect(r.solo.Replica.View().Jobs().Orders()); !orders[0].GetDelete().GetOpaque() {
 		t.Errorf("the last order is %v", orders[0])
 	}
 }
@@ -224,9 +225,9 @@ func (b *downBucket) Create(ctx context.Context, key string, body []byte) (strin
 func TestADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
 	for method, fields := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
 		store := &downBucket{Store: bucket.NewMemory(time.Now)}
-		r := startWith(t, roster.Found("test", 1, founder, 1), func(cfg *Config) { cfg.Bucket = store })
+		r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
 		r.add("t", 1)
-		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.replica.Position().Index+1
+		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.Replica.Position().Index+1
 		store.down.Store(true)
 		r.maintain(method, body, http.StatusServiceUnavailable, "repeat it with the same id")
 		store.down.Store(false)

@@ -19,6 +19,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
 
 // troubledStatus is a cluster that has been through an outage, and has long names. Its problems age.
@@ -28,14 +30,14 @@ func troubledStatus(start time.Time) *api.GetStatusResponse {
 	}
 	long := strings.Repeat("turbine_readings_", 3)[:41]
 	status := &api.GetStatusResponse{
-		Name: "writer-1", Leader: "writer-1", Term: 3, Time: timestamppb.Now(), Members: membersOf(fleet(5, 2)), FailureTolerance: new(int32(2)),
+		Name: "writer-1", Leader: "writer-1", Term: 3, Time: timestamppb.Now(), Members: health.MembersOf(servertest.Fleet(5, 2)), FailureTolerance: new(int32(2)),
 		Terms: []*api.Term{{Term: 2, Leader: "writer-2", Since: ago(300), Until: ago(120)}, {Term: 3, Leader: "writer-1", Reason: "sick: bucket", Since: ago(60)}},
 	}
 	for i := range 7 {
 		status.Policies = append(status.Policies, &api.Policy{Kind: "rollup", Table: long, Into: fmt.Sprint(long, i), Window: durationpb.New(time.Minute), Paused: i == 6})
 	}
 	status.Policies = append(status.Policies, &api.Policy{Kind: "retention", Table: long, Keep: durationpb.New(252 * time.Hour)})
-	for i := range statusRuns {
+	for i := range health.StatusRuns {
 		status.Runs = append(status.Runs, &api.Run{Kind: "rollup", Table: long, Into: fmt.Sprint(long, i%6), Term: 3, Node: "writer-1", WindowStart: ago(600), Landed: ago(time.Duration(50 - i/2)), Revision: i == 99})
 	}
 	status.Problems = append(status.Problems, &api.Problem{Message: "This one stays as it is."})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,13 +38,13 @@ func (r *rig) render(url string) string {
 }
 
 func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
-	members, reports := fleet(7, 400)
+	members, reports := servertest.Fleet(7, 400)
 	members.Terms[0].Reason = "<script>alert(1)</script>"
 	reports[3] = roster.Report{Silence: time.Minute}
 	reports[5] = roster.Report{Live: true, Health: roster.Health{Disk: 2}}
 	reports[7+123] = roster.Report{Live: true, Staleness: 4 * time.Second}
 	r := startWith(t, members)
-	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 2 })
+	r.solo.Change(func(s *servertest.Solo) { s.News.Near, s.News.Tolerance = reports, 2 })
 	r.setRollup("<img src=x onerror=alert(1)>")
 
 	dom := r.render(r.url)

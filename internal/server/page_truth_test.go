@@ -15,6 +15,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -28,7 +30,7 @@ func beforeNoon(d time.Duration) *timestamppb.Timestamp { return timestamppb.New
 func calm(edit func(*api.GetStatusResponse)) func() *api.GetStatusResponse {
 	return func() *api.GetStatusResponse {
 		status := &api.GetStatusResponse{
-			Name: "writer-2", Leader: "writer-1", Term: 1, Time: beforeNoon(0), AppliedIndex: 1 << 40, Members: membersOf(fleet(5, 4)), FailureTolerance: new(int32(2)),
+			Name: "writer-2", Leader: "writer-1", Term: 1, Time: beforeNoon(0), AppliedIndex: 1 << 40, Members: health.MembersOf(servertest.Fleet(5, 4)), FailureTolerance: new(int32(2)),
 			Terms: []*api.Term{{Term: 1, Leader: "writer-1", Since: beforeNoon(time.Hour)}},
 		}
 		edit(status)
@@ -84,13 +86,13 @@ func TestSelectedTextOnThePageStaysTrue(t *testing.T) {
 }
 
 func TestThePageShowsWhatIsLeftToSpareAndWhyATermBegan(t *testing.T) {
-	members, reports := fleet(5, 0)
+	members, reports := servertest.Fleet(5, 0)
 	members.Terms[0].Reason = lead.ReasonNoMajority
 	for id := range reports {
 		reports[id] = roster.Report{Live: id != 5, Health: roster.Health{Bucket: 9}}
 	}
 	r := startWith(t, members)
-	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 1 })
+	r.solo.Change(func(s *servertest.Solo) { s.News.Near, s.News.Tolerance = reports, 1 })
 	b := openTab(t, 1280, r.getStatus, nil)
 	b.await("with no bucket, four of five have none to spare", `$(".figure:nth-child(2) b")?.textContent === "0" && says("#terms", "no majority")`)
 }
@@ -104,10 +106,10 @@ func TestThePageNamesLostReadersBesideThoseThatAreLeft(t *testing.T) {
 
 func TestABusyLaneLeavesTheOthersTheirMarks(t *testing.T) {
 	all := []*api.Run{landing(1, "quiet", 5*time.Minute), landing(2, "quiet", 20*time.Second)}
-	for i := range uint64(2 * statusRuns) {
+	for i := range uint64(2 * health.StatusRuns) {
 		all = append(all, landing(3+i, "busy", time.Second))
 	}
-	busy := func(s *api.GetStatusResponse) { s.Runs = all[len(all)-statusRuns:] }
+	busy := func(s *api.GetStatusResponse) { s.Runs = all[len(all)-health.StatusRuns:] }
 	b := openTab(t, 1280, calm(busy), func(*api.ListRunsRequest) []*api.Run { return all })
 	b.await("the quiet lane has its marks", `$$(".lane").map((lane) => lane.children.length).join() === "1,2" && says(".axis", "5 min ago")`)
 

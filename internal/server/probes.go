@@ -20,8 +20,8 @@ func (s *Server) handleProbes() {
 		answerProbe(w, "")
 	})
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
-	pattern, health := grpchealth.NewHandler(readiness{s}, connect.WithReadMaxBytes(1024))
-	s.mux.Handle(pattern, s.door.open(health))
+	pattern, check := grpchealth.NewHandler(readiness{s}, connect.WithReadMaxBytes(1024))
+	s.mux.Handle(pattern, s.gate.Open(check))
 
 	for pattern, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		s.Handle("GET /debug/pprof/"+pattern, model.AdminRight, handler)

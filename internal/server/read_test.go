@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -43,9 +44,9 @@ func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
 			r := start(t)
 			_, at := r.add("wind", 1)
 			if c.confirmedAgo != unknown {
-				r.solo.replica.Confirm(at.Index, time.Now().Add(-c.confirmedAgo))
+				r.solo.Replica.Confirm(at.Index, time.Now().Add(-c.confirmedAgo))
 			}
-			r.solo.change(func(s *solo) { s.news.Leading, s.cutOff = c.leading, c.cutOff })
+			r.solo.Change(func(s *servertest.Solo) { s.News.Leading, s.CutOff = c.leading, c.cutOff })
 			listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), c.fresh)
 			if c.refusal != "" {
 				r.expectRefusal(err, c.refusal)
@@ -68,7 +69,7 @@ func TestAHaltedClusterCallsNoReadFresh(t *testing.T) {
 	r.check(err)
 	at, err := r.solo.Propose(t.Context(), halt)
 	r.check(err)
-	r.solo.replica.Confirm(at.Index, time.Now())
+	r.solo.Replica.Confirm(at.Index, time.Now())
 
 	c := r.client(client.Config{})
 	listing, err := c.List(t.Context(), everything("wind"), model.Freshness{})
@@ -89,7 +90,7 @@ func TestTheListOfTablesHeedsTheReadOptions(t *testing.T) {
 	if r.check(err); len(tables) != 1 || !read.Linearizable {
 		t.Errorf("got %v labeled %+v", tables, read)
 	}
-	r.solo.change(func(s *solo) { s.cutOff = true })
+	r.solo.Change(func(s *servertest.Solo) { s.CutOff = true })
 	_, _, err = c.ListTables(t.Context(), model.Freshness{Linearizable: true})
 	r.expectRefusal(err, model.NoMajority)
 	_, _, err = c.ListTables(t.Context(), model.Freshness{MaxStaleness: new(time.Second)})
@@ -98,7 +99,7 @@ func TestTheListOfTablesHeedsTheReadOptions(t *testing.T) {
 
 func TestMinIndexWaits(t *testing.T) {
 	r := start(t)
-	next := model.Freshness{MinIndex: r.solo.replica.Position().Index + 1}
+	next := model.Freshness{MinIndex: r.solo.Replica.Position().Index + 1}
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	_, _, err := r.node.Read(brief, next)
@@ -133,7 +134,7 @@ func TestAllPagesAreOfOneIndex(t *testing.T) {
 			t.Errorf("a page is labeled %+v, after one of index %d and staleness %v", read, at.Index, staleness)
 		}
 		if listed, staleness = append(listed, page.Files...), read.Staleness; token == "" {
-			_, err = r.node.Commit(t.Context(), model.Change{ID: model.NewID(), Add: adding("wind", 10).Add, Remove: files})
+			_, err = r.node.Commit(t.Context(), model.Change{ID: model.NewID(), Add: servertest.Adding("wind", 10).Add, Remove: files})
 			r.check(err)
 		} else if again, err := r.page("wind", token); err != nil || again.Files[0].Id != page.Files[0].Id {
 			t.Errorf("asking for a page again gave %v, %v", again, err)
@@ -218,7 +219,7 @@ func TestWatchHasNoGapAndEndsWhenTheNodeStops(t *testing.T) {
 func TestAWatchOnACutOffNodeSendsWhatItHasAndEnds(t *testing.T) {
 	r := start(t)
 	_, at := r.add("wind", 1)
-	r.solo.replica.Confirm(at.Index, time.Now().Add(-2*service.MaxStaleness))
+	r.solo.Replica.Confirm(at.Index, time.Now().Add(-2*service.MaxStaleness))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	var events int

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log"
 	"log/slog"
 	"net"
@@ -12,23 +11,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/relay"
-	"github.com/tidewell-grid/keelson/internal/rpc"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
 )
 
 const (
-	maxHeaderBytes = 16 << 10
-	maxStreams     = 8192 // on one connection
-	maxInFlight    = 1 << 16
-	keptForChanges = maxInFlight / 8  // of those, and for GetStatus: watches may keep the rest for days
-	keptForStatus  = maxInFlight / 64 // of those: changes pile up just when an operator needs it
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 5 * time.Minute
-	// A client that does not answer pings is dropped, and with it its watches.
-	deadClientTimeout = 30 * time.Second
-
 	// linger is how long a stopping node keeps its connections, closing each after its next answer.
 	// Closing an idle HTTP/1 connection instead would race with the client's next request.
 	linger       = 100 * time.Millisecond
@@ -39,24 +26,10 @@ const (
 // Serve answers on l until ctx ends. It then fails /readyz, ends the watches, calls handOver, and
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
-	httpServer := &http.Server{
-		Handler:           s.door.guard(s.guardBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux))))),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          log.New(httpLog{s.logger}, "", 0),
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ConnState:         follow,
-		Protocols:         new(http.Protocols),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: stallTimeout,
-			MaxReadFrameSize: rpc.FrameSize,
-		},
-	}
-	httpServer.Protocols.SetHTTP1(true)
-	httpServer.Protocols.SetHTTP2(true)
+	httpServer := s.gate.NewServer(s.guard.AgainstBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux)))))
+	httpServer.ErrorLog = log.New(httpLog{s.logger}, "", 0)
 	httpServer.Protocols.SetUnencryptedHTTP2(s.credentials == nil)
-	l = entrance{l, s.door.lobby}
+	l = s.gate.Listener(l)
 	if s.credentials != nil {
 		l = tls.NewListener(l, s.credentials.ServerTLS())
 	}
@@ -79,7 +52,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 func (s *Server) refuseStrangers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := relay.CheckCluster(s.node, r); err != nil {
-			writeError(w, r, err)
+			admit.WriteError(w, r, err)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -102,48 +75,23 @@ func (l httpLog) Write(line []byte) (int, error) {
 // that was opened and never used.
 func (s *Server) drain(httpServer *http.Server) {
 	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {
-		idle := s.inFlight.Load() == 0
+		idle := s.gate.InFlight.Load() == 0
 		step, cancel := context.WithTimeout(context.Background(), drainStep)
 		err := httpServer.Shutdown(step)
 		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || (idle && s.inFlight.Load() == 0) {
+		if !errors.Is(err, context.DeadlineExceeded) || (idle && s.gate.InFlight.Load() == 0) {
 			return
 		}
 	}
-	s.logger.Warn("stopping with requests unanswered", "requests", s.inFlight.Load())
+	s.logger.Warn("stopping with requests unanswered", "requests", s.gate.InFlight.Load())
 }
 
-// track counts and bounds the clients' requests.
-func (s *Server) track(right func(*http.Request) model.Right, next http.Handler) http.Handler {
+// closeWhileStopping ends each connection after its next answer, once the node has begun to stop.
+func (s *Server) closeWhileStopping(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.node.Stopping() {
 			w.Header().Set("Connection", "close")
 		}
-		limit := int64(maxInFlight - keptForStatus)
-		if r.URL.Path == api.ClusterServiceGetStatusProcedure {
-			limit = maxInFlight
-		} else if right(r) == model.ReadRight {
-			limit = maxInFlight - keptForChanges
-		}
-		connections := s.door.lobby.busy.limit * limit / maxInFlight
-		defer s.inFlight.Add(-1)
-		var full string
-		if s.inFlight.Add(1) > limit {
-			full = fmt.Sprintf("%d unanswered requests", limit)
-		} else if s.door.lobby.busy.held.Load() >= connections {
-			full = fmt.Sprintf("unanswered requests on %d connections, which is all that its limit on open files allows", connections)
-		}
-		if full != "" {
-			reason := model.Overloaded
-			if _, isRPC := serviceAt(r.Pattern); !isRPC && right(r) == model.IngestRight {
-				reason = model.Unreachable // which is 503. After a 429, some clients of InfluxDB drop their points.
-			}
-			w.Header().Set("Retry-After", "1")
-			writeError(w, r, model.Refuse(reason, "this node has %s", full))
-			return
-		}
-		defer markAdmitted(r)()
 		next.ServeHTTP(w, r)
-		deliver(w, r, stallTimeout)
 	})
 }

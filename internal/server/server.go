@@ -1,23 +1,25 @@
-// Package server is a node's public face: the RPCs, who may call them, the probes, the metrics and
-// the status page. The work itself is package service's.
+// Package server is a node's public face: its routes, the catalog's RPCs, the probes and the status page.
+// Package access says who may call, admit how much, health how the cluster is, and admin serves the operators.
 package server
 
 import (
 	"log/slog"
 	"net/http"
-	"runtime"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
+	"github.com/tidewell-grid/keelson/internal/server/access"
+	"github.com/tidewell-grid/keelson/internal/server/admin"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -28,7 +30,7 @@ type Config struct {
 	Node    *service.Service
 	Bucket  bucket.Store
 	// Traffic may be nil.
-	Traffic Traffic
+	Traffic health.Traffic
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
 	// Relay is set on a reader or compactor that has credentials.
@@ -36,74 +38,56 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Traffic tells how the node's calls to the bucket go.
-type Traffic interface {
-	Failure() error
-	Collector() prometheus.Collector
-}
-
-// Server implements the services of package api.
+// Server routes the requests of clients and peers.
 type Server struct {
-	version     string
 	node        *service.Service
 	credentials *identity.Credentials
 	relay       *relay.Relay
 	logger      *slog.Logger
 
+	gate    *admit.Gate
+	guard   access.Guard
+	monitor *health.Monitor
+
 	mux      *http.ServeMux
 	services []string // for reflection
 	listings listings
-	surveyor surveyor
-	writers  writers
-	news     *writerNews
-	traffic  Traffic
 	served   *prometheus.HistogramVec
-	recovery recoveryService
-
-	door                     *door
-	inFlight                 atomic.Int64
-	requests, reads, replies budget
-	// building has a place for each core. A list counts against the budget only once it is built, so
-	// those that are half built must be few.
-	building *semaphore.Weighted
 }
 
 // New returns a server with Keelson's own routes.
 func New(cfg Config) *Server {
-	writers := newWriters(cfg.Credentials)
-	writers.client.Transport = relay.Within(cfg.Node, writers.client.Transport)
+	writers := peers.NewWriters(cfg.Node, cfg.Credentials)
 	s := &Server{
-		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
-		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, news: &writerNews{writers: writers},
-		traffic: cfg.Traffic, served: newServed(),
-		mux: http.NewServeMux(), door: newDoor(), listings: listings{open: map[string]*openListing{}},
-		requests: budget{limit: maxHeldBytes, small: smallRequestBytes},
-		reads:    budget{limit: maxHeldReadBytes, small: smallRequestBytes},
-		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
-		building: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger,
+		gate: admit.New(), guard: access.NewGuard(cfg.Credentials),
+		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
+		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),
 	}
 
 	s.handleProbes()
-	s.Handle("GET /metrics", model.ReadRight, s.boundReply(promhttp.HandlerFor(newRegistry(s), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})))
+	s.Handle("GET /metrics", model.ReadRight, s.gate.BoundReply(s.metricsHandler(cfg.Traffic)))
 	s.handlePage()
 
-	options := HandlerOptions()
+	options := admit.HandlerOptions()
 	if s.credentials != nil {
-		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(newMembers(s.node, s.credentials).intercept)))
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(peers.NewMembers(s.node, s.credentials).Intercept)))
 	}
 	if s.relay != nil {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}
+	cluster, maintenance, recovery := admin.New(admin.Config{
+		Node: cfg.Node, Bucket: cfg.Bucket, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
+	})
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
-	s.handleService(api.NewClusterServiceHandler(s, options))
-	s.handleService(api.NewMaintenanceServiceHandler(maintenanceService{s}, options))
-	s.recovery = recoveryService{s, cfg.Bucket, make(chan struct{}, 1)}
-	s.handleService(api.NewRecoveryServiceHandler(s.recovery, options))
+	s.handleService(api.NewClusterServiceHandler(cluster, options))
+	s.handleService(api.NewMaintenanceServiceHandler(maintenance, options))
+	s.handleService(api.NewRecoveryServiceHandler(recovery, options))
 
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
-	path, handler := grpcreflect.NewHandlerV1(reflector, readLimit)
+	path, handler := grpcreflect.NewHandlerV1(reflector, admit.ReadLimit)
 	s.Handle(path, model.ReadRight, handler)
-	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, readLimit)
+	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, admit.ReadLimit)
 	s.Handle(path, model.ReadRight, handler)
 	return s
 }
@@ -111,9 +95,9 @@ func New(cfg Config) *Server {
 // Handle serves pattern to callers that have the right. Call it before Serve.
 func (s *Server) Handle(pattern string, right model.Right, handler http.Handler) {
 	needed := func(*http.Request) model.Right { return right }
-	if name, ok := serviceAt(pattern); ok {
+	if name, ok := admit.ServiceAt(pattern); ok {
 		s.services = append(s.services, name)
-		handler = s.guardRPC(needed, handler)
+		handler = s.gate.GuardRPC(needed, handler)
 	}
 	handler = s.authorize(needed, relay.AwaitStart(s.node, handler))
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
@@ -121,14 +105,19 @@ func (s *Server) Handle(pattern string, right model.Right, handler http.Handler)
 
 // HandlePeers serves the node-to-node links, which check their own credentials and outlive a drain.
 func (s *Server) HandlePeers(pattern string, handler http.Handler) {
-	s.mux.Handle(pattern, s.cutDisowned(handler))
+	s.mux.Handle(pattern, s.guard.CutDisowned(handler))
 }
 
 func (s *Server) handleService(path string, handler http.Handler) {
-	name, _ := serviceAt(path)
+	name, _ := admit.ServiceAt(path)
 	s.services = append(s.services, name)
 	if s.relay != nil {
 		handler = s.relay.NameWriters(handler)
 	}
-	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(rightOfMethod, handler)))
+	s.mux.Handle(path, s.authorize(access.RightOfMethod, s.gate.GuardRPC(access.RightOfMethod, handler)))
+}
+
+// authorize admits a request once its sender is known to have the right.
+func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
+	return s.guard.Authorize(right, s.closeWhileStopping(s.gate.Track(right, next)))
 }

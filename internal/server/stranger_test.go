@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -33,7 +35,7 @@ func TestANodeTakesNoCallThatIsMeantForAnotherCluster(t *testing.T) {
 func TestANodesOwnQuestionsAreMeantForItsCluster(t *testing.T) {
 	r := start(t)
 	for cluster, status := range map[string]int{"test": http.StatusOK, "other": http.StatusServiceUnavailable} {
-		caller := startWith(t, roster.Found(cluster, 1, founder, 1))
-		r.expect(caller.writers.client, r.request("/keelson.v1.ClusterService/GetStatus", strings.NewReader("{}")), status)
+		caller := startWith(t, roster.Found(cluster, 1, servertest.Founder, 1))
+		r.expect(peers.NewWriters(caller.node, nil).Client, r.request("/keelson.v1.ClusterService/GetStatus", strings.NewReader("{}")), status)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/internal/server/admit"
 )
 
 // answerUnknownMethods turns the plain 404 of a route or a service into gRPC's own status. A client of gRPC
@@ -31,7 +33,7 @@ func (a *grpcAnswer) WriteHeader(status int) {
 		return
 	}
 	unknown := connect.NewError(connect.CodeUnimplemented, fmt.Errorf("this node has no method %.128q", a.request.URL.Path))
-	_ = errorWriter.Write(a.ResponseWriter, a.request, unknown) // fails only if the client has gone
+	admit.WriteError(a.ResponseWriter, a.request, unknown)
 }
 
 func (a *grpcAnswer) Write(data []byte) (int, error) {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
 
 func TestAnUnknownMethodGetsTheStatusOfGRPC(t *testing.T) {
@@ -15,7 +17,7 @@ func TestAnUnknownMethodGetsTheStatusOfGRPC(t *testing.T) {
 		for _, contentType := range []string{"application/grpc", "application/grpc+proto", "application/grpc-web+proto"} {
 			req := r.request(path, strings.NewReader("\x00\x00\x00\x00\x00"))
 			req.Header.Set("Content-Type", contentType)
-			res, err := h2c(t, 0).Do(req)
+			res, err := servertest.H2C(t, 0).Do(req)
 			r.check(err)
 			body, err := io.ReadAll(res.Body)
 			r.check(err)
@@ -25,6 +27,6 @@ func TestAnUnknownMethodGetsTheStatusOfGRPC(t *testing.T) {
 				t.Errorf("%s as %s: %s, gRPC status %q, %q, %v", path, contentType, res.Status, status, body, res.Header)
 			}
 		}
-		r.expect(h2c(t, 0), r.request(path, strings.NewReader("{}")), http.StatusNotFound)
+		r.expect(servertest.H2C(t, 0), r.request(path, strings.NewReader("{}")), http.StatusNotFound)
 	}
 }

@@ -6,14 +6,16 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/server/access"
+	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.WatchRequest], stream *connect.ServerStream[api.WatchResponse]) error {
-	accepted, out := false, replyTo(ctx)
-	return c.s.node.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, out.hasRoom, func(events []model.Event) error {
-		defer out.held.release()
-		if err := checkStillAllowed(ctx); err != nil {
+	accepted, out := false, admit.ReplyTo(ctx)
+	return c.s.node.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, out.HasRoom, func(events []model.Event) error {
+		defer out.Release()
+		if err := access.CheckStillAllowed(ctx); err != nil {
 			return err
 		}
 		if !accepted {

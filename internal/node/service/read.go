@@ -137,3 +137,19 @@ func (s *Service) awaitIndex(ctx context.Context, index uint64) error {
 	}
 	return nil
 }
+
+// Scan calls look with a view, for an answer that goes over much of the state. Such an answer counts against
+// no budget until it is built, so only one is built for each core.
+func (s *Service) Scan(ctx context.Context, fresh model.Freshness, look func(*state.View, model.Read)) error {
+	asked := time.Now()
+	view, read, err := s.ReadCatalog(ctx, fresh)
+	if err == nil {
+		err = s.scans.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.scans.Release(1)
+	look(view, replica.Aged(read, asked, time.Now()))
+	return nil
+}

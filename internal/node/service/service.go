@@ -5,6 +5,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -54,6 +55,7 @@ type Service struct {
 	objects     Objects
 	executor    model.Executor
 	inspections *semaphore.Weighted
+	scans       *semaphore.Weighted
 
 	// stopping ends when the node begins to stop.
 	stopping context.Context
@@ -63,6 +65,7 @@ type Service struct {
 // New returns the service of a node.
 func New(cfg Config) *Service {
 	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
+	s.scans = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -54,3 +54,11 @@ func (f *freshness) staleness(now time.Time) time.Duration {
 func Elapsed(from, to time.Time) time.Duration {
 	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
+
+// Aged makes a label that was true at some time since readAt true now.
+func Aged(read model.Read, readAt, now time.Time) model.Read {
+	if read.Staleness != model.UnknownStaleness {
+		read.Staleness += Elapsed(readAt, now)
+	}
+	return read
+}

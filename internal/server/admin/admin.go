@@ -1,0 +1,55 @@
+// Package admin serves an operator's calls: it checks each order, rehearses it if asked, and saves it in the caller's name.
+package admin
+
+import (
+	"log/slog"
+
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// Config is what the services stand on.
+type Config struct {
+	Node    *service.Service
+	Bucket  bucket.Store
+	Monitor *health.Monitor
+	Writers peers.Writers
+	// Relayed is set on a reader or compactor that has credentials, which can save no order in its own name.
+	Relayed bool
+	Logger  *slog.Logger
+}
+
+// operator acts for the callers of all three services.
+type operator struct {
+	node   *service.Service
+	store  bucket.Store
+	logger *slog.Logger
+}
+
+// Cluster implements api.ClusterServiceHandler.
+type Cluster struct {
+	*operator
+	monitor *health.Monitor
+}
+
+// Maintenance implements api.MaintenanceServiceHandler.
+type Maintenance struct {
+	*operator
+	writers peers.Writers
+}
+
+// Recovery implements api.RecoveryServiceHandler.
+type Recovery struct {
+	*operator
+	relayed bool
+	// auditing holds an item while an audit runs, since one takes memory for every key.
+	auditing chan struct{}
+}
+
+// New returns the services of one node.
+func New(cfg Config) (Cluster, Maintenance, Recovery) {
+	o := &operator{node: cfg.Node, store: cfg.Bucket, logger: cfg.Logger}
+	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers}, Recovery{o, cfg.Relayed, make(chan struct{}, 1)}
+}

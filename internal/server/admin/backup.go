@@ -1,0 +1,193 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	backupPieceBytes = 1 << 20
+	// defaultBackupKeep is how long a backup's objects are held, unless it says otherwise.
+	defaultBackupKeep = 7 * 24 * time.Hour
+	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
+	staleHoldPatience = 2 * time.Second
+	// receiptPatience lets an order get its error while the bucket hangs.
+	receiptPatience = 2 * time.Second
+)
+
+// Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
+func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupRequest], stream *connect.ServerStream[api.BackupResponse]) error {
+	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
+	if err != nil {
+		return err
+	}
+	first, err := r.beginBackup(ctx, view, req.Msg)
+	if err == nil {
+		err = stream.Send(first)
+	}
+	if err != nil {
+		return err
+	}
+	pieces := bufio.NewWriterSize(pieceWriter{stream}, backupPieceBytes)
+	if err := snapshot.Write(pieces, view); err != nil {
+		return err
+	}
+	return pieces.Flush()
+}
+
+type pieceWriter struct {
+	stream *connect.ServerStream[api.BackupResponse]
+}
+
+func (w pieceWriter) Write(piece []byte) (int, error) {
+	return len(piece), w.stream.Send(&api.BackupResponse{Piece: piece})
+}
+
+func (r Recovery) beginBackup(ctx context.Context, view *state.View, req *api.BackupRequest) (*api.BackupResponse, error) {
+	keep := defaultBackupKeep
+	if req.Keep != nil {
+		var err error
+		if keep, err = api.ParseDuration("keep", req.Keep); err != nil {
+			return nil, err
+		}
+	}
+	notHeld := func(caveat string) (*api.BackupResponse, error) {
+		return &api.BackupResponse{Hold: &api.BackupResponse_Held{Held: &api.BackupHold{Caveat: caveat}}}, nil
+	}
+	switch {
+	case keep == 0:
+		return notHeld("its objects are not held, so those that leave the catalog go after the delete grace")
+	case view.Jobs().Halt() != "":
+		return notHeld("the cluster is halted, so it can hold no objects, though it deletes none either")
+	}
+	id := model.NewIDAt(r.node.Now())
+	hold := view.Jobs().HoldOf(id, req.Name, keep, view.Position().Index, jobs.Clock(view.Clock()))
+	if r.relayed {
+		encoded, err := proto.Marshal(hold)
+		return &api.BackupResponse{Hold: &api.BackupResponse_HoldWith{HoldWith: &api.HoldBackupRequest{Id: id.String(), Hold: encoded}}}, err
+	}
+	if req.Stale {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, staleHoldPatience)
+		defer cancel()
+	}
+	held, err := r.hold(ctx, id.String(), hold)
+	if err != nil && req.Stale {
+		return notHeld(jobs.Brief(fmt.Sprintf("its objects could not be held: %v", err)))
+	}
+	return &api.BackupResponse{Hold: &api.BackupResponse_Held{Held: held}}, err
+}
+
+// HoldBackup implements api.RecoveryServiceHandler.
+func (r Recovery) HoldBackup(ctx context.Context, req *connect.Request[api.HoldBackupRequest]) (*connect.Response[api.BackupHold], error) {
+	var hold logpb.Hold
+	if proto.Unmarshal(req.Msg.Hold, &hold) != nil {
+		return nil, model.Refuse(model.Invalid, "hold is not what Backup sent")
+	}
+	return respond(r.hold(ctx, req.Msg.Id, &hold))
+}
+
+// hold places a hold. Below level 3 the log cannot, so it leaves a note for the end of the upgrade.
+func (s *operator) hold(ctx context.Context, id string, hold *logpb.Hold) (*api.BackupHold, error) {
+	order := &logpb.Order{Action: &logpb.Order_Hold{Hold: hold}}
+	if err := jobs.ValidateOrder(order); err != nil {
+		return nil, err
+	}
+	if view := s.node.Replica().View(); view != nil && view.Level() < level.Three {
+		caveat := fmt.Sprintf("its objects are held only once `keelson upgrade finish` has run, so run that within the delete grace of %s", view.Settings().Grace)
+		if err := recovery.NoteHold(ctx, s.store, view, hold); err != nil {
+			caveat = jobs.Brief(fmt.Sprintf("below level 3 its objects cannot be held, and no note could be left for the upgrade: %v", err))
+		}
+		return &api.BackupHold{Name: hold.Name, Index: hold.Index, Caveat: caveat}, nil
+	}
+	index, err := s.order(ctx, id, order)
+	if err == nil {
+		err = s.node.Replica().WaitApplied(ctx, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := s.node.Replica().View()
+	placed := view.Jobs().Hold(hold.Id)
+	if placed == nil {
+		return &api.BackupHold{Caveat: "its hold has ended already"}, nil
+	}
+	backup := backupOf(placed, 0, view)
+	if err := s.leaveReceipt(ctx, index); err != nil && backup.Caveat == "" {
+		backup.Caveat = jobs.Brief(fmt.Sprintf("it is held, but a restore before the next checkpoint would end its hold: %v", err))
+	}
+	return backup, nil
+}
+
+// leaveReceipt tells any later restore of the order that was saved at an index.
+func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptPatience)
+	defer cancel()
+	if err := s.node.Replica().WaitApplied(ctx, index); err != nil {
+		return err
+	}
+	err := recovery.LeaveReceipt(ctx, s.store, s.node.Replica().View(), index)
+	if s.node.Replica().View().Jobs().Checkpoint().GetIndex() >= index { // That tells it too.
+		return nil
+	}
+	return err
+}
+
+// holdNoted places the holds of the backups that were taken below level 3. The last of those is the way back
+// from the upgrade.
+func (s *operator) holdNoted(ctx context.Context) error {
+	return recovery.TakeNotedHolds(ctx, s.store, s.node.Replica().View, func(hold *logpb.Hold) error {
+		_, err := s.hold(ctx, model.NewIDAt(s.node.Now()).String(), hold)
+		return err
+	})
+}
+
+// ListBackups implements api.RecoveryServiceHandler.
+func (r Recovery) ListBackups(ctx context.Context, _ *connect.Request[api.ListBackupsRequest]) (*connect.Response[api.ListBackupsResponse], error) {
+	view, read, err := r.node.Read(ctx, model.Freshness{})
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ListBackupsResponse{Read: api.ReadOf(read)}
+	for hold, objects := range view.Jobs().Holds(jobs.Clock(view.Clock())) {
+		res.Backups = append(res.Backups, backupOf(hold, objects, view))
+	}
+	return connect.NewResponse(res), nil
+}
+
+func backupOf(hold *logpb.Hold, objects uint64, view *state.View) *api.BackupHold {
+	backup := &api.BackupHold{
+		Id: model.ID(hold.Id).String(), Name: hold.Name, Index: hold.Index, By: hold.By,
+		Time: api.TimeOf(hold.At), Until: api.TimeOf(hold.Until), Objects: objects,
+	}
+	switch {
+	case !jobs.Stands(hold, view.Clock().Now+1): // one that is released stands until the next tick
+		backup.Caveat = "its hold has ended, and its objects are being deleted"
+	case hold.Late:
+		backup.Caveat = "its hold came after the delete grace, so some of its objects may be gone"
+	}
+	return backup
+}
+
+// ReleaseBackup implements api.RecoveryServiceHandler.
+func (r Recovery) ReleaseBackup(ctx context.Context, req *connect.Request[api.ReleaseBackupRequest]) (*connect.Response[api.OrderResponse], error) {
+	backup, err := api.ParseID("backup", req.Msg.Backup)
+	if err != nil {
+		return nil, err
+	}
+	return ordered(r.order(ctx, req.Msg.Id, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: backup[:]}}))
+}

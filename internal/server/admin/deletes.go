@@ -1,0 +1,221 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The orders that take rows away on purpose: a delete, a reopen and a drop.
+
+// Delete implements api.MaintenanceServiceHandler.
+func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
+	d, err := parseDelete(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: d}}
+	var opaque bool
+	if len(d.Tags) > 0 {
+		view, err := s.beforeTaggedDelete(ctx, order)
+		if err != nil {
+			return nil, err
+		}
+		opaque = !s.writersKeepTags(ctx, view, order.Table)
+		d.Opaque = opaque && view.Level() >= level.Three
+	}
+	if req.Msg.DryRun {
+		return respond(s.dryRunDelete(ctx, order))
+	}
+	index, view, err := s.orderAndSee(ctx, req.Msg.Id, order)
+	if err == nil && opaque && !d.Opaque && view.Level() >= level.Three && index > view.Roster().Raised {
+		// An upgrade was finished while the order was on its way, so it was applied as if the rollups had tags.
+		id := model.NewID()
+		d.Id, d.Opaque, d.Cut = id[:], true, logpb.RowDelete_CUT_KEEP
+		index, view, err = s.orderAndSee(ctx, id.String(), order)
+	}
+	if err != nil {
+		return nil, err
+	}
+	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d)), Backups: health.BackupsBefore(view, index)}
+	if d.Cut == logpb.RowDelete_CUT_KEEP {
+		res.FrozenRollups = append(res.FrozenRollups, health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())...)
+	}
+	return connect.NewResponse(res), nil
+}
+
+// beforeTaggedDelete is beforeOrder, which a writer whose rollups keep their tags can do without.
+func (s Maintenance) beforeTaggedDelete(ctx context.Context, order *logpb.Order) (*state.View, error) {
+	if view := s.node.Replica().View(); view != nil && s.node.Status().Self.Role == model.Writer && s.node.KeepsTags() {
+		return view, nil
+	}
+	return s.beforeOrder(ctx, order)
+}
+
+func parseDelete(req *api.DeleteRequest) (*logpb.RowDelete, error) {
+	span, err := parseRange("a delete", req.MinTime, req.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	cut, known := health.Cuts[strings.ToLower(req.CutWindows)]
+	if !known {
+		return nil, model.Refuse(model.Invalid, `cutWindows is %.64q; it must be "widen" or "keep", or be left out`, req.CutWindows)
+	}
+	id, err := parseIDUnless(req.DryRun, req.Id)
+	d := &logpb.RowDelete{Id: id, MinTime: span.Min, MaxTime: span.Max, Shard: req.Shard, Cut: cut}
+	for _, name := range slices.Sorted(maps.Keys(req.Tags)) {
+		d.Tags = append(d.Tags, &logpb.RowDelete_Tag{Name: name, Value: req.Tags[name]})
+	}
+	return d, err
+}
+
+// parseRange demands both ends, so that a forgotten field destroys nothing.
+func parseRange(what string, minTime, maxTime *timestamppb.Timestamp) (model.Span, error) {
+	if minTime == nil || maxTime == nil {
+		return model.Span{}, model.Refuse(model.Invalid, "%s needs both minTime and maxTime", what)
+	}
+	return api.ParseSpan(minTime, maxTime)
+}
+
+func parseIDUnless(dryRun bool, text string) (_ []byte, err error) {
+	var id model.ID
+	if !dryRun {
+		id, err = api.ParseID("id", text)
+	}
+	return id[:], err
+}
+
+func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api.DeleteResponse, error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	d := order.GetDelete()
+	reaches, err := reachOfDelete(view, order)
+	if err != nil {
+		return nil, err
+	}
+	impacts, err := s.rehearseDelete(ctx, view, d, reaches)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	res.Backups = health.BackupsBefore(view, view.Position().Index+1)
+	var parts []*logpb.Erasure_Part
+	for _, reach := range reaches {
+		parts = append(parts, &logpb.Erasure_Part{Table: reach.Table, Kept: len(reach.Kept) > 0})
+	}
+	res.FrozenRollups = append(res.FrozenRollups, health.KeptBy(view.Jobs(), parts)...)
+	return res, nil
+}
+
+func reachOfDelete(view *state.View, order *logpb.Order) ([]jobs.Reach, error) {
+	if view.Level() >= level.Three {
+		return view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
+	}
+	if order.GetDelete().Cut != logpb.RowDelete_CUT_UNSPECIFIED {
+		return nil, needLevelThree(view, "cutWindows")
+	}
+	// The earlier levels refuse nothing, and a table has one rollup, which is made again.
+	reaches := []jobs.Reach{{Table: order.Table, Hidden: order.GetDelete()}}
+	for t := view.Jobs().Table(order.Table); len(t.Targets) > 0; {
+		t = view.Jobs().Table(t.Targets[0])
+		span := jobs.SpanOf(order.GetDelete())
+		span.Min = jobs.Window(span.Min, t.Rollup.Window).Min
+		reaches = append(reaches, jobs.Reach{Table: t.Name, Remade: []model.Span{span}})
+	}
+	return reaches, nil
+}
+
+// Reopen implements api.MaintenanceServiceHandler.
+func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.ReopenRequest]) (*connect.Response[api.ReopenResponse], error) {
+	span, err := parseRange("a reopen", req.Msg.MinTime, req.Msg.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}}}
+	if err := s.screenReopen(ctx, req.Msg.Id, order); err != nil {
+		return nil, err
+	}
+	if !req.Msg.DryRun {
+		index, err := s.order(ctx, req.Msg.Id, order)
+		return respond(&api.ReopenResponse{Index: index}, err)
+	}
+	rollups, err := s.rehearse(ctx, "a reopen", order)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ReopenResponse{Rollups: rollups}
+	if res.Impact, err = s.measureReach(ctx, s.node.Replica().View(), jobs.Reach{Table: order.Table}); err != nil {
+		return nil, err
+	}
+	for _, rollup := range rollups {
+		rollup.Large = rollup.Files > 0 // its rows may be all that is left of the span
+		res.Impact.Large = res.Impact.Large || rollup.Large
+	}
+	return connect.NewResponse(res), nil
+}
+
+// screenReopen refuses what the log of level 3 would take. It leaves a retry to the log, which has its first answer.
+func (s Maintenance) screenReopen(ctx context.Context, idText string, order *logpb.Order) error {
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return err
+	}
+	if id, err := api.ParseID("id", idText); err == nil && view.Answered(id) {
+		return nil
+	}
+	return view.Jobs().CheckReload(order.Table, jobs.SpanOf(order.GetReopen()), jobs.Clock(view.Clock()))
+}
+
+// DropTable implements api.MaintenanceServiceHandler.
+func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.DropTableRequest]) (*connect.Response[api.DropTableResponse], error) {
+	id, err := parseIDUnless(req.Msg.DryRun, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Drop{Drop: id}}
+	if !req.Msg.DryRun {
+		index, err := s.order(ctx, req.Msg.Id, order)
+		return respond(&api.DropTableResponse{Index: index}, err)
+	}
+	impacts, err := s.rehearse(ctx, "dropping a table", order)
+	if err != nil {
+		return nil, err
+	}
+	if impacts[0].TableFiles == 0 && s.node.Replica().View().Jobs().Table(order.Table).Name == "" {
+		return nil, model.Refuse(model.NotFound, "table %q has no file and no policy", order.Table)
+	}
+	return connect.NewResponse(&api.DropTableResponse{Impact: impacts[0]}), nil
+}
+
+// rehearse measures each table that an order of level 3 reaches.
+func (s Maintenance) rehearse(ctx context.Context, what string, order *logpb.Order) (impacts []*api.Impact, err error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err == nil {
+		err = needLevelThree(view, what)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
+	for i := 0; i < len(reaches) && err == nil; i++ {
+		var impact *api.Impact
+		if impact, err = s.measureReach(ctx, view, reaches[i]); err == nil {
+			impacts = append(impacts, impact)
+		}
+	}
+	return impacts, err
+}

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// listedErasures bounds the finished deletes in a list. An older one is still found by its index.
+const listedErasures = 1000
+
+// ListDeletes implements api.MaintenanceServiceHandler.
+func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.ListDeletesRequest]) (*connect.Response[api.ListDeletesResponse], error) {
+	view, read, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
+	if err == nil {
+		err = needLevelThree(view, "following a delete")
+	}
+	if err != nil {
+		return nil, err
+	}
+	res, finished := &api.ListDeletesResponse{Read: api.ReadOf(read)}, 0
+	for erasure := range view.Jobs().Erasures() {
+		reached := slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return health.Wanted(req.Msg.Table, part.Table) })
+		if !reached || req.Msg.Index != 0 && req.Msg.Index != erasure.Delete.Index {
+			continue
+		}
+		if res.Deletes = append(res.Deletes, health.DeletionOf(view, erasure)); erasure.Finished != 0 {
+			finished++
+		}
+		if finished == listedErasures || req.Msg.Index != 0 {
+			break
+		}
+	}
+	if req.Msg.Index != 0 && len(res.Deletes) == 0 {
+		return nil, model.Refuse(model.NotFound, "no delete is remembered at index %d; `keelson history` shows the index of each", req.Msg.Index)
+	}
+	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
+	return connect.NewResponse(res), nil
+}
+
+func findErasure(work *jobs.View, index uint64) *logpb.Erasure {
+	for erasure := range work.Erasures() {
+		if erasure.Delete.Index == index {
+			return erasure
+		}
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package admin
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A change is large if it touches more than any of these.
+const (
+	largeFiles = 10_000
+	largeBytes = 100e9
+	largeShare = 10 // one row or byte in this many of its table
+)
+
+// maxSearches bounds the tables that one dry run reads at once.
+const maxSearches = 8
+
+func (s Maintenance) rehearseRetention(ctx context.Context, order *logpb.Order) (*api.Impact, error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	table := view.Jobs().Table(order.Table)
+	// The rows of a window that the cutoff cuts go later, or at once under an older leader, and nothing asks again.
+	past := jobs.Through(jobs.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))
+	impact, err := s.measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
+	if err == nil && table.Retention != nil && !table.Retention.Paused && table.Retention.Keep <= order.GetSet().Keep {
+		impact.Large = false // it takes nothing that the present policy would not
+	}
+	return impact, err
+}
+
+// rehearseDelete measures the table first, and then each rollup that the delete reaches.
+func (s Maintenance) rehearseDelete(ctx context.Context, view *state.View, d *logpb.RowDelete, reaches []jobs.Reach) ([]*api.Impact, error) {
+	impacts := make([]*api.Impact, len(reaches))
+	var measuring errgroup.Group
+	measuring.SetLimit(maxSearches)
+	for i, reach := range reaches {
+		measuring.Go(func() (err error) {
+			if impacts[i], err = s.measureReach(ctx, view, reach); err == nil {
+				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
+			}
+			return err
+		})
+	}
+	if err := measuring.Wait(); err != nil {
+		return nil, err
+	}
+	for _, rollup := range impacts[1:] {
+		// A rollup has few files, so the least delete touches much of it.
+		if rollup.Match.GetComplete() {
+			if rollup.Large = isMuch(rollup.Match.Rows, rollup.TableRows); !rollup.Large && !impacts[0].Large {
+				s.reweighMatch(ctx, view, rollup)
+			}
+		}
+		impacts[0].Large = impacts[0].Large || rollup.Large
+	}
+	return impacts, nil
+}
+
+// reweighMatch sets the rows that a delete matches against those that the table shows, which may be fewer than its files state.
+func (s Maintenance) reweighMatch(ctx context.Context, view *state.View, i *api.Impact) {
+	all := view.Files(model.Selection{Table: i.Table, Span: model.AllTime()})
+	var least floor
+	for file := range all {
+		least.add(&file)
+	}
+	if i.Large = isMuch(i.Match.Rows, least.rows); i.Large {
+		if tableRows, ok := s.node.Count(ctx, all); ok {
+			i.TableRows, i.Large = tableRows, isMuch(i.Match.Rows, tableRows)
+		}
+	}
+}
+
+// search looks for rows with the tags in the files that an order affects.
+func (s Maintenance) search(ctx context.Context, view *state.View, reach jobs.Reach, tags map[string]string, impact *api.Impact) *api.Match {
+	if impact.Files == 0 {
+		return &api.Match{Complete: true}
+	}
+	spans := slices.Clone(reach.Remade)
+	if reach.Hidden != nil {
+		spans = append(spans, jobs.SpanOf(reach.Hidden))
+	}
+	d := model.Delete{Span: spans[0], Tags: tags}
+	for _, span := range spans {
+		d.Span = jobs.Hull(d.Span, span)
+	}
+	found := s.node.Match(ctx, affectedBy(reach).files(view, model.Selection{Table: reach.Table, Span: d.Span}), d)
+	if found.Searched == 0 {
+		return nil
+	}
+	if impact.Rows > 0 { // The search counts a row as often as it was written.
+		found.Rows = min(found.Rows, impact.Rows)
+	}
+	return &api.Match{Rows: found.Rows, Complete: found.Searched == impact.Files, Fields: found.Fields}
+}
+
+// effect says whether a change takes rows of a file, and whether it takes them all.
+type effect func(*model.File) (touched, whole bool)
+
+// files yields those of a selection that it touches.
+func (affects effect) files(view *state.View, selection model.Selection) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		for file := range view.Files(selection) {
+			if touched, _ := affects(&file); touched && !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+func affectedBy(reach jobs.Reach) effect {
+	var hidden *jobs.PendingDelete
+	if reach.Hidden != nil {
+		hidden = new(jobs.Preview(reach.Hidden))
+	}
+	return func(f *model.File) (touched, whole bool) {
+		if hidden != nil && hidden.Touches(f) {
+			return true, hidden.Covers(f)
+		}
+		return slices.ContainsFunc(reach.Remade, f.Span.Overlaps), slices.ContainsFunc(reach.Remade, func(s model.Span) bool { return s.Covers(f.Span) })
+	}
+}
+
+func (s Maintenance) measureReach(ctx context.Context, view *state.View, reach jobs.Reach) (*api.Impact, error) {
+	return s.measure(ctx, view, reach.Table, affectedBy(reach))
+}
+
+// measure goes through every file of a table. One that is touched in part counts whole, since the part may
+// hold nearly all of its rows.
+func (s Maintenance) measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
+	i, all := &api.Impact{Table: table}, model.Selection{Table: table, Span: model.AllTime()}
+	var least floor
+	for file := range view.Files(all) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		i.TableFiles, i.TableBytes, i.TableRows = i.TableFiles+1, i.TableBytes+file.Bytes, i.TableRows+file.Rows
+		least.add(&file)
+		if touched, whole := affects(&file); touched {
+			i.Files, i.Bytes, i.Rows = i.Files+1, i.Bytes+file.Bytes, i.Rows+file.Rows
+			if !whole {
+				i.PartialFiles++
+			}
+		}
+	}
+	if i.Large = isLarge(i); !i.Large && isMuch(i.Rows, least.rows) {
+		s.recount(ctx, i, affects.files(view, all), view.Files(all))
+	}
+	return i, nil
+}
+
+// recount reads the files, when a change may be small only beside rows that are overwritten or hidden. If that
+// fails, the change counts as large.
+func (s Maintenance) recount(ctx context.Context, i *api.Impact, touched, all iter.Seq[model.File]) {
+	i.Large = true
+	if tableRows, ok := s.node.Count(ctx, all); ok {
+		if rows, ok := s.node.Count(ctx, touched); ok {
+			i.Rows, i.TableRows, i.Large = rows, tableRows, isMuch(rows, tableRows)
+		}
+	}
+}
+
+// isLarge goes by the share of files only for a table that states no sizes.
+func isLarge(i *api.Impact) bool {
+	return i.Files > largeFiles || i.Bytes > largeBytes || isMuch(i.Rows, i.TableRows) || isMuch(i.Bytes, i.TableBytes) ||
+		i.TableRows == 0 && i.TableBytes == 0 && isMuch(i.Files, i.TableFiles)
+}
+
+func isMuch(part, all uint64) bool { return part > all/largeShare }

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// ListJobs implements api.MaintenanceServiceHandler.
+func (s Maintenance) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
+	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListJobsResponse {
+		res := health.JobsOf(view, health.PendingDeletes(view.Jobs(), time.Now()), req.Msg.Table, time.Now())
+		res.Read = read
+		return res
+	})
+}
+
+// ListRuns implements api.MaintenanceServiceHandler.
+func (s Maintenance) ListRuns(ctx context.Context, req *connect.Request[api.ListRunsRequest]) (*connect.Response[api.ListRunsResponse], error) {
+	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListRunsResponse {
+		return &api.ListRunsResponse{Runs: health.RunsOf(view, req.Msg), Forgotten: view.Jobs().ForgottenRuns(), Read: read}
+	})
+}
+
+// ListOrders implements api.MaintenanceServiceHandler.
+func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
+	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
+		res := &api.ListOrdersResponse{Read: read}
+		var askers askers
+		for o := range view.Jobs().Orders() {
+			if namesAsker(o) {
+				askers = append(askers, o)
+			} else if health.Wanted(req.Msg.Table, o.Table) {
+				res.Orders = append(res.Orders, &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: health.DescribeOrder(o)})
+			}
+		}
+		if slices.Reverse(res.Orders); req.Msg.Table == "" {
+			res.Orders = withMemberEvents(res.Orders, view.Roster(), askers)
+		}
+		return res
+	})
+}
+
+// list answers with what build makes of the node's own state.
+func list[T any](ctx context.Context, node *service.Service, build func(*state.View, *api.Read) *T) (*connect.Response[T], error) {
+	var answer *T
+	err := node.Scan(ctx, model.Freshness{}, func(view *state.View, read model.Read) { answer = build(view, api.ReadOf(read)) })
+	return respond(answer, err)
+}

@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// DropLostFile implements api.MaintenanceServiceHandler.
+func (s Maintenance) DropLostFile(ctx context.Context, req *connect.Request[api.DropLostFileRequest]) (*connect.Response[api.OrderResponse], error) {
+	named, err := api.ParseFiles("file", []*api.File{req.Msg.GetFile()})
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: named[0].Table, Action: &logpb.Order_Lost{Lost: jobs.InputOf(named[0])}}
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	// A file that is not live is left to the log, which may have an earlier answer for the id.
+	if file, live := view.Catalog().Lookup(order.Table, named[0].ID, named[0].Span); live && !req.Msg.Damaged {
+		switch _, err := s.store.GetRange(ctx, file.Key, 0, 1); {
+		case err == nil:
+			return nil, model.Refuse(model.Precondition, "the object %s is in the bucket; if it is damaged, say so, and it will be deleted", file.Key)
+		case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrRange):
+			return nil, model.Refuse(model.Unreachable, "the bucket does not say whether it has %s: %v", file.Key, err)
+		}
+	}
+	return ordered(s.order(ctx, req.Msg.Id, order))
+}

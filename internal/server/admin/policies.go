@@ -1,0 +1,173 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// SetRetention implements api.MaintenanceServiceHandler.
+func (s Maintenance) SetRetention(ctx context.Context, req *connect.Request[api.SetRetentionRequest]) (*connect.Response[api.SetRetentionResponse], error) {
+	keep, err := parseDuration("keep", req.Msg.Keep)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}
+	res := &api.SetRetentionResponse{}
+	if req.Msg.DryRun {
+		res.Impact, err = s.rehearseRetention(ctx, order)
+	} else {
+		res.Index, err = s.setPolicy(ctx, req.Msg.Id, order)
+	}
+	return respond(res, err)
+}
+
+// SetRollup implements api.MaintenanceServiceHandler.
+func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.SetRollupRequest]) (*connect.Response[api.SetRollupResponse], error) {
+	policy, err := parseRollup(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	id, err := api.ParseID("id", req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: policy}}
+	view, err := s.beforeOrder(ctx, order)
+	if err == nil && !view.Answered(id) {
+		err = s.screenRollup(ctx, view, order)
+	}
+	if err != nil {
+		return nil, err
+	}
+	index, err := s.setPolicy(ctx, req.Msg.Id, order)
+	return respond(&api.SetRollupResponse{Index: index}, err)
+}
+
+func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
+	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into}
+	if policy.Window, err = parseDuration("window", req.Window); err == nil && req.Delay != nil {
+		policy.Delay, err = parseDuration("delay", req.Delay)
+	}
+	if err == nil && req.From != nil {
+		policy.From = new(int64)
+		*policy.From, err = api.ParseTime("from", req.From)
+	}
+	return policy, err
+}
+
+// screenRollup refuses a new rollup for what the log cannot judge: that no writer can read its table, or that
+// the rules of an earlier level would let it go wrong.
+func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *logpb.Order) error {
+	work, policy := view.Jobs(), order.GetSet()
+	standing := work.Standing(order.Table, policy)
+	if view.Level() < level.Three {
+		if standing == nil && len(work.Table(order.Table).Targets) > 0 {
+			return needLevelThree(view, "a second rollup of a table")
+		}
+		// Those levels forget a cleared rollup, whose rows would then pass for raw ones.
+		if cleared := standing == nil && work.Table(policy.Into).Grain != 0; !cleared {
+			if _, err := work.Check(order, view, jobs.Clock(view.Clock())); err != nil {
+				return err
+			}
+		}
+	}
+	if standing != nil {
+		return nil
+	}
+	return s.checkReadable(ctx, view, order.Table, policy.From)
+}
+
+// setPolicy returns the index to give as ifIndex. It is an earlier one if the policy was already as ordered.
+func (s Maintenance) setPolicy(ctx context.Context, id string, order *logpb.Order) (uint64, error) {
+	index, view, err := s.orderAndSee(ctx, id, order)
+	if err != nil {
+		return 0, err
+	}
+	return lastSet(view, order, index)
+}
+
+// lastSet returns where the policy of an order that was applied at an index had then last been set. That is the same
+// in every later view, so a retry gets the first answer.
+func lastSet(view *state.View, order *logpb.Order, applied uint64) (uint64, error) {
+	if standing := view.Jobs().Standing(order.Table, order.GetSet()); standing != nil && standing.Index <= applied {
+		return standing.Index, nil
+	}
+	for past := range view.Jobs().Orders() {
+		if set := past.GetSet(); past.Index <= applied && past.Table == order.Table && set.GetKind() == order.GetSet().Kind && set.Into == order.GetSet().Into {
+			return past.Index, nil
+		}
+	}
+	if view.Level() < level.Three { // Every order is a change there.
+		return applied, nil
+	}
+	return 0, model.ErrOutcomeExpired
+}
+
+// SetStripe implements api.MaintenanceServiceHandler.
+func (s Maintenance) SetStripe(ctx context.Context, req *connect.Request[api.SetStripeRequest]) (*connect.Response[api.OrderResponse], error) {
+	if req.Msg.Tag == "" {
+		return nil, model.Refuse(model.Invalid, "tag is empty")
+	}
+	return ordered(s.order(ctx, req.Msg.Id, &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_StripeTag{StripeTag: req.Msg.Tag}}))
+}
+
+// ClearPolicy implements api.MaintenanceServiceHandler.
+func (s Maintenance) ClearPolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
+	return s.changePolicy(ctx, req.Msg, func(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Clear{Clear: kind} })
+}
+
+// PausePolicy implements api.MaintenanceServiceHandler.
+func (s Maintenance) PausePolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
+	return s.changePolicy(ctx, req.Msg, func(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Pause{Pause: kind} })
+}
+
+// ResumePolicy implements api.MaintenanceServiceHandler.
+func (s Maintenance) ResumePolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
+	return s.changePolicy(ctx, req.Msg, func(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Resume{Resume: kind} })
+}
+
+func (s Maintenance) changePolicy(ctx context.Context, req *api.PolicyRequest, act func(*logpb.Order, jobs.Kind)) (*connect.Response[api.OrderResponse], error) {
+	order := &logpb.Order{Table: req.Table, IfIndex: req.IfIndex, Into: req.Into}
+	switch kind := strings.ToLower(req.Kind); {
+	case kind == jobs.KindName(jobs.Rollup):
+		act(order, jobs.Rollup)
+	case kind != jobs.KindName(jobs.Retention):
+		return nil, model.Refuse(model.Invalid, `kind is %.64q; it must be "retention" or "rollup"`, req.Kind)
+	case req.Into != "":
+		return nil, model.Refuse(model.Invalid, "into names a rollup, and kind is %q", req.Kind)
+	default:
+		act(order, jobs.Retention)
+	}
+	return ordered(s.order(ctx, req.Id, order))
+}
+
+// ListPolicies implements api.MaintenanceServiceHandler.
+func (s Maintenance) ListPolicies(ctx context.Context, req *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
+	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListPoliciesResponse {
+		tables := []*jobs.Table{view.Jobs().Table(req.Msg.Table)}
+		if req.Msg.Table == "" {
+			tables = view.Jobs().SortedTables()
+		}
+		res := &api.ListPoliciesResponse{Policies: health.PoliciesOf(view, tables, time.Now()), Read: read, Origins: map[string]string{}}
+		for _, t := range tables {
+			if t.Origin != "" {
+				res.Origins[t.Name] = t.Origin
+			}
+			if t.StripeTag != "" {
+				res.Stripes = append(res.Stripes, &api.Stripe{Table: t.Name, Tag: t.StripeTag})
+			}
+		}
+		return res
+	})
+}

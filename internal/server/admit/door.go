@@ -1,0 +1,100 @@
+package admit
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+const (
+	// maxHeldHeaderBytes bounds the headers of all unanswered requests, beyond smallHeaderBytes of each.
+	maxHeldHeaderBytes = 128 << 20
+	smallHeaderBytes   = 4 << 10
+	// fieldBytes is what a header's field takes besides its text.
+	fieldBytes = 128
+	// maxWaiting bounds the requests that wait for their clients and were not admitted.
+	maxWaiting = 8192
+)
+
+// door bounds what callers hold before anything has checked their credentials. A request that finds no room
+// is cut off, since an answer would be kept in turn until its client took it.
+type door struct {
+	headers, waiting Budget
+	lobby            *lobby
+}
+
+func newDoor() *door {
+	return &door{headers: Budget{limit: maxHeldHeaderBytes}, waiting: Budget{limit: maxWaiting}, lobby: newLobby()}
+}
+
+type admittedKey struct{}
+
+// markAdmitted tells the door that something else counts the request until its answer is delivered.
+func markAdmitted(r *http.Request) (delivered func()) {
+	admitted, ok := r.Context().Value(admittedKey{}).(*bool)
+	if !ok {
+		return func() {}
+	}
+	*admitted = true
+	return visitorOf(connOf(r)).admit()
+}
+
+// guard charges every request for its headers, and bounds what is left to do once next has returned.
+func (d *door) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor > 1 {
+			visitorOf(connOf(r)).addStream()
+		}
+		held, admitted := share{Budget: &d.headers}, false
+		defer held.release()
+		if !held.take(max(0, headerBytes(r)-smallHeaderBytes)) {
+			panic(http.ErrAbortHandler)
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), admittedKey{}, &admitted)))
+		switch {
+		case r.ProtoMajor == 1 && r.ContentLength != 0: // net/http waits for the rest of the body.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout)) // fails only on a closed connection
+		case r.ProtoMajor > 1 && !admitted:
+			d.wait(func() { deliver(w, r, headerTimeout) })
+		}
+	})
+}
+
+// open serves a handler that needs no credential, and yet reads a body or flushes.
+func (d *door) open(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		d.wait(func() {
+			control, deadline := http.NewResponseController(w), time.Now().Add(headerTimeout)
+			_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // fail only on a closed connection
+			next.ServeHTTP(w, r)
+		})
+	})
+}
+
+func (d *door) wait(forClient func()) {
+	place := share{Budget: &d.waiting}
+	defer place.release()
+	if !place.take(1) {
+		panic(http.ErrAbortHandler)
+	}
+	forClient()
+}
+
+// deliver sends what HTTP/2 has buffered of an answer. Left to itself it would do so after the handler, where
+// nothing counts, and keep thousands of requests on each connection whose client gives it no window.
+func deliver(w http.ResponseWriter, r *http.Request, limit time.Duration) {
+	if r.ProtoMajor > 1 {
+		control := http.NewResponseController(w)
+		_, _ = control.SetWriteDeadline(time.Now().Add(limit)), control.Flush() // fail only if the client has gone
+	}
+}
+
+func headerBytes(r *http.Request) int64 {
+	size := len(r.Host) + len(r.RequestURI) + fieldBytes*len(r.Trailer)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += fieldBytes + len(name) + len(value)
+		}
+	}
+	return int64(size)
+}

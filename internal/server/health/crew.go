@@ -1,0 +1,80 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+// maxCut is well past the time in which the writers meet one that has restarted.
+const maxCut = 3 * time.Second
+
+// crew is the voters that can be counted on to save changes from now on.
+type crew struct {
+	quorums trust.Quorums
+	reports map[uint64]roster.Report
+	ids     []uint64
+}
+
+// crewOf is stricter than Live. A voter that is stopping, has a hung disk or is still catching up answers,
+// but cannot stand in for another.
+func crewOf(r roster.Roster, reports map[uint64]roster.Report) crew {
+	c := crew{quorums: quorumsOf(r.Voters()), reports: reports}
+	for _, m := range r.Writers() {
+		if report := reports[m.ID]; m.Votes() && report.Live && !report.Leaving && report.Staleness <= maxVoterStaleness {
+			c.ids = append(c.ids, m.ID)
+		}
+	}
+	return c
+}
+
+func quorumsOf(voters roster.Voters) trust.Quorums {
+	return trust.Quorums{Configuration: trust.Configuration{Voters: voters}}
+}
+
+func (c crew) without(absent uint64) crew {
+	c.ids = slices.DeleteFunc(slices.Clone(c.ids), func(id uint64) bool { return id == absent })
+	return c
+}
+
+// saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too, and
+// the leader and a majority must have no doubt of the epoch.
+func (c crew) saves() bool {
+	return slices.ContainsFunc(c.ids, func(leader uint64) bool {
+		follows := func(id uint64) bool {
+			return slices.Contains(c.ids, id) && !slices.Contains(c.reports[id].Unheard, leader) && !slices.Contains(c.reports[leader].Unheard, id)
+		}
+		sure := func(id uint64) bool { return follows(id) && !c.reports[id].EpochInDoubt }
+		if !sure(leader) || !c.quorums.Quorum(sure) {
+			return false
+		}
+		return c.quorums.Strong(follows) || c.quorums.Quorum(func(id uint64) bool {
+			return follows(id) && c.reports[id].Health.Bucket < 1 && !c.reports[id].Faults.Ledger
+		})
+	})
+}
+
+// spare returns how many of them may fail, whichever they are, up to most. It is -1 if they save nothing as it is.
+func (c crew) spare(most int) int {
+	if !c.saves() {
+		return -1
+	}
+	for _, id := range c.ids {
+		if most > 0 {
+			most = 1 + c.without(id).spare(most-1)
+		}
+	}
+	return most
+}
+
+// cutFrom names the live voters that a live writer has not heard for a while.
+func cutFrom(report roster.Report, r roster.Roster, reports map[uint64]roster.Report) (names []string) {
+	for _, id := range report.Unheard {
+		if m, member := r.Member(id); member && report.Live && report.CutFor > maxCut && reports[id].Live {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,166 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// DeletionOf describes how far a delete has come, and what it waits for.
+func DeletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
+	work, d := view.Jobs(), erasure.Delete
+	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Selects: describeDelete(d), Saved: api.TimeOf(d.At)}
+	kept := KeptBy(work, erasure.Parts)
+	for _, part := range erasure.Parts {
+		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: slices.Contains(kept, part.Table)}
+		if pending := pendingPart(work, erasure, part.Table); pending != nil {
+			removal.Rows, removal.Files, removal.Bytes = pending.Rows, pending.Files, pending.Bytes
+		}
+		out.Tables = append(out.Tables, removal)
+	}
+	for _, table := range kept {
+		if !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return part.Table == table }) {
+			out.Tables = append(out.Tables, &api.Removal{Table: table, Kept: true})
+		}
+	}
+	if erasure.Finished == 0 {
+		table := work.WaitsFor(erasure)
+		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
+		return out
+	}
+	if work.Checkpoint().GetIndex() < d.Index { // A restore learns of a delete only from a checkpoint.
+		out.State, out.WaitsFor = "pending", "a checkpoint, without which a restore would bring its rows back"
+		return out
+	}
+	out.State, out.Finished = "erased", api.TimeOf(erasure.FinishedAt)
+	if out.WaitsFor = objectsLeft(view, erasure); out.WaitsFor != "" {
+		out.State = "removed"
+	}
+	return out
+}
+
+// objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
+// include orphans, such as the first upload of a write that was sent again.
+func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
+	work, backups := view.Jobs(), BackupsBefore(view, erasure.Finished)
+	switch swept := work.Swept(erasure, view.Settings()); {
+	case len(backups) > 0:
+		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
+	case !swept && work.Sweep().Held:
+		return "the sweep, which is held"
+	case (!swept || !work.Deleted(erasure)) && work.HeldByUndeleted(erasure):
+		return "objects that may hold its rows, and that the store will not delete: see the parked collection"
+	case !work.Deleted(erasure):
+		return "the delete grace, and then the deletion of the old objects"
+	case !swept:
+		return "the id horizon, and then the sweep for uploads that were never committed"
+	}
+	return ""
+}
+
+// pendingPart returns an erasure's delete in one table, while that has files left.
+func pendingPart(work *jobs.View, erasure *logpb.Erasure, table string) *logpb.RowDelete {
+	deletes := work.Table(table).Deletes
+	i, found := slices.BinarySearchFunc(deletes, erasure.Delete.Index, func(d jobs.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	if !found {
+		return nil
+	}
+	return deletes[i].Record
+}
+
+// obstacleIn names what keeps an erasure from finishing in a table, if that is not the leader's own work.
+func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
+	if d := pendingPart(work, erasure, table); d != nil {
+		return foreignFiles(d)
+	}
+	for r := work.Table(table).Rollup; r != nil; r = work.Table(r.Source).Rollup {
+		if r.Paused {
+			return fmt.Sprintf("the rollup into %q, which is paused", r.Into)
+		}
+	}
+	for _, job := range work.Open() {
+		if job.Kind == jobs.Compaction && job.Table == table && job.Index < erasure.Delete.Index && jobs.SpanOf(job).Overlaps(jobs.SpanOf(erasure.Delete)) {
+			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, jobs.FormatTime(job.LeaseEnd))
+		}
+	}
+	return ""
+}
+
+func foreignFiles(d *logpb.RowDelete) string {
+	if d.Foreign == 0 {
+		return ""
+	}
+	return fmt.Sprintf("files that this database cannot rewrite: %d", d.Foreign)
+}
+
+// PendingDeletes shows a delete as a job in each table where it has files left, or waits for other work.
+func PendingDeletes(work *jobs.View, now time.Time) (pending []*api.Job) {
+	add := func(table string, d *logpb.RowDelete, stuckOn string, idle time.Duration) {
+		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
+		job.StuckOn, job.Idle, pending = stuckOn, durationpb.New(idle), append(pending, job)
+	}
+	for t := range work.Tables() {
+		for _, d := range t.Deletes {
+			add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, now.Sub(time.Unix(0, d.Record.At)), now))
+		}
+	}
+	for _, erasure := range work.OpenErasures() {
+		if table := work.WaitsFor(erasure); pendingPart(work, erasure, table) == nil {
+			obstacle := obstacleIn(work, erasure, table)
+			add(table, erasure.Delete, obstacle, idleBehind(work, table, obstacle != "", now.Sub(time.Unix(0, erasure.Delete.At)), now))
+		}
+	}
+	slices.SortStableFunc(pending, func(a, b *api.Job) int { return cmp.Compare(a.Table, b.Table) })
+	return pending
+}
+
+// idleBehind is how long a delete that has no files left in a table has stood still. One that waits for a
+// window to be made again is only as idle as that rollup.
+func idleBehind(work *jobs.View, table string, obstructed bool, waited time.Duration, now time.Time) time.Duration {
+	switch r := work.Table(table).Rollup; {
+	case obstructed:
+		return max(0, waited)
+	case r != nil:
+		return rollupIdle(work, r, min(waited, work.RollupLate(r, now)), now)
+	}
+	return 0
+}
+
+// KeptBy names the tables that go on counting some of a delete's rows: those that were left as they are, and
+// those that are made from one, even by a rollup that was set later.
+func KeptBy(work *jobs.View, parts []*logpb.Erasure_Part) (kept []string) {
+	var keep func(table string)
+	keep = func(table string) {
+		if slices.Contains(kept, table) {
+			return
+		}
+		kept = append(kept, table)
+		for above := range work.RollupsOf(table) {
+			keep(above.Into)
+		}
+	}
+	for _, part := range parts {
+		if part.Kept {
+			keep(part.Table)
+		}
+	}
+	return kept
+}
+
+// BackupsBefore names the backups that may keep an object which had left the catalog by an index.
+func BackupsBefore(view *state.View, index uint64) (names []string) {
+	for _, hold := range view.Jobs().HoldsBefore(index, jobs.Clock(view.Clock())) {
+		names = append(names, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
+	}
+	return names
+}

@@ -1,0 +1,70 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Wanted reports whether a table passes a filter, which is empty for all.
+func Wanted(filter, table string) bool { return filter == "" || filter == table }
+
+// JobsOf describes a table's jobs that have not landed, or those of all tables if it has no name.
+func JobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *api.ListJobsResponse {
+	work, clock := view.Jobs(), view.Clock()
+	res := &api.ListJobsResponse{
+		Halted: work.Halt(), SweepHeld: work.Sweep().Held, Tombstones: work.TombstoneCount(),
+		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))), ClockBehind: durationpb.New(clock.Lag()),
+	}
+	for setback := range work.Setbacks(jobs.Clock(clock)) {
+		if work.Moot(setback, view) {
+			continue
+		}
+		job := jobOf(setback.Job, "failing")
+		job.Id = model.ID(setback.Id).String()
+		job.StuckOn, job.Attempts, job.NextAttempt = setback.Failure, setback.Attempts, api.TimeOf(work.NextAttempt(setback))
+		if jobs.Parked(setback) {
+			job.State = "parked"
+		}
+		res.Jobs = append(res.Jobs, job)
+	}
+	for _, job := range work.Open() {
+		res.Jobs = append(res.Jobs, jobOf(job, "open"))
+	}
+	res.Jobs = append(res.Jobs, deletes...)
+	res.Jobs = slices.DeleteFunc(res.Jobs, func(job *api.Job) bool { return !Wanted(table, job.Table) && job.Into != table })
+	return res
+}
+
+func jobOf(job *logpb.Job, state string) *api.Job {
+	out := &api.Job{Id: model.ID(job.Id).String(), Kind: jobs.KindName(job.Kind), Table: job.Table, Into: job.Into, State: state, Node: job.Node, Term: job.Term, Since: api.TimeOf(job.At)}
+	if job.Table != "" {
+		out.MinTime, out.MaxTime = api.TimeOf(job.MinTime), api.TimeOf(job.MaxTime)
+	}
+	return out
+}
+
+// RunsOf describes the jobs that have landed, oldest first.
+func RunsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
+	for r := range view.Jobs().Runs() {
+		if r.Index <= req.AfterIndex || req.Latest > 0 && len(runs) == int(req.Latest) {
+			break
+		}
+		if Wanted(req.Table, r.Table) {
+			runs = append(runs, &api.Run{
+				Kind: jobs.KindName(r.Kind), Table: r.Table, WindowStart: api.TimeOf(r.MinTime), WindowEnd: api.TimeOf(r.MaxTime), InputIndex: r.InputIndex,
+				Term: r.Term, Node: r.Node, Index: r.Index, Landed: api.TimeOf(r.At), Files: r.Files, Bytes: r.Bytes,
+				Into: r.Into, Striping: api.StripingOf(jobs.StripingOf(r)), Rows: r.Rows, Revision: r.Revision,
+			})
+		}
+	}
+	slices.Reverse(runs)
+	return runs
+}

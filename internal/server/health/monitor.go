@@ -1,0 +1,52 @@
+// Package health describes a cluster as one node sees it: the members, the work, what needs a person, and the metrics.
+package health
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
+)
+
+// Traffic tells how the node's calls to the bucket go.
+type Traffic interface {
+	Failure() error
+	Collector() prometheus.Collector
+}
+
+// Config is what a Monitor looks at.
+type Config struct {
+	Version string
+	Node    *service.Service
+	Writers peers.Writers
+	// Traffic and Credentials may be nil.
+	Traffic     Traffic
+	Credentials *identity.Credentials
+}
+
+// Monitor makes a node's status. It is safe for concurrent use.
+type Monitor struct {
+	version     string
+	node        *service.Service
+	traffic     Traffic
+	credentials *identity.Credentials
+	surveyor    surveyor
+	news        writerNews
+}
+
+// New returns the monitor of a node.
+func New(cfg Config) *Monitor {
+	return &Monitor{version: cfg.Version, node: cfg.Node, traffic: cfg.Traffic, credentials: cfg.Credentials, news: writerNews{writers: cfg.Writers}}
+}
+
+// Diagnose is Status with what needs a person. On a reader or compactor it also asks a writer for its news.
+func (m *Monitor) Diagnose() *api.GetStatusResponse {
+	status := m.Status()
+	informed := m.news.complete(status)
+	if m.withProblems(status); !informed && len(status.Members) > 0 {
+		(*problems)(&status.Problems).add(noNews, "%s can reach no writer, so it cannot tell how the cluster is. Ask a writer.", status.Name)
+	}
+	return status
+}

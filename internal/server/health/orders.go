@@ -1,0 +1,100 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// DescribeOrder puts an order into words, for the history.
+func DescribeOrder(order *logpb.Order) string {
+	switch action := order.Action.(type) {
+	case *logpb.Order_Set:
+		if p := action.Set; p.Kind == jobs.Rollup {
+			return describeRollup(p)
+		}
+		return fmt.Sprintf("set retention: keep %s", time.Duration(action.Set.Keep))
+	case *logpb.Order_Clear:
+		return "clear " + namePolicy(action.Clear, order.Into)
+	case *logpb.Order_Pause:
+		return "pause " + namePolicy(action.Pause, order.Into)
+	case *logpb.Order_Resume:
+		return "resume " + namePolicy(action.Resume, order.Into)
+	case *logpb.Order_StripeTag:
+		return fmt.Sprintf("stripe by %q", action.StripeTag)
+	case *logpb.Order_Delete:
+		return "delete: " + describeDelete(action.Delete)
+	case *logpb.Order_Reopen:
+		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
+	case *logpb.Order_Vouch:
+		return "vouch: " + describeSpan(jobs.SpanOf(action.Vouch))
+	case *logpb.Order_Lost:
+		return "drop the lost file " + model.ID(action.Lost.Id).String()
+	case *logpb.Order_Priority:
+		return fmt.Sprintf("set the priority of %s to %d", action.Priority.Name, action.Priority.Priority)
+	case *logpb.Order_Drop:
+		return "drop the table"
+	case *logpb.Order_ConfirmClock:
+		return "confirm the clock: " + jobs.FormatTime(action.ConfirmClock)
+	case *logpb.Order_Hold:
+		return fmt.Sprintf("back up as %q, and hold the objects for %s", action.Hold.Name, time.Duration(action.Hold.Keep))
+	case *logpb.Order_ReleaseHold:
+		return "release backup " + model.ID(action.ReleaseHold).String()
+	case *logpb.Order_SweptPrefix:
+		if !action.SweptPrefix.Swept {
+			return fmt.Sprintf("stop sweeping under %q", action.SweptPrefix.Prefix)
+		}
+		return fmt.Sprintf("sweep under %q", action.SweptPrefix.Prefix)
+	case *logpb.Order_Retry:
+		return "retry job " + model.ID(action.Retry).String()
+	}
+	if order.GetHoldSweep() {
+		return "hold the sweep"
+	}
+	return "release the sweep"
+}
+
+func describeRollup(p *logpb.Policy) string {
+	text := fmt.Sprintf("set rollup: into %q, window %s, delay %s", p.Into, time.Duration(p.Window), time.Duration(p.Delay))
+	if p.From != nil {
+		text += ", from " + jobs.FormatTime(*p.From)
+	}
+	return text
+}
+
+func namePolicy(kind jobs.Kind, into string) string {
+	if into == "" {
+		return jobs.KindName(kind)
+	}
+	return fmt.Sprintf("%s into %q", jobs.KindName(kind), into)
+}
+
+func describeSpan(span model.Span) string {
+	if span == model.AllTime() {
+		return "all time"
+	}
+	return fmt.Sprintf("from %s to %s", jobs.FormatTime(span.Min), jobs.FormatTime(span.Max))
+}
+
+func describeDelete(d *logpb.RowDelete) string {
+	terms := []string{describeSpan(jobs.SpanOf(d))}
+	if d.Shard != nil {
+		terms = append(terms, fmt.Sprintf("shard %q", *d.Shard))
+	}
+	for _, tag := range d.Tags {
+		terms = append(terms, fmt.Sprintf("%q=%q", tag.Name, tag.Value))
+	}
+	for name, cut := range Cuts {
+		if name != "" && cut == d.Cut {
+			terms = append(terms, name+" cut windows")
+		}
+	}
+	return strings.Join(terms, ", ")
+}
+
+// Cuts names the ways in which a delete may treat a window that it cuts.
+var Cuts = map[string]logpb.RowDelete_Cut{"": logpb.RowDelete_CUT_UNSPECIFIED, "widen": logpb.RowDelete_CUT_WIDEN, "keep": logpb.RowDelete_CUT_KEEP}

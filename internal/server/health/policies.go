@@ -1,0 +1,74 @@
+package health
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// PoliciesOf describes the policies of some tables.
+func PoliciesOf(view *state.View, tables []*jobs.Table, now time.Time) (policies []*api.Policy) {
+	for _, t := range tables {
+		if t.Retention != nil {
+			policies = append(policies, retentionOf(view, t, now))
+		}
+		for r := range view.Jobs().RollupsOf(t.Name) {
+			if !r.Cleared {
+				policies = append(policies, rollupOf(view, r, now))
+			}
+		}
+	}
+	return policies
+}
+
+func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
+	lagged := now.Add(-view.Clock().Lag()) // the lag is a problem of its own
+	late, heldBy := view.Jobs().RetentionLate(t, view, lagged)
+	awaits := view.Jobs().RetentionAwaits(t, view, lagged)
+	if awaits > late {
+		late, heldBy = awaits, nil
+	}
+	policy := &api.Policy{
+		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index,
+		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late), AwaitsTakeBack: awaits > 0,
+		Idle: durationpb.New(view.Jobs().Idle(jobs.Retention, t.Name, late, now)),
+	}
+	if heldBy != nil {
+		policy.HeldBackBy, policy.Idle = heldBy.Into, durationpb.New(min(policy.Idle.AsDuration(), rollupIdle(view.Jobs(), heldBy, late, now)))
+	}
+	return policy
+}
+
+func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
+	work, counted := view.Jobs(), model.AllTime()
+	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
+	late := work.RollupLate(r, now)
+	policy := &api.Policy{
+		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index,
+		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
+		Idle: durationpb.New(rollupIdle(work, r, late, now)),
+	}
+	if r.From != nil {
+		policy.From = api.TimeOf(*r.From)
+	}
+	until, _ := view.WholeUntil(r.Into, counted)
+	policy.WholeUntil = api.TimeOf(until)
+	// The lowest rollup that is as late is the one to look at.
+	for below := work.Table(r.Source).Rollup; late > 0 && below != nil && !below.Cleared && work.RollupLate(below, now) == late; below = work.Table(below.Source).Rollup {
+		policy.HeldBackBy = below.Into
+	}
+	return policy
+}
+
+// rollupIdle counts the progress of the rollups below as a rollup's own, since it may be waiting for them.
+func rollupIdle(work *jobs.View, r *jobs.Tier, idle time.Duration, now time.Time) time.Duration {
+	for ; r != nil && idle > 0; r = work.Table(r.Source).Rollup {
+		idle = work.Idle(jobs.Rollup, r.Into, idle, now)
+	}
+	return idle
+}

@@ -1,0 +1,180 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+)
+
+// What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
+// problem. These are the limits past which a person should look.
+const (
+	// maxIdle is for due work that makes no progress at all. The next two are for work that makes too little.
+	maxIdle           = 30 * time.Second
+	maxLateness       = 5 * time.Minute
+	maxDeleteAge      = time.Hour
+	maxCheckpointAge  = 15 * time.Minute
+	maxCollectionLag  = time.Hour
+	maxClockLag       = 15 * time.Minute
+	certificateNotice = 14 * 24 * time.Hour
+)
+
+// The kinds of problem.
+const (
+	noLeader         = "no_leader"
+	noLedger         = "no_ledger"
+	notReady         = "not_ready"
+	stale            = "stale"
+	writerDown       = "writer_down"
+	writerStalled    = "writer_stalled"
+	linkDown         = "link_down"
+	writersSick      = "writers_sick"
+	noNews           = "no_news"
+	bucketDown       = "bucket_down"
+	bucketFails      = "bucket_fails"
+	readersLost      = "readers_lost"
+	compactorsLost   = "compactors_lost"
+	halted           = "halted"
+	maintenanceStuck = "maintenance_stuck"
+	policyLate       = "policy_late"
+	jobParked        = "job_parked"
+	deleteLate       = "delete_late"
+	collectionLate   = "collection_late"
+	sweepHeld        = "sweep_held"
+	clockBehind      = "clock_behind"
+	mixedTable       = "mixed_table"
+	clockWrong       = "clock_wrong"
+	settingsDiffer   = "settings_differ"
+	badCredentials   = "credentials"
+	unfinished       = "upgrade_unfinished"
+)
+
+var problemKinds = []string{
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost,
+	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
+}
+
+type problems []*api.Problem
+
+func (p *problems) add(kind, format string, args ...any) {
+	*p = append(*p, &api.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
+}
+
+func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
+	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
+	if view := m.node.Replica().View(); view != nil {
+		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
+	}
+	return status
+}
+
+// ProblemsOf finds what needs a person, the gravest first.
+func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
+	var found problems
+	found.inNode(status)
+	found.inQuorum(status.Members)
+	found.inWriters(status)
+	found.inLearners(status)
+	found.inMaintenance(status)
+	found.inCheckpoints(status)
+	found.inClock(status)
+	found.inSettings(status)
+	found.inUpgrade(status)
+	return found
+}
+
+func (p *problems) inNode(status *api.GetStatusResponse) {
+	if status.Leader == "" {
+		p.add(noLeader, "%s knows of no leader, so changes and maintenance are refused. A majority of the writers must be up and connected.", status.Name)
+	}
+	if status.Waiting != "" {
+		p.add(notReady, "%s is not ready: %s.", status.Name, status.Waiting)
+	}
+	if bound := status.Staleness.AsDuration(); bound > service.MaxStaleness {
+		p.add(stale, "%s may be %v behind, and so may all that it reports.", status.Name, bound.Round(time.Second))
+	}
+}
+
+func (p *problems) inMaintenance(status *api.GetStatusResponse) {
+	work := status.Work
+	if work.GetHalted() != "" {
+		p.add(halted, "The cluster refuses all changes: %s.", work.Halted)
+	}
+	for _, policy := range status.Policies {
+		if late := policy.Late.AsDuration(); late > maxLateness || policy.Idle.AsDuration() > maxIdle && !policy.Paused {
+			p.add(policyLate, "%s", describeLate(policy))
+		}
+	}
+	for _, job := range work.GetJobs() {
+		if job.State == "parked" {
+			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
+		}
+		// A delete has no policy to be late, and one that is never attempted is never parked.
+		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && (age > maxDeleteAge || job.Idle.AsDuration() > maxIdle) {
+			p.add(deleteLate, "Delete %s of %q has been pending for %v, so its rows are still in the bucket. It waits for %s.",
+				job.Id, job.Table, age.Round(time.Second), cmp.Or(job.StuckOn, "the leader"))
+		}
+	}
+	if late := work.GetCollectionLate().AsDuration(); late > maxCollectionLag {
+		p.add(collectionLate, "%d objects wait for deletion, the first of them %v past its grace.", work.Tombstones, late.Round(time.Second))
+	}
+	if work.GetSweepHeld() {
+		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until it is released. After a restore, run `keelson take-back` first.")
+	}
+	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
+		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
+	}
+}
+
+// inCheckpoints finds that none is being written, for whatever reason. A leader that follows a long outage
+// gets time for its first.
+func (p *problems) inCheckpoints(status *api.GetStatusResponse) {
+	if status.CheckpointTime == nil || status.Leader == "" || len(status.Terms) == 0 || status.Work.GetHalted() != "" {
+		return
+	}
+	now, led := status.ClusterTime.AsTime(), status.Terms[len(status.Terms)-1].Since.AsTime()
+	if age := now.Sub(status.CheckpointTime.AsTime()); age > maxCheckpointAge && now.Sub(led) > maxLateness {
+		p.add(maintenanceStuck, "The newest checkpoint is %v old, and a restore would go back that far. The leader's log says why.", age.Round(time.Second))
+	}
+}
+
+func describeLate(policy *api.Policy) string {
+	text := fmt.Sprintf("The %s of %q", policy.Kind, policy.Table)
+	if policy.Into != "" {
+		text += fmt.Sprintf(" into %q", policy.Into)
+	}
+	text += fmt.Sprintf(" is %v late.", policy.Late.AsDuration().Round(time.Second))
+	if policy.Paused {
+		text += " It is paused."
+	}
+	if idle := policy.Idle.AsDuration(); idle > maxIdle && !policy.Paused {
+		text += fmt.Sprintf(" Nothing has landed for %v.", idle.Round(time.Second))
+	}
+	if policy.HeldBackBy != "" {
+		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
+	}
+	if policy.AwaitsTakeBack {
+		text += " It waits for `keelson take-back`."
+	}
+	return text
+}
+
+func (m *Monitor) credentialProblems(now time.Time) (found problems) {
+	if m.credentials == nil {
+		return nil
+	}
+	if err := m.credentials.Problem(); err != nil {
+		found.add(badCredentials, "This node keeps its earlier credentials, because it cannot use the %v.", err)
+	}
+	if expires := m.credentials.Expires(); expires.Sub(now) < certificateNotice {
+		found.add(badCredentials, "This node's certificate is valid only until %s.", expires.UTC().Format(time.RFC3339))
+	}
+	for _, token := range m.credentials.Expiring(now, certificateNotice) {
+		found.add(badCredentials, "The token of %q is in use on this node, and is valid only until %s. Issue another: InfluxDB's clients drop points after a 401.",
+			token.Name, token.Expires.UTC().Format(time.RFC3339))
+	}
+	return found
+}

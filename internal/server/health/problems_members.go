@@ -1,0 +1,170 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	maxVoterStaleness = 10 * time.Second
+	// maxLearnerSilence is well past a restart, and before the roster forgets the member.
+	maxLearnerSilence = 10 * time.Second
+	// lostNotice is how long a reader or compactor that fell silent is missed, if none takes its place.
+	lostNotice = 24 * time.Hour
+)
+
+// lacksBucket is stricter than sickness: a slow bucket still saves.
+func lacksBucket(h *api.Health) bool {
+	return lead.BucketWait(roster.Health{Bucket: h.GetBucket()}) >= lead.OutOfOrder
+}
+
+// inQuorum finds a majority that waits for the bucket. It may keep its leader, and yet saves nothing.
+func (p *problems) inQuorum(members []*api.Member) {
+	var voters roster.Voters
+	for i, m := range members {
+		if m.Voter {
+			voters.New = append(voters.New, uint64(i))
+		}
+	}
+	live := func(i uint64) bool { return members[i].Report.GetLive() }
+	hasBucket := func(i uint64) bool {
+		return live(i) && !lacksBucket(members[i].Report.Health) && !members[i].Report.LedgerFails
+	}
+	sure := func(i uint64) bool { return live(i) && !members[i].Report.EpochInDoubt }
+	switch {
+	case len(voters.New) == 0 || !voters.Quorum(live):
+	case !voters.Quorum(sure):
+		p.add(noLedger, "Changes are refused: too many writers have restarted, moved or stood still, and the bucket has not yet shown them that no restore has ended the cluster. "+
+			"If that lasts, see that they can read and write it.")
+	case !quorumsOf(voters).Strong(live) && !slices.ContainsFunc(voters.New, hasBucket):
+		p.add(noLedger, "Changes are refused: only a bare majority of the writers is up, and the bucket fails them. Bring back the bucket or one more writer.")
+	}
+}
+
+func (p *problems) inWriters(status *api.GetStatusResponse) {
+	var live []*api.Member
+	for _, m := range status.Members {
+		switch {
+		case !m.Voter, status.FailureTolerance == nil: // this node has no news of them
+		case m.Report.GetLive():
+			live = append(live, m)
+			p.inLiveVoter(m, status.Leader != "")
+		default:
+			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
+		}
+	}
+	if !p.inBucket(status, live) && len(live) > 0 && !slices.ContainsFunc(live, func(m *api.Member) bool { return m.Report.Health.GetSick() == "" }) {
+		p.add(writersSick, "Every live writer is sick (%s), so moving the lead cannot help.", live[0].Report.Health.Sick)
+	}
+}
+
+// inBucket finds the nodes that cannot use the bucket, and reports whether that is every live voter.
+// Only the answering node knows the words of its error.
+func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (down bool) {
+	takesPoints := func(m *api.Member) bool { return !lacksBucket(m.Report.Health) && !m.Report.UploadsFail }
+	own := ""
+	if status.BucketError != "" {
+		own = " " + status.Name + " gets: " + status.BucketError
+	}
+	if down = len(live) > 0 && !slices.ContainsFunc(live, takesPoints); down {
+		p.add(bucketDown, "The bucket is down, or refuses every writer. No point can be written, and maintenance waits.%s", own)
+		return true
+	}
+	for _, m := range live {
+		switch fault := bucketFaultOf(m.Report); {
+		case fault == "":
+		case m.Name == status.Name && own != "":
+			p.add(bucketFails, "%s %s.%s", m.Name, fault, own)
+			own = ""
+		default:
+			p.add(bucketFails, "%s %s. Check its keys, its network and the bucket's policy; its log has the error.", m.Name, fault)
+		}
+	}
+	if own != "" {
+		p.add(bucketFails, "This node cannot use the bucket.%s", own)
+	}
+	return false
+}
+
+func bucketFaultOf(r *api.Report) string {
+	switch {
+	case lacksBucket(r.Health):
+		return "cannot use the bucket, though other writers can"
+	case r.UploadsFail:
+		return "cannot upload data to the bucket, so the points that are sent to it fail"
+	case r.LedgerFails:
+		return "cannot read or write the ledger in the bucket, which a bare majority needs for each save"
+	}
+	return ""
+}
+
+// inLiveVoter finds a voter that answers, and lacks a link or makes no progress. With no leader none
+// progresses, so then only a sick one is named.
+func (p *problems) inLiveVoter(m *api.Member, led bool) {
+	if len(m.Report.Unheard) > 0 {
+		p.add(linkDown, "%s does not hear %s, though both are up. Mend the network between them.", m.Name, strings.Join(m.Report.Unheard, ", "))
+	}
+	if m.Report.Holdup != "" {
+		p.add(maintenanceStuck, "All maintenance waits, checkpoints included. On %s, %s.", m.Name, m.Report.Holdup)
+	}
+	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
+	switch {
+	case bound <= maxVoterStaleness:
+	case sick != "":
+		p.add(writerStalled, "%s is sick (%s) and may be %v behind, so it helps to save nothing.", m.Name, sick, bound.Round(time.Second))
+	case led:
+		p.add(writerStalled, "%s may be %v behind, so it helps to save nothing.", m.Name, bound.Round(time.Second))
+	}
+}
+
+// inLearners finds a role that has lost half of its members. One that is stopped says goodbye, and is not
+// missed. A silent one may be dead, or cut off and answering ever staler: from here they look the same.
+func (p *problems) inLearners(status *api.GetStatusResponse) {
+	if status.FailureTolerance == nil || status.Leader == "" {
+		return
+	}
+	for _, role := range []struct {
+		role         model.Role
+		kind, effect string
+	}{
+		{model.Reader, readersLost, "Any that still run answer with old data."},
+		{model.Compactor, compactorsLost, "Small files may pile up."},
+	} {
+		var lost []string
+		working := 0
+		for _, m := range status.Members {
+			switch r := m.Report; {
+			case m.Role != string(role.role):
+			case r.GetSilence().AsDuration() > maxLearnerSilence || r.GetStaleness().AsDuration() > service.MaxStaleness:
+				lost = append(lost, m.Name)
+			default:
+				working++
+			}
+		}
+		for _, m := range status.Lost {
+			if m.Role == string(role.role) {
+				lost = append(lost, m.Name)
+			}
+		}
+		if len(lost) > 0 && len(lost) >= working {
+			p.add(role.kind, "%d of %d %ss are dead, cut off or far behind, such as %s. %s",
+				len(lost), len(lost)+working, role.role, strings.Join(lost[:min(len(lost), 3)], ", "), role.effect)
+		}
+	}
+}
+
+func lostOf(events []roster.Event, now time.Time) (lost []*api.LostMember) {
+	for _, e := range events {
+		if now.Sub(e.At) < lostNotice {
+			lost = append(lost, &api.LostMember{Name: e.Name, Role: string(e.Role), Since: api.TimeOf(e.At.UnixNano())})
+		}
+	}
+	return lost
+}
