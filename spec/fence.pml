@@ -1,5 +1,5 @@
 /*
- * The fence on plain S3 (internal/maintenance, internal/state/jobs): the leaders of successive terms roll
+ * The fence on plain S3 (internal/maintenance, internal/state/tables): the leaders of successive terms roll
  * up one window while a writer ingests a file, a compactor rewrites it and garbage is collected.
  *
  * Any process may pause between any two steps, for ever. Any write to the bucket or proposal to the

@@ -151,7 +151,7 @@ func (c *checkpointer) listStrays(ctx context.Context) error {
 			return err
 		}
 		id, _ := jobs.CheckpointID(o.Key) // a stray has one
-		if len(strays) < jobs.MaxFiles && checkpoint.IsKey(o.Key) && view.Jobs().StrayCheckpointKey(o.Key, clockOf(view)) && !isKeptSeal(o, id, view) {
+		if len(strays) < jobs.MaxFiles && checkpoint.IsKey(o.Key) && view.Jobs().StrayCheckpointKey(o.Key, &view.Jobs().Board, clockOf(view)) && !isKeptSeal(o, id, view) {
 			strays = append(strays, o.Key)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -24,14 +25,14 @@ const (
 // third of it free, and creeps from there: a limit may rise, but each meeting holds up a second's writes.
 type collectPace struct{ rate, comfortable int }
 
-func newCollectPace() collectPace { return collectPace{firstCollectRate, jobs.MaxCollect} }
+func newCollectPace() collectPace { return collectPace{firstCollectRate, garbage.MaxCollect} }
 
 func (p *collectPace) throttled() {
 	p.rate, p.comfortable = max(p.rate/2, minCollectRate), max(p.rate*2/3, firstCollectRate/2)
 }
 
 func (p *collectPace) filled() {
-	p.rate = min(max(min(p.rate+p.rate/4, p.comfortable), p.rate+p.rate/200), jobs.MaxCollect)
+	p.rate = min(max(min(p.rate+p.rate/4, p.comfortable), p.rate+p.rate/200), garbage.MaxCollect)
 }
 
 // collect deletes a second's worth of the objects whose grace has passed, and that no hold keeps.
@@ -48,7 +49,7 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 			continue
 		}
 		job := l.newJob(jobs.Collection, "", model.Span{})
-		jobs.SetBatch(job, batch, view.Level())
+		garbage.SetBatch(job, batch, view.Level())
 		err := l.do(ctx, job, func(ctx context.Context, view *state.View, job *logpb.Job) effects {
 			wanted, err := l.wantedKeys(ctx, view)
 			if err != nil {
@@ -72,7 +73,7 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
 	reading, passes := readingSince(view), jobs.MaxFiles
 	for tombstone, held := range view.Jobs().Queued(batch) {
-		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading ||
+		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading ||
 			len(batch.Hold) == 0 && awaitsCheckpoint(view, tombstone) {
 			break
 		}
@@ -88,7 +89,7 @@ func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) 
 // awaitsCheckpoint reports whether an object is of a table with a rollup, and no checkpoint knows that it is dead. A restore
 // can put back a window only as a checkpoint lists it, so neither its files nor its raw rows may go before one does.
 // Only from level 4 does a tombstone name its table.
-func awaitsCheckpoint(view *state.View, tombstone jobs.Tombstone) bool {
+func awaitsCheckpoint(view *state.View, tombstone garbage.Tombstone) bool {
 	table := view.Jobs().Table(tombstone.Burial.GetTable())
 	return tombstone.Number >= view.Jobs().Checkpoint().GetTombstones() && (len(table.Targets) > 0 || table.Rollup != nil)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -202,7 +203,7 @@ func (c *cluster) present(keys ...string) []string {
 
 func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		own := jobs.Folder(c.view().Roster().Cluster)
+		own := garbage.Folder(c.view().Roster().Cluster)
 		kept := []string{c.put("before/"+idAged(0), "from just before the cluster")}
 		c.holdSweep(true)
 		c.declare("zebra/", true)

@@ -15,6 +15,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -119,7 +121,7 @@ func (c *compactor) watchAdded(view *state.View, seen uint64) {
 	}
 	for file := range view.Catalog().AddedAfter(seen) {
 		for i := 0; i < len(widths) && c.owns(file); i++ {
-			p := period{file.Table, file.Shard, jobs.Window(file.Span.Min, int64(widths[i]))}
+			p := period{file.Table, file.Shard, spans.Window(file.Span.Min, int64(widths[i]))}
 			w := c.watched[p]
 			if w.next = 0; p.wide() {
 				w.next = p.span.Max
@@ -243,7 +245,7 @@ func (w *worker) claimMerge(ctx context.Context, view *state.View, task model.Re
 		job.Member = member
 	}
 	if w.merger(view) != nil {
-		job.Striping = jobs.StripingProto(jobs.StripingOver(task.Inputs))
+		job.Striping = spans.StripingProto(tables.StripingOver(task.Inputs))
 	}
 	for range task.Budget.Files {
 		w.reserve(job, job.Table, job.Shard)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -107,7 +108,7 @@ func mergeOf(view *state.View, end *logpb.JobEnd) (m merge, err error) {
 	case len(end.Result.Outputs) > model.StripeCount:
 		return m, model.Refuse(model.Invalid, "a merge has at most %d outputs", model.StripeCount)
 	}
-	if m.inputs, err = jobs.Replaced(view.Catalog(), m.claim, end.Result); err != nil {
+	if m.inputs, err = tables.Replaced(view.Catalog(), m.claim, end.Result); err != nil {
 		return m, err
 	}
 	// A later delete is left out on both sides: it may be over before the landing, and then hides no forged row.

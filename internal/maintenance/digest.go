@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,7 +45,7 @@ func (w digestWriter) Finish(output model.Output) error {
 	if len(d.outputs) == 0 {
 		d.span = output.Span
 	}
-	d.rows, d.span = d.rows+output.Rows, jobs.Hull(d.span, output.Span)
+	d.rows, d.span = d.rows+output.Rows, spans.Hull(d.span, output.Span)
 	d.outputs = append(d.outputs, fingerprint{string(w.Sum(nil)), string(output.Meta), output.Rows, output.Span, model.Striping{Stripes: output.Stripes}})
 	return nil
 }
@@ -55,7 +55,7 @@ func (d *digest) describes(ctx context.Context, objects model.Objects, files []m
 	left := slices.Clone(d.outputs)
 	for i := range left {
 		left[i].striping.Tag = stripeTag
-		left[i].striping = jobs.StripingOf(&logpb.JobResult_Output{Striping: jobs.StripingProto(left[i].striping)})
+		left[i].striping = spans.StripingOf(&logpb.JobResult_Output{Striping: spans.StripingProto(left[i].striping)})
 	}
 	for _, file := range files {
 		sum := sha256.New()

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,7 +48,7 @@ func (w *worker) folding(ctx context.Context) plan.Folding {
 	if !folds {
 		return plan.Folding{}
 	}
-	return plan.Folding{All: w.FoldsAll, Begin: func(r *jobs.Tier, window model.Span) plan.Fold {
+	return plan.Folding{All: w.FoldsAll, Begin: func(r *tables.Tier, window model.Span) plan.Fold {
 		ctx, stop := context.WithCancel(ctx)
 		f := &fold{worker: w, folder: folder, stop: stop, turn: w.Runtime.NewSemaphore(1), task: model.RollupTask{
 			Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: plan.FoldMemory, Splittable: true},

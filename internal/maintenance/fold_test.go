@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -121,7 +122,7 @@ func TestAFoldedWindowLandsOneUploadAndOneCommitAfterItIsDue(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute+100*time.Millisecond) // so that it closes between two ticks
 		leader := c.elect(using(foldingToy{}), atRealisticSpeed)
-		due := time.Duration(jobs.Window(at(0), int64(time.Minute+100*time.Millisecond)).Max+1-at(0)) + time.Minute + 100*time.Millisecond
+		due := time.Duration(spans.Window(at(0), int64(time.Minute+100*time.Millisecond)).Max+1-at(0)) + time.Minute + 100*time.Millisecond
 		sleepUntil(due - 50*time.Second)
 		c.feed(20 * time.Second)
 		c.compactor("compactor")

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -110,7 +110,7 @@ func TestEveryBackupIsWholeWhileItIsHeldAndNothingIsLeftAfter(t *testing.T) {
 					views = append(views[max(0, len(views)-6):], c.view())
 					time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
 					for _, b := range backups {
-						if jobs.Stands(b.Hold, c.view().Clock().Now) && (b.Late || len(c.present(b.keys...)) < len(b.keys)) {
+						if garbage.Stands(b.Hold, c.view().Clock().Now) && (b.Late || len(c.present(b.keys...)) < len(b.keys)) {
 							t.Fatalf("%v has lost an object", b.Hold)
 						}
 					}

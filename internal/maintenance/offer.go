@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -41,7 +42,7 @@ func offersOf(view *state.View, p period, owns func(model.File) bool) (o offers)
 	})
 	free := func(a, b *model.File) bool {
 		hit := slices.ContainsFunc(obstacles, func(job *logpb.Job) bool {
-			return jobs.SpanOf(job).Overlaps(jobs.Hull(a.Span, b.Span)) && jobs.StripingOf(job).Overlaps(a.Striping.Union(b.Striping))
+			return spans.Of(job).Overlaps(spans.Hull(a.Span, b.Span)) && spans.StripingOf(job).Overlaps(a.Striping.Union(b.Striping))
 		})
 		o.obstructed = o.obstructed || hit
 		return !hit
@@ -95,7 +96,7 @@ func openWindowsOf(view *state.View, table string) (open openWindows) {
 	for r := range view.Jobs().RollupsOf(table) {
 		if r.Active() {
 			landed := view.Clock().Wall - min(r.Delay, int64(longestWait)) - int64(landingTime)
-			open = append(open, [2]int64{r.Window, jobs.Window(landed, r.Window).Min})
+			open = append(open, [2]int64{r.Window, spans.Window(landed, r.Window).Min})
 		}
 	}
 	return open
@@ -106,7 +107,7 @@ func (o openWindows) start(instant int64) int64 {
 	start := int64(math.MinInt64)
 	for _, rollup := range o {
 		if width, first := rollup[0], rollup[1]; instant >= first {
-			start = max(start, jobs.Window(instant, width).Min)
+			start = max(start, spans.Window(instant, width).Min)
 		}
 	}
 	return start

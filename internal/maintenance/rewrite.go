@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -72,7 +73,7 @@ func (c *fileCopy) report(result *logpb.JobResult, view *state.View) {
 		return
 	}
 	for _, record := range c.outputs.records { // The log would give each the stripes of all of the job's inputs.
-		record.Striping = jobs.StripingProto(c.input.Striping)
+		record.Striping = spans.StripingProto(c.input.Striping)
 	}
 	result.Rewritten, result.Outputs = append(result.Rewritten, jobs.InputOf(c.input)), append(result.Outputs, c.outputs.records...)
 	if c.account.Uncounted && len(c.input.PendingDeletes) > 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -244,7 +245,7 @@ func (c *cluster) checkInvariants() {
 	}
 	landed := map[string]uint64{}
 	for run := range view.Jobs().Runs() {
-		effect, stripes := fmt.Sprint(run.Kind, run.Table, run.Into, run.MinTime, run.InputIndex), jobs.StripingOf(run).Stripes.Bits()
+		effect, stripes := fmt.Sprint(run.Kind, run.Table, run.Into, run.MinTime, run.InputIndex), spans.StripingOf(run).Stripes.Bits()
 		if landed[effect]&stripes != 0 {
 			c.t.Errorf("landed twice: %v", run)
 		}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,7 +30,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 // rollupTask reads the inputs and their input index from one view, so they agree. There is no result if the
 // policy has changed, or the inputs have gone wrong since the job was opened.
 func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budget) (model.RollupTask, *logpb.JobResult, error) {
-	r, span, series := view.Jobs().RollupOf(job), jobs.SpanOf(job), jobs.StripingOf(job)
+	r, span, series := view.Jobs().RollupOf(job), spans.Of(job), spans.StripingOf(job)
 	if r == nil || view.Jobs().CheckInputs(r, span, view.Position().Index) != nil {
 		return model.RollupTask{}, nil, nil //nolint:nilerr // the windows stay due, and nothing has failed
 	}
@@ -53,15 +53,15 @@ func rolledUp(job *logpb.Job, result *logpb.JobResult, outputs made, err error, 
 		return effects{failure: err, streamed: outputs.streamed, splits: budget.Splittable}
 	}
 	e := effects{result: result}
-	e.add(outputs, jobs.StripingOf(job).Tag)
+	e.add(outputs, spans.StripingOf(job).Tag)
 	return e
 }
 
 // rollupInputs fails unless this node can read every file of the job's windows. A rollup of fewer
 // would replace one of them all, and let retention drop rows that no rollup has counted.
 func (w *worker) rollupInputs(view *state.View, job *logpb.Job) (inputs []model.File, err error) {
-	for file := range view.Files(model.Selection{Table: job.Table, Span: jobs.SpanOf(job)}) {
-		if !file.Striping.Overlaps(jobs.StripingOf(job)) {
+	for file := range view.Files(model.Selection{Table: job.Table, Span: spans.Of(job)}) {
+		if !file.Striping.Overlaps(spans.StripingOf(job)) {
 			continue
 		}
 		if !w.owns(file) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -226,7 +227,7 @@ func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 		}
 		c.elect()
 		c.rollUp("raw", "sums", time.Minute)
-		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("sums").Rollup.InputIndex(jobs.Through(at(-1))) == 0 })
+		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("sums").Rollup.InputIndex(spans.Through(at(-1))) == 0 })
 		var got []int64
 		for _, run := range c.runs(jobs.Rollup) {
 			got = append(got, run.MinTime)

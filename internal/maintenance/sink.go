@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -62,7 +62,7 @@ type made struct {
 // add arranges for the outputs to be uploaded and registered. The stripe tag is that of their task.
 func (e *effects) add(m made, stripeTag string) {
 	for i, output := range m.outputs {
-		m.records[i].Striping = jobs.StripingProto(model.Striping{Tag: stripeTag, Stripes: output.Stripes})
+		m.records[i].Striping = spans.StripingProto(model.Striping{Tag: stripeTag, Stripes: output.Stripes})
 	}
 	e.uploads, e.result.Outputs = append(e.uploads, m.uploads...), append(e.result.Outputs, m.records...)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -62,7 +63,7 @@ func TestAFailingWindowIsPartedFromThoseThatShareItsJob(t *testing.T) {
 		}}))
 		c.awaitSum(99)
 		time.Sleep(time.Minute)
-		c.equal("what is named", jobs.SpanOf(c.setbacks()[0].Job), jobs.Window(bad.Span.Min, int64(time.Minute)))
+		c.equal("what is named", spans.Of(c.setbacks()[0].Job), spans.Window(bad.Span.Min, int64(time.Minute)))
 		c.equal("setbacks", len(c.setbacks()), 1)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -58,7 +59,7 @@ func erasureAwaitsPass(view *state.View) bool {
 			return true
 		}
 		// The margin is for the uploads that are under way as the pass begins.
-		needed := jobs.HorizonNeeded(erasure, settings)
+		needed := garbage.HorizonNeeded(erasure, settings)
 		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsBefore(erasure.Finished, clockOf(view))) == 0 {
 			return needed >= last
 		}
@@ -149,7 +150,7 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 func (s *sweeper) mayRedate(id []byte) bool {
 	view := s.Replica.View()
 	job := view.Jobs().Job(id)
-	if job == nil || s.newest > jobs.DatedBy(job) {
+	if job == nil || s.newest > garbage.DatedBy(job) {
 		return false
 	}
 	for erasure := range view.Jobs().Erasures() {
@@ -162,7 +163,7 @@ func (s *sweeper) mayRedate(id []byte) bool {
 
 // finishedAhead reports whether a finished delete waits for a time that is far from having come.
 func finishedAhead(erasure *logpb.Erasure, view *state.View) bool {
-	return view.Level() >= level.Four && jobs.Dated(erasure) > farAhead(view).UnixNano()
+	return view.Level() >= level.Four && garbage.Dated(erasure) > farAhead(view).UnixNano()
 }
 
 // farAhead returns the latest time in an id that can be committed.
@@ -240,7 +241,7 @@ func vouchUpTo(result *logpb.JobResult, horizon int64) {
 
 // isForeign tells a name under a declared prefix that merely reads as an id, such as a hash, from that of a fast clock.
 func isForeign(key string, id model.ID, view *state.View) bool {
-	return id.Timestamp().After(view.Clock().Present().Add(longestLead)) && !strings.HasPrefix(key, jobs.Folder(view.Roster().Cluster))
+	return id.Timestamp().After(view.Clock().Present().Add(longestLead)) && !strings.HasPrefix(key, garbage.Folder(view.Roster().Cluster))
 }
 
 // watchedLister makes each listing a step of a job.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -25,7 +25,7 @@ const SealLife = 30 * 24 * time.Hour
 type territory []string
 
 func territoryOf(view *state.View) (t territory) {
-	prefixes := append(slices.Clone(view.Jobs().Sweep().Prefixes), jobs.Folder(view.Roster().Cluster))
+	prefixes := append(slices.Clone(view.Jobs().Sweep().Prefixes), garbage.Folder(view.Roster().Cluster))
 	slices.Sort(prefixes)
 	for _, prefix := range prefixes {
 		if !t.holds(prefix) {
@@ -84,7 +84,7 @@ func (c *Claims) Owns(ctx context.Context, key string) (bool, error) {
 	switch {
 	case !c.territory.holds(key):
 		return false, nil
-	case strings.HasPrefix(key, jobs.Folder(c.view.Roster().Cluster)):
+	case strings.HasPrefix(key, garbage.Folder(c.view.Roster().Cluster)):
 		return true, nil
 	}
 	guest, err := c.inOtherCluster(ctx, path.Dir(key))

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,7 +47,7 @@ func (x toy) Rollup(ctx context.Context, objects model.Objects, task model.Rollu
 
 func sums(rows []row, window time.Duration) (sums []row) {
 	for _, r := range rows {
-		if start := jobs.Window(r.Time, int64(window)).Min; len(sums) == 0 || sums[len(sums)-1].Time != start {
+		if start := spans.Window(r.Time, int64(window)).Min; len(sums) == 0 || sums[len(sums)-1].Time != start {
 			sums = append(sums, row{Time: start})
 		}
 		sums[len(sums)-1].Value += r.Value

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,7 +33,7 @@ func (t *trail) follow(events []model.Event, to *state.View) bool {
 	told := true
 	for _, event := range events {
 		told = told && !slices.ContainsFunc(event.Expired, t.of.Span.Overlaps) && !slices.ContainsFunc(event.Deletes, func(d model.Delete) bool {
-			return d.Span.Overlaps(t.of.Span) && !slices.ContainsFunc(after.Deletes, func(p jobs.PendingDelete) bool { return p.ID == d.ID })
+			return d.Span.Overlaps(t.of.Span) && !slices.ContainsFunc(after.Deletes, func(p tables.PendingDelete) bool { return p.ID == d.ID })
 		})
 		added, removed := t.within(event.Add), t.within(event.Remove)
 		if !t.forget(removed) {
@@ -91,7 +91,7 @@ func isCopy(event model.Event, table string, view *state.View) bool {
 }
 
 // annotateAt tells a file what hid its rows when it was removed, by its table before and after that.
-func annotateAt(file *model.File, index uint64, before, after *jobs.Table) {
+func annotateAt(file *model.File, index uint64, before, after *tables.Table) {
 	later := *file
 	before.Annotate(file)
 	after.Annotate(&later)

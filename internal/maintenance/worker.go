@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
@@ -235,7 +236,7 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 	end.Id = job.Id
 	if failure != nil {
 		end.Failure = jobs.Brief(failure.Error())
-		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", jobs.FormatTime(job.MinTime), "error", failure)
+		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", spans.FormatTime(job.MinTime), "error", failure)
 	}
 	if w.ends != nil {
 		return w.ends.submit(ctx, job, end)

@@ -13,7 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -88,7 +89,7 @@ func (t *taker) mayHold(o Object, described model.File) (ranges []Range) {
 		return []Range{rangeOf(described.Table, described.Span)}
 	}
 	for _, table := range t.tables[path.Dir(o.Key)] {
-		ranges = append(ranges, rangeOf(table, jobs.Through(t.report.Start.Time.UnixNano())))
+		ranges = append(ranges, rangeOf(table, spans.Through(t.report.Start.Time.UnixNano())))
 	}
 	return ranges
 }
@@ -100,7 +101,7 @@ func isLasting(err error) bool { return isRefusal(err) || errors.Is(err, model.E
 // operator may have repeated a retention that no state knew of.
 func (t *taker) mayOutlive(now present, file model.File) bool {
 	retention := now.view.Jobs().Table(now.view.Jobs().Root(file.Table)).Retention
-	return meets(t.report.Outliving, file) || retention != nil && file.Span.Min < jobs.Cutoff(retention, t.report.Start.Time.UnixNano())
+	return meets(t.report.Outliving, file) || retention != nil && file.Span.Min < tables.Cutoff(retention, t.report.Start.Time.UnixNano())
 }
 
 func isRefusal(err error) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -102,7 +103,7 @@ func (d *Delete) rows(span model.Span, shard *string) *logpb.RowDelete {
 
 // windows returns the windows of a rollup from which the delete takes its series. Min is above Max if there are none.
 func (d *Delete) windows(size time.Duration) model.Span {
-	return jobs.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
+	return tables.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
 }
 
 // spanBelow returns where a delete on a rollup takes the rows that come back into the tables below. If its caller
@@ -326,5 +327,5 @@ func (d *Delete) follows(o Object) bool {
 	if d.Index <= o.After.Index && d.Time.UnixNano() <= o.After.At {
 		return false
 	}
-	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-jobs.OrderSlack)))
+	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-tables.OrderSlack)))
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -49,7 +51,7 @@ func (r *Restore) findRegrets() {
 		case order.GetReopen() != nil:
 			for table := range chainsOf(r.past.latest) {
 				if latest.Root(table) == order.Table {
-					took = append(took, rangesOf(table, withoutAll([]model.Span{jobs.SpanOf(order.GetReopen())}, r.past.madeAfter(table, order.Index)...))...)
+					took = append(took, rangesOf(table, withoutAll([]model.Span{spans.Of(order.GetReopen())}, r.past.madeAfter(table, order.Index)...))...)
 				}
 			}
 		case order.GetSet().GetKind() != jobs.Retention && order.GetResume() != jobs.Retention:
@@ -64,16 +66,16 @@ func (r *Restore) findRegrets() {
 }
 
 // madeAfter returns the windows of a rollup that the lost history made with some rows after an index.
-func (p *past) madeAfter(table string, index uint64) (spans []model.Span) {
+func (p *past) madeAfter(table string, index uint64) (periods []model.Span) {
 	for run := range p.latest.Jobs().Runs() {
 		if run.Index <= index {
 			break
 		}
 		if run.Into == table && run.Bytes > 0 {
-			spans = append(spans, jobs.SpanOf(run))
+			periods = append(periods, spans.Of(run))
 		}
 	}
-	return spans
+	return periods
 }
 
 // findEarlier loads the checkpoint before each regret, for its sets.
@@ -127,14 +129,14 @@ func (r *Restore) addEarlier(before *state.View, took []Range) {
 		fortune := fortune{goneSince: slices.Collect(root.ExpiredAfter(seen)), unbroken: r.past.isUnbroken(before, took.Table)}
 		for w, hull := range setsOf(before, tiers, took.Table, r.Deletes) {
 			w.settle(before.Jobs(), hull, fortune)
-			spans := withoutAll(within(w.Settled, w.touched(took.span())), remade...)
+			periods := withoutAll(within(w.Settled, w.touched(took.span())), remade...)
 			for _, file := range w.Files {
 				if _, restored := r.past.source.Catalog().Lookup(file.Table, file.ID, file.Span); !unlisted[file.Key] && (!restored || lost[file.Key]) {
-					spans = withoutAll(spans, w.touched(file.Span))
+					periods = withoutAll(periods, w.touched(file.Span))
 				}
 			}
 			w.Imperfect = slices.Concat(w.Imperfect, w.reopenedBy(reopens), withoutAll([]model.Span{hull}, r.past.closedSince(before, w)...))
-			for _, span := range spans {
+			for _, span := range periods {
 				part := w.part(span)
 				if i := slices.IndexFunc(part.Files, func(f model.File) bool { return unlisted[f.Key] }); i >= 0 {
 					r.Earlier = append(r.Earlier, Object{Key: part.Files[i].Key, Fate: Listed, Seen: seen, Holds: new(rangeOf(took.Table, span)), Windows: part})
@@ -155,7 +157,7 @@ func (p *past) closedSince(before *state.View, w *Windows) []model.Span {
 	if retention == nil || before.Roster().Epoch != p.latest.Roster().Epoch || slices.ContainsFunc(slices.Concat(ordersAfter(p.latest, before.Position().Index), p.receipts), changes) {
 		return nil
 	}
-	return []model.Span{jobs.WholeWindows(jobs.Through(jobs.Cutoff(retention, before.Clock().Now)-1), w.Size, false)}
+	return []model.Span{tables.WholeWindows(spans.Through(tables.Cutoff(retention, before.Clock().Now)-1), w.Size, false)}
 }
 
 // part returns some settled windows of an earlier set.
@@ -171,7 +173,7 @@ func (t *taker) isRegretted(now present, file model.File) bool {
 	var wanted []model.Span
 	for _, r := range t.report.Returning {
 		if r.Table == file.Table {
-			wanted = append(wanted, jobs.WholeWindows(r.span(), t.report.Rollups[file.Table].Window, true))
+			wanted = append(wanted, tables.WholeWindows(r.span(), t.report.Rollups[file.Table].Window, true))
 		}
 	}
 	wanted = within(wanted, file.Span)
@@ -181,7 +183,7 @@ func (t *taker) isRegretted(now present, file model.File) bool {
 		}
 	}
 	if retention := now.view.Jobs().Table(file.Table).Retention; retention != nil {
-		wanted = withoutAll(wanted, jobs.Through(jobs.Cutoff(retention, t.report.Start.Time.UnixNano())-1))
+		wanted = withoutAll(wanted, spans.Through(tables.Cutoff(retention, t.report.Start.Time.UnixNano())-1))
 	}
 	return len(wanted) > 0
 }

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -108,7 +109,7 @@ func (j judge) findExpired() {
 		} else if j.past.endsRollup(table.Name) {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, model.AllTime()))
 		} else if retention := latest.Table(latest.Root(table.Name)).Retention; j.thinned && retention != nil {
-			j.Outliving = append(j.Outliving, rangeOf(table.Name, jobs.Through(jobs.Cutoff(retention, j.past.ended.UnixNano()))))
+			j.Outliving = append(j.Outliving, rangeOf(table.Name, spans.Through(tables.Cutoff(retention, j.past.ended.UnixNano()))))
 		} else {
 			j.Outliving = append(j.Outliving, rangesOf(table.Name, j.vanishedBelow(table.Name))...)
 		}

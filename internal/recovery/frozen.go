@@ -8,6 +8,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -31,7 +33,7 @@ func (r *Restore) freezer() freezer {
 
 // reachFrozen returns the orders that take a delete of an old level to the windows that this restore has frozen. It also
 // names the rollups in which those may go on counting its rows.
-func (p freezer) reachFrozen(restored *jobs.View, d *Delete) (orders []*logpb.Order, kept []string) {
+func (p freezer) reachFrozen(restored *tables.View, d *Delete) (orders []*logpb.Order, kept []string) {
 	// A rollup's rows have no shard of the table's, and where they have no tags, an empty value would match them all.
 	direct := d.Shard == nil && !d.Opaque && !slices.Contains(slices.Collect(maps.Values(d.Tags)), "")
 	var spared, unsure []model.Span // These grow on the way up, as a window kept what those below it did.
@@ -48,7 +50,7 @@ func (p freezer) reachFrozen(restored *jobs.View, d *Delete) (orders []*logpb.Or
 			unsure = append(unsure, p.mayHaveFrozen(table, into.Name, d)...)
 		}
 		for _, span := range withoutAll(frozen, unsure...) {
-			if windows := jobs.WholeWindows(span, into.Grain, false); direct && windows.Min <= windows.Max {
+			if windows := tables.WholeWindows(span, into.Grain, false); direct && windows.Min <= windows.Max {
 				orders, frozen = append(orders, deleteOrder(d, into.Name, d.rows(windows, nil))), withoutAll(frozen, windows)
 			}
 		}
@@ -73,18 +75,18 @@ func (p freezer) above(d *Delete) []string {
 }
 
 // madeBefore returns the parts of some spans in which the source's rollup has rows, and all from before a delete.
-func (p freezer) madeBefore(into *jobs.Table, d *Delete, spans []model.Span) []model.Span {
+func (p freezer) madeBefore(into *tables.Table, d *Delete, periods []model.Span) []model.Span {
 	var older, newer []model.Span
-	for _, span := range spans {
-		for file := range p.source.Files(model.Selection{Table: into.Name, Span: jobs.WholeWindows(span, into.Grain, true)}) {
-			if windows := jobs.WholeWindows(file.Span, into.Grain, true); file.Seen() < d.Index {
+	for _, span := range periods {
+		for file := range p.source.Files(model.Selection{Table: into.Name, Span: tables.WholeWindows(span, into.Grain, true)}) {
+			if windows := tables.WholeWindows(file.Span, into.Grain, true); file.Seen() < d.Index {
 				older = append(older, windows)
 			} else {
 				newer = append(newer, windows)
 			}
 		}
 	}
-	return withoutAll(common(spans, older), newer...)
+	return withoutAll(common(periods, older), newer...)
 }
 
 // finishDeletes is for those that the source has obeyed, and whose windows it had yet to make again.
@@ -130,7 +132,7 @@ func (p freezer) feedsAt(table, into string, d *Delete) bool {
 }
 
 // mayHaveFrozen returns where a rollup may have frozen between the source and a delete: by a restore, or by a retention.
-func (p freezer) mayHaveFrozen(table, into string, d *Delete) (spans []model.Span) {
+func (p freezer) mayHaveFrozen(table, into string, d *Delete) (periods []model.Span) {
 	if p.forgets {
 		return []model.Span{model.AllTime()}
 	}
@@ -142,20 +144,20 @@ func (p freezer) mayHaveFrozen(table, into string, d *Delete) (spans []model.Spa
 	}
 	for _, retention := range retentions {
 		if retention != nil {
-			spans = append(spans, jobs.Through(jobs.Cutoff(retention, d.Time.UnixNano())-1))
+			periods = append(periods, spans.Through(tables.Cutoff(retention, d.Time.UnixNano())-1))
 		}
 	}
 	for _, report := range p.reports {
 		for _, f := range slices.Concat(report.Missing, report.Condemned) {
 			if f.Table == table && p.sourceWhole() < report.Start.Index && report.Start.Index < d.Index {
-				spans = append(spans, Range{From: f.MinTime, To: f.MaxTime}.span())
+				periods = append(periods, Range{From: f.MinTime, To: f.MaxTime}.span())
 			}
 		}
 	}
 	// Nothing thaws while a rollup stands, so a later state of the same history has frozen all that had by then.
 	if later := p.latest.Jobs().Table(into).Rollup; later != nil && p.latest.Level() < level.Three && later.Index < d.Index &&
 		d.Index <= p.latest.Position().Index && p.epochAt(d.Index) == p.latest.Roster().Epoch {
-		return common(spans, later.Frozen(d.span()))
+		return common(periods, later.Frozen(d.span()))
 	}
-	return spans
+	return periods
 }

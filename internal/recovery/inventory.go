@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,7 +37,7 @@ type Inventory struct {
 	// Refused holds the keys whose writers have marked them as never to be committed.
 	Refused map[string]bool
 	// After holds, by key, a delete that its writer has marked as earlier.
-	After map[string]jobs.Stamp
+	After map[string]tables.Stamp
 
 	view *state.View
 	seed maphash.Seed
@@ -54,7 +54,7 @@ type known struct {
 // TakeInventory lists the whole bucket. It passes to unknown each object that looks like a file's,
 // but is not live, in grace, held or a seal.
 func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
-	v := &Inventory{Refused: map[string]bool{}, After: map[string]jobs.Stamp{}, view: view, seed: maphash.MakeSeed()}
+	v := &Inventory{Refused: map[string]bool{}, After: map[string]tables.Stamp{}, view: view, seed: maphash.MakeSeed()}
 	dead, deadCount := view.Jobs().DeadKeys()
 	v.keys = make([]known, 0, uint64(view.Catalog().Len())+deadCount)
 	for file := range filesOf(view) {
@@ -94,7 +94,7 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 				k.size = o.Size
 			} else if key, marks := strings.CutSuffix(o.Key, model.RefusedSuffix); marks && o.Size == 0 {
 				v.Refused[key] = true
-			} else if key, earlier, marks := jobs.CutMark(o.Key); marks && o.Size == 0 {
+			} else if key, earlier, marks := tables.CutMark(o.Key); marks && o.Size == 0 {
 				v.After[key] = earlier
 			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
 				if err := unknown(o); err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,19 +59,19 @@ func (r *Restore) findLapsed() {
 
 // expiredSince returns where a raw table of the latest state may have lost rows to its retention since the source. Its
 // own record of that lacks what was reopened, and cannot be told from the source's where that has expired too.
-func (p *past) expiredSince(table *jobs.Table, reopened []model.Span) []model.Span {
+func (p *past) expiredSince(table *tables.Table, reopened []model.Span) []model.Span {
 	since := p.source.Position().Index
-	spans := withoutAll(p.latest.Jobs().ExpiredRows(table.Name, since), slices.Collect(p.source.Jobs().Table(table.Name).ExpiredAfter(0))...)
+	periods := withoutAll(p.latest.Jobs().ExpiredRows(table.Name, since), slices.Collect(p.source.Jobs().Table(table.Name).ExpiredAfter(0))...)
 	if restored, found := p.source.Catalog().Extent(table.Name); found {
 		reopened = append(reopened, restored)
 	}
-	return append(spans, common(slices.Collect(table.ExpiredAfter(since)), reopened)...)
+	return append(periods, common(slices.Collect(table.ExpiredAfter(since)), reopened)...)
 }
 
 // lapse notes where a table may lack points, and names those rows if they return and are to stay.
-func (r *Restore) lapse(table string, spans []model.Span, returns bool) {
-	if r.gone = append(r.gone, rangesOf(table, spans)...); returns && len(spans) > 0 {
-		r.Lapsed = append(r.Lapsed, rangesOf(table, withoutAll(spans, r.expiresAgain(table)...))...)
+func (r *Restore) lapse(table string, periods []model.Span, returns bool) {
+	if r.gone = append(r.gone, rangesOf(table, periods)...); returns && len(periods) > 0 {
+		r.Lapsed = append(r.Lapsed, rangesOf(table, withoutAll(periods, r.expiresAgain(table)...))...)
 	}
 }
 
@@ -83,7 +85,7 @@ func (r *Restore) expiresAgain(table string) []model.Span {
 	if restored == nil || restored.Paused || eased.Paused || eased.Cleared {
 		return nil
 	}
-	return []model.Span{jobs.Through(r.past.ended.Add(-max(eased.Keep, time.Duration(restored.Keep))).UnixNano())}
+	return []model.Span{spans.Through(r.past.ended.Add(-max(eased.Keep, time.Duration(restored.Keep))).UnixNano())}
 }
 
 // lapseUndone notes the rows of a delete that is undone.
@@ -95,15 +97,15 @@ func (r *Restore) lapseUndone(d *Delete) {
 		left = r.Source.Time
 	}
 	// A delete may reach far into the future, whose windows are doubted only as far as it may have found rows.
-	known := jobs.Through(r.past.ended.UnixNano())
+	known := spans.Through(r.past.ended.UnixNano())
 	if restored, found := source.Catalog().Extent(root); found {
-		known = jobs.Hull(known, restored)
+		known = spans.Hull(known, restored)
 	}
 	if d.Released || r.past.mayHaveCollected(d.Time) {
-		known = jobs.Hull(known, jobs.Through(cmp.Or(d.RowsUntil, math.MaxInt64)))
+		known = spans.Hull(known, spans.Through(cmp.Or(d.RowsUntil, math.MaxInt64)))
 	}
 	if (d.Released || r.past.mayHaveCollected(left)) && known.Overlaps(d.span()) {
-		rows := rangeOf(d.Table, jobs.Clip(d.span(), known))
+		rows := rangeOf(d.Table, spans.Clip(d.span(), known))
 		r.Lapsed, r.doubts = joined(append(r.Lapsed, rows)), append(r.doubts, rows)
 	}
 }
@@ -119,23 +121,23 @@ func (r *Restore) doubtLapsed() {
 	}
 }
 
-func rangesOf(table string, spans []model.Span) (ranges []Range) {
-	for _, span := range spans {
+func rangesOf(table string, periods []model.Span) (ranges []Range) {
+	for _, span := range periods {
 		ranges = append(ranges, rangeOf(table, span))
 	}
 	return ranges
 }
 
 // common returns what lies in both some spans and others.
-func common(spans, others []model.Span) []model.Span {
-	return withoutAll(spans, withoutAll(spans, others...)...)
+func common(periods, others []model.Span) []model.Span {
+	return withoutAll(periods, withoutAll(periods, others...)...)
 }
 
-func reopenedIn(orders []*logpb.Order) (spans []model.Span) {
+func reopenedIn(orders []*logpb.Order) (periods []model.Span) {
 	for _, order := range reopensIn(orders, 0, math.MaxUint64) {
-		spans = append(spans, jobs.SpanOf(order.GetReopen()))
+		periods = append(periods, spans.Of(order.GetReopen()))
 	}
-	return spans
+	return periods
 }
 
 func isDrop(order *logpb.Order) bool { return order.GetDrop() != nil }

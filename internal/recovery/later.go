@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -173,7 +174,7 @@ func (p *past) endsRollup(table string) bool {
 func (p *past) standingHolds() []*logpb.Hold {
 	holds, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())
 	for hold := range p.latest.Jobs().Holds(clock) {
-		if jobs.Stands(hold, clock.Now+1) {
+		if garbage.Stands(hold, clock.Now+1) {
 			holds = append(holds, hold)
 		}
 	}

@@ -11,8 +11,10 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -24,12 +26,12 @@ func pending(s *state.State, table string) int { return len(s.View().Jobs().Tabl
 
 func isHeld(s *state.State, id []byte) bool {
 	hold := s.View().Jobs().Hold(id)
-	return hold != nil && jobs.Stands(hold, s.View().Clock().Now+1)
+	return hold != nil && garbage.Stands(hold, s.View().Clock().Now+1)
 }
 
 // The deletes of a week finished one after another, and a restore has them all pending at once.
 func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
-	const deletes = 3 * jobs.MaxDeletes
+	const deletes = 3 * tables.MaxDeletes
 	r := newRuin(t)
 	backup := r.backUp(t)
 	for range deletes {

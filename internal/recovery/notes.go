@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -74,7 +75,7 @@ func TakeNotedHolds(ctx context.Context, store bucket.Store, current func() *sta
 
 // isLate reports whether a noted hold may have lost objects.
 func isLate(hold *logpb.Hold, view *state.View) bool {
-	return (jobs.Tombstone{At: hold.Now}).Due(jobs.Clock(view.Clock()))
+	return (garbage.Tombstone{At: hold.Now}).Due(jobs.Clock(view.Clock()))
 }
 
 // listNotes returns the keys of an epoch's notes, newest first.
@@ -118,7 +119,7 @@ func (p *past) readNotes(ctx context.Context, store bucket.Store, epoch uint64) 
 		}
 		taken := model.ID(hold.Id).Timestamp().UnixNano()
 		hold.At, hold.Until = cmp.Or(hold.At, taken), taken+min(hold.Keep, math.MaxInt64-taken)
-		if hold.Late = isLate(hold, p.latest); jobs.Stands(hold, clock.Now+1) {
+		if hold.Late = isLate(hold, p.latest); garbage.Stands(hold, clock.Now+1) {
 			holds = append(holds, hold)
 		}
 	}
@@ -138,12 +139,12 @@ func takeNote(ctx context.Context, store bucket.Store, view *state.View, hold *l
 
 // hasRoom leaves half of the places to new backups, unless the noted one is within the grace and so still whole.
 func hasRoom(view *state.View, hold *logpb.Hold) bool {
-	clock, room := jobs.Clock(view.Clock()), jobs.MaxHolds
+	clock, room := jobs.Clock(view.Clock()), garbage.MaxHolds
 	if isLate(hold, view) && !view.Jobs().HasStay(hold.Id) {
 		room /= 2
 	}
 	for placed := range view.Jobs().Holds(clock) {
-		if jobs.Stands(placed, clock.Now) {
+		if garbage.Stands(placed, clock.Now) {
 			room--
 		}
 	}

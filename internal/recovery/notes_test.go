@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -35,7 +36,7 @@ func TestOldNotesCrowdOutNeitherTheNewestNorANewBackup(t *testing.T) {
 		}
 		return l.Apply(data).Err()
 	}
-	for i := range jobs.MaxHolds + 1 {
+	for i := range garbage.MaxHolds + 1 {
 		note(holdNow(fmt.Sprint("timer-", i)))
 	}
 	l.Pass(l.State.View().Clock().Grace + time.Second)
@@ -220,7 +221,7 @@ func TestAWeekOfHourlyBackupsOutlastsTheWayBack(t *testing.T) {
 		}
 		r.checkpoint(t)
 		h := r.restore(t, backup)
-		for range jobs.MaxHolds / 2 {
+		for range garbage.MaxHolds / 2 {
 			h.noteHold(t, "never held")
 		}
 		h.passGrace()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,13 +30,13 @@ func (p present) prepare(o Object, described description) (file model.File, open
 	door := p.view.Jobs().TakeBackDoor(file.Table, p.view)
 	var uncounted []model.Span
 	if policy.Cutoff > kept.Min {
-		expired := []model.Span{jobs.Clip(file.Span, jobs.Through(policy.Cutoff-1))}
+		expired := []model.Span{spans.Clip(file.Span, spans.Through(policy.Cutoff-1))}
 		// The rollups may outlive these rows. Retention takes them again once they have been counted.
 		if kept.Min = policy.Cutoff; p.view.Level() >= level.Four && policy.Window != 0 {
 			uncounted, expired, _ = divide(door, expired[0])
 		}
 		if len(expired) > 0 {
-			left = append(left, "its rows before "+jobs.FormatTime(policy.Cutoff)+" have expired")
+			left = append(left, "its rows before "+spans.FormatTime(policy.Cutoff)+" have expired")
 		}
 		for _, span := range expired {
 			result.lacking = append(result.lacking, rangeOf(file.Table, span))
@@ -61,7 +62,7 @@ func (p present) prepare(o Object, described description) (file model.File, open
 func (p present) keptFromOthers(file model.File) (ranges []Range) {
 	for _, pending := range file.PendingDeletes {
 		if pending.Span.Overlaps(file.Span) && slices.ContainsFunc(p.deletes, func(d Delete) bool { return d.Table != file.Table && len(d.Beside) > 0 && d.id() == pending.ID }) {
-			ranges = append(ranges, rangeOf(file.Table, jobs.Clip(pending.Span, file.Span)))
+			ranges = append(ranges, rangeOf(file.Table, spans.Clip(pending.Span, file.Span)))
 		}
 	}
 	return ranges

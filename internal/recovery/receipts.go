@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
@@ -88,7 +88,7 @@ func readReceipts(ctx context.Context, store bucket.Store, view *state.View, aft
 	}
 	for i, body := range bodies {
 		// Anything else is not Keelson's.
-		if order := new(logpb.Order); proto.Unmarshal(body, order) == nil && keys[i] == receiptKey(view, order) && jobs.ValidateOrder(order) == nil {
+		if order := new(logpb.Order); proto.Unmarshal(body, order) == nil && keys[i] == receiptKey(view, order) && tables.ValidateOrder(order) == nil {
 			orders = append(orders, order)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -130,14 +132,14 @@ func (s repeater) deleteFromRollup(d *Delete) error {
 
 // noteSpared keeps what earlier restores have noted, as the merges of their rows may still be taken back.
 func (s repeater) noteSpared(d *Delete) {
-	windows, spans := d.windows(d.Window), rangesOf("", d.Spared)
+	windows, periods := d.windows(d.Window), rangesOf("", d.Spared)
 	for file := range s.View().Files(model.Selection{Table: d.root(), Span: windows}) {
 		if windows.Min <= windows.Max {
-			spans = append(spans, rangeOf("", jobs.Clip(jobs.WholeWindows(file.Span, d.Window, true), windows)))
+			periods = append(periods, rangeOf("", spans.Clip(tables.WholeWindows(file.Span, d.Window, true), windows)))
 		}
 	}
 	d.Spared = nil
-	for _, spared := range joined(spans) {
+	for _, spared := range joined(periods) {
 		d.Spared = append(d.Spared, spared.span())
 	}
 }
@@ -148,13 +150,13 @@ func (s repeater) checkCuts(d *Delete) error {
 		return nil
 	}
 	for _, end := range []int64{d.span().Min, d.span().Max} {
-		window := jobs.WholeWindows(model.Span{Min: end, Max: end}, d.Window, true)
+		window := tables.WholeWindows(model.Span{Min: end, Max: end}, d.Window, true)
 		if d.span().Covers(window) {
 			continue
 		}
 		for _, table := range append([]string{d.Table}, d.Below...) {
 			for range s.View().Files(model.Selection{Table: table, Span: window}) {
-				return fmt.Errorf("it cuts the window at %s, whose rows had gone and are back in %q", jobs.FormatTime(window.Min), table)
+				return fmt.Errorf("it cuts the window at %s, whose rows had gone and are back in %q", spans.FormatTime(window.Min), table)
 			}
 		}
 	}

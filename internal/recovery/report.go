@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -159,7 +159,7 @@ type Object struct {
 	// otherwise the object itself or the clocks must tell.
 	Seen uint64 `json:"seen,omitempty"`
 	// After, unless zero, is a delete that came before it, as did all of that history up to there.
-	After jobs.Stamp `json:"after,omitzero"`
+	After tables.Stamp `json:"after,omitzero"`
 	// Since, unless zero, is an index from which every delete is of the object's epoch or a later one.
 	Since uint64 `json:"since,omitempty"`
 	// Holds is set if it is known where its rows lie.

@@ -8,8 +8,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,7 +46,7 @@ func (r *Report) sets() []Object {
 }
 
 // touched widens a span to whole windows.
-func (w *Windows) touched(span model.Span) model.Span { return jobs.WholeWindows(span, w.Size, true) }
+func (w *Windows) touched(span model.Span) model.Span { return tables.WholeWindows(span, w.Size, true) }
 
 // setsOf divides a rollup's files into sets that share no window, and yields each with its windows.
 func setsOf(view *state.View, tiers chains, table string, deletes []Delete) iter.Seq2[*Windows, model.Span] {
@@ -62,7 +63,7 @@ func setsOf(view *state.View, tiers chains, table string, deletes []Delete) iter
 			w := &Windows{Below: tiers.below(table), Size: tiers[table].window, Spared: spared}
 			hull, count := w.touched(files[0].Span), 1
 			for ; count < len(files) && files[count].Span.Min <= hull.Max; count++ {
-				hull = jobs.Hull(hull, w.touched(files[count].Span))
+				hull = spans.Hull(hull, w.touched(files[count].Span))
 			}
 			w.Files, files = files[:count], files[count:]
 			if !slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) && !yield(w, hull) {
@@ -83,7 +84,7 @@ type fortune struct {
 }
 
 // settle notes what a state knows of a set's windows.
-func (w *Windows) settle(view *jobs.View, hull model.Span, f fortune) {
+func (w *Windows) settle(view *tables.View, hull model.Span, f fortune) {
 	rollup := view.Table(w.table()).Rollup
 	done := []model.Span{hull}
 	if !f.ended {
@@ -147,14 +148,14 @@ func (j judge) findWindows() {
 }
 
 // vanishedBelow returns the windows of a rollup in which objects of its raw table are gone.
-func (j judge) vanishedBelow(table string) (spans []model.Span) {
+func (j judge) vanishedBelow(table string) (periods []model.Span) {
 	latest := j.past.latest.Jobs()
 	for _, f := range j.Vanished {
 		if f.Table == latest.Root(table) {
-			spans = append(spans, jobs.WholeWindows(Range{From: f.MinTime, To: f.MaxTime}.span(), latest.Table(table).Grain, true))
+			periods = append(periods, tables.WholeWindows(Range{From: f.MinTime, To: f.MaxTime}.span(), latest.Table(table).Grain, true))
 		}
 	}
-	return spans
+	return periods
 }
 
 // join lets the first object of a set that may have outlived its raw rows stand for all.
@@ -213,25 +214,25 @@ func (r *Restore) reserveWindows() {
 }
 
 // untouchedIn returns the settled windows to which no client has written since the restore that began a state's epoch.
-func (w *Windows) untouchedIn(view *state.View) (spans []model.Span) {
+func (w *Windows) untouchedIn(view *state.View) (periods []model.Span) {
 	for _, settled := range w.Settled {
 		for _, untouched := range view.Jobs().Table(w.root()).Untouched(settled) {
-			if whole := jobs.WholeWindows(untouched, w.Size, false); whole.Min <= whole.Max {
-				spans = append(spans, whole)
+			if whole := tables.WholeWindows(untouched, w.Size, false); whole.Min <= whole.Max {
+				periods = append(periods, whole)
 			}
 		}
 	}
-	return spans
+	return periods
 }
 
 // reopenedBy returns the windows that some reopens give up.
-func (w *Windows) reopenedBy(reopens []*logpb.Order) (spans []model.Span) {
+func (w *Windows) reopenedBy(reopens []*logpb.Order) (periods []model.Span) {
 	for _, order := range reopens {
 		if order.Table == w.root() {
-			spans = append(spans, w.touched(jobs.SpanOf(order.GetReopen())))
+			periods = append(periods, w.touched(spans.Of(order.GetReopen())))
 		}
 	}
-	return spans
+	return periods
 }
 
 // reopensIn returns those of some orders that are reopens, after one index and up to another.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -50,7 +50,7 @@ func (t *taker) noteContested(o Object, described description, file model.File, 
 	for _, d := range file.PendingDeletes {
 		if d.Index < t.report.Start.Index && d.Span.Overlaps(file.Span) {
 			result.left = strings.TrimPrefix(fmt.Sprintf("%s; the delete at index %d came after its upload and takes its rows, but it may have been committed after that", result.left, d.Index), "; ")
-			result.lacking = append(result.lacking, rangeOf(file.Table, jobs.Clip(d.Span, file.Span)))
+			result.lacking = append(result.lacking, rangeOf(file.Table, spans.Clip(d.Span, file.Span)))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -105,7 +106,7 @@ func (r *Restore) checkHolds() {
 		note := source.Jobs().HoldOf(id, hold.Name, instant(hold.Until).Sub(id.Timestamp()), hold.Index, jobs.Clock(source.Clock()))
 		note.At, note.Lost = hold.At, hold.Index != r.Source.Index
 		stands := i < stood || r.past.latest.Jobs().HasStay(hold.Id)
-		if source.Level() >= level.Three && (stands || i < jobs.MaxHolds/2 || source.Jobs().Hold(hold.Id) != nil) {
+		if source.Level() >= level.Three && (stands || i < garbage.MaxHolds/2 || source.Jobs().Hold(hold.Id) != nil) {
 			note.Until, note.Late = hold.Until, hold.Late && note.Lost
 			r.revived = append(r.revived, note)
 			continue

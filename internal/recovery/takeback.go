@@ -16,6 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -226,7 +228,7 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, done progress, taken 
 func (t *taker) reportLeft(ctx context.Context, lacking []Range) error {
 	for _, left := range lacking { // The cluster may not have that rollup yet, and the next one is made from the raw table.
 		if basis, found := t.report.Rollups[left.Table]; found {
-			lacking = append(lacking, rangeOf(basis.Root, jobs.WholeWindows(left.span(), basis.Window, true)))
+			lacking = append(lacking, rangeOf(basis.Root, tables.WholeWindows(left.span(), basis.Window, true)))
 		}
 	}
 	for _, left := range joined(lacking) {
@@ -243,7 +245,7 @@ func joined(ranges []Range) (all []Range) {
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.Table, b.Table), a.From.Compare(b.From)) })
 	for _, r := range ranges {
 		if last := len(all) - 1; last >= 0 && all[last].Table == r.Table && all[last].span().Overlaps(r.span()) {
-			all[last] = rangeOf(r.Table, jobs.Hull(all[last].span(), r.span()))
+			all[last] = rangeOf(r.Table, spans.Hull(all[last].span(), r.span()))
 		} else {
 			all = append(all, r)
 		}
@@ -275,7 +277,7 @@ func (t *taker) look(ctx context.Context) (present, error) {
 	}
 	deletes := slices.DeleteFunc(slices.Concat(t.report.EarlierDeletes, t.report.Deletes), func(d Delete) bool { return d.NotApplied == undone })
 	// An earlier release reports no delete from before the source.
-	since, whole := t.report.Source.Time.Add(-commitWithin-jobs.OrderSlack), false
+	since, whole := t.report.Source.Time.Add(-commitWithin-tables.OrderSlack), false
 	var tiers chains
 	found := map[model.ID]bool{}
 	for order := range t.orders(view) {

@@ -16,6 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -63,7 +65,7 @@ func (h *host) ProposeAsOf(_ context.Context, command []byte, index uint64) (mod
 		before()
 	}
 	for order := range h.State.View().Jobs().Orders() {
-		if o := jobs.OvertakerOf(order); o != nil && index != 0 && order.Index > index && !h.oldLeader && h.State.View().Overtakes([]jobs.Overtaker{*o}, command) {
+		if o := tables.OvertakerOf(order); o != nil && index != 0 && order.Index > index && !h.oldLeader && h.State.View().Overtakes([]tables.Overtaker{*o}, command) {
 			return model.Position{}, model.Refuse(model.Conflict, "a delete has come since")
 		}
 	}
@@ -324,7 +326,7 @@ func TestARollupThatHasOutlivedItsRowsIsReportedAsLeft(t *testing.T) {
 	h := r.restore(t, backup)
 	taken := h.takeBack(t)
 	reported := slices.ContainsFunc(h.orders, func(order *logpb.Order) bool {
-		return order.GetLeftBehind() != nil && order.Table == "hours" && jobs.SpanOf(order.GetLeftBehind()).Covers(sums.Span)
+		return order.GetLeftBehind() != nil && order.Table == "hours" && spans.Of(order.GetLeftBehind()).Covers(sums.Span)
 	})
 	if len(taken.Left) != 1 || taken.Left[0].Key != sums.Key || !reported {
 		t.Errorf("got %+v; the log knows of it: %v", taken, reported)

@@ -12,7 +12,9 @@ import (
 	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -156,9 +158,9 @@ func (r *Restore) findUndone(inventory *Inventory, deletes []Delete) {
 }
 
 // deadFiles yields the tombstones of a state's files, held or not. Some may come twice.
-func deadFiles(view *state.View) iter.Seq[jobs.Tombstone] {
-	return func(yield func(jobs.Tombstone) bool) {
-		for _, queue := range []iter.Seq[jobs.Tombstone]{view.Jobs().Tombstones(), view.Jobs().Held(jobs.Clock(view.Clock()))} {
+func deadFiles(view *state.View) iter.Seq[garbage.Tombstone] {
+	return func(yield func(garbage.Tombstone) bool) {
+		for _, queue := range []iter.Seq[garbage.Tombstone]{view.Jobs().Tombstones(), view.Jobs().Held(jobs.Clock(view.Clock()))} {
 			for t := range queue {
 				if !t.Burial.GetOrphan() && !strings.HasPrefix(t.Key, model.OwnPrefix) && !yield(t) {
 					return
@@ -230,9 +232,9 @@ func (v reviver) isUndone(pending model.Delete) bool {
 // reach reports whether one of the deletes may have taken rows from a span of a table, or of another in its chain.
 func (v reviver) reach(table string, span model.Span) bool {
 	return slices.ContainsFunc(v.deletes, func(d Delete) bool {
-		return slices.ContainsFunc([]*jobs.View{v.past.source.Jobs(), v.past.latest.Jobs()}, func(known *jobs.View) bool {
+		return slices.ContainsFunc([]*tables.View{v.past.source.Jobs(), v.past.latest.Jobs()}, func(known *tables.View) bool {
 			window := max(known.Table(table).Grain, known.Table(d.Table).Grain)
-			return known.Root(table) == known.Root(d.Table) && jobs.WholeWindows(d.span(), window, true).Overlaps(span)
+			return known.Root(table) == known.Root(d.Table) && tables.WholeWindows(d.span(), window, true).Overlaps(span)
 		})
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -15,14 +17,14 @@ import (
 
 // superseded returns the windows that are taken back from an earlier restore's set. A later state has no other points of
 // those, and may have made them of only some of their raw rows.
-func (t *taker) superseded(now present, o Object) (spans []model.Span) {
+func (t *taker) superseded(now present, o Object) (periods []model.Span) {
 	for _, earlier := range t.sets[o.Windows.table()] {
 		if earlier.Seen < o.Seen && earlier.Holds.span().Overlaps(o.Holds.span()) {
 			_, taken, short := now.prepareWindows(earlier, t.report)
-			spans = append(spans, withoutAll(taken, short...)...)
+			periods = append(periods, withoutAll(taken, short...)...)
 		}
 	}
-	return spans
+	return periods
 }
 
 // putOver names the rollups whose windows may be put back over a write that no state has. The lost history took one in a
@@ -49,15 +51,15 @@ func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result 
 		return outcome{left: "it is a rollup's, which must first be set again as it was", lacking: []Range{*o.Holds}}, nil
 	}
 	for range copyAttempts {
-		files, spans, short := now.prepareWindows(o, t.report)
+		files, periods, short := now.prepareWindows(o, t.report)
 		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
-		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
-		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
+		periods, result = withoutAll(periods, following...), outcome{lacking: []Range{*o.Holds}}
+		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(periods, short...), following)...)) > 0 {
 			result.left = "it is a rollup's, and those of its windows are left that were not final, that can be made again, that a later write has changed, or that may be worse than what is back, as after a reopen that has not been repeated; one may lack the series of a delete that cuts it or was undone"
 		}
-		for i := 0; i < len(spans) && err == nil; i++ {
+		for i := 0; i < len(periods) && err == nil; i++ {
 			var rows uint64
-			if rows, err = t.replace(ctx, now, files, spans[i]); err == nil {
+			if rows, err = t.replace(ctx, now, files, periods[i]); err == nil {
 				result.taken, result.rows = true, result.rows+rows
 			}
 		}
@@ -102,26 +104,26 @@ func (t *taker) replace(ctx context.Context, now present, files []model.File, sp
 
 // prepareWindows hides what has been deleted of a set's files, and returns the windows that are to be taken back.
 // Those in short lack the series of a delete that cuts them, or that has been undone.
-func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans, short []model.Span) {
+func (p present) prepareWindows(o Object, report *Report) (files []model.File, periods, short []model.Span) {
 	w, now := o.Windows, p.view.Jobs()
 	if !p.hasRollupOf(w) {
 		return nil, nil, nil
 	}
-	spans = withoutAll(w.untouchedIn(p.view), p.remade(o, report)...)
+	periods = withoutAll(w.untouchedIn(p.view), p.remade(o, report)...)
 	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
-		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
+		periods = withoutAll(periods, w.touched(spans.Through(cutoff-1)))
 	}
 	reopened := w.reopenedBy(p.reopens)
 	for _, imperfect := range append(withoutAll(w.Reopened, reopened...), w.Imperfect...) {
-		spans = withoutAll(spans, p.filled(w, imperfect)...)
+		periods = withoutAll(periods, p.filled(w, imperfect)...)
 	}
 	if w.Earlier {
-		spans = withoutAll(spans, reopened...)
+		periods = withoutAll(periods, reopened...)
 	}
 	// Whatever the cluster has in such windows may be of that series, and must stay.
 	lackSeries := func(windows model.Span) {
 		if windows.Overlaps(o.Holds.span()) {
-			short, spans = append(short, windows), withoutAll(spans, p.filled(w, jobs.Clip(windows, o.Holds.span()))...)
+			short, periods = append(short, windows), withoutAll(periods, p.filled(w, spans.Clip(windows, o.Holds.span()))...)
 		}
 	}
 	for _, d := range report.Deletes {
@@ -137,7 +139,7 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 		}
 		reached, cuts := w.reach(&d, span, o.Seen)
 		if d.isBlunt() {
-			spans = withoutAll(spans, cuts...)
+			periods = withoutAll(periods, cuts...)
 			continue
 		}
 		for _, cut := range cuts {
@@ -149,7 +151,7 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 			}
 		}
 	}
-	return files, spans, short
+	return files, periods, short
 }
 
 // isBlunt reports whether a rollup's rows cannot tell the delete's from others.
@@ -160,7 +162,7 @@ func (d *Delete) isBlunt() bool { return d.Shard != nil || d.Opaque && len(d.Tag
 func (w *Windows) reach(d *Delete, span model.Span, seen uint64) (reached, cuts []model.Span) {
 	reached = []model.Span{w.touched(span)}
 	cuts = reached
-	if whole := jobs.WholeWindows(span, w.Size, false); whole.Min <= whole.Max && !d.isBlunt() {
+	if whole := tables.WholeWindows(span, w.Size, false); whole.Min <= whole.Max && !d.isBlunt() {
 		cuts = withoutAll(reached, whole)
 	}
 	if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED || d.Index/indexLeap != seen/indexLeap {
@@ -174,13 +176,13 @@ func (w *Windows) reach(d *Delete, span model.Span, seen uint64) (reached, cuts 
 }
 
 // filled returns those of some windows that the files of a set's table, or of one below it, reach into.
-func (p present) filled(w *Windows, windows model.Span) (spans []model.Span) {
+func (p present) filled(w *Windows, windows model.Span) (periods []model.Span) {
 	for _, table := range append([]string{w.table()}, w.Below...) {
 		for file := range p.view.Files(model.Selection{Table: table, Span: windows}) {
-			spans = append(spans, jobs.Clip(w.touched(file.Span), windows))
+			periods = append(periods, spans.Clip(w.touched(file.Span), windows))
 		}
 	}
-	return spans
+	return periods
 }
 
 // hasRollupOf reports whether a set's table is made as it was.
@@ -192,21 +194,21 @@ func (p present) hasRollupOf(w *Windows) bool {
 func (p present) following(o Object, notBack []Range) []model.Span {
 	w, all := o.Windows, o.Holds.span()
 	rollup := p.view.Jobs().Table(w.table()).Rollup
-	if len(w.Below) == 1 || w.Earlier || !p.hasRollupOf(w) || rollup.Cleared || rollup.From != nil && jobs.Window(*rollup.From, rollup.Window).Min > all.Min {
+	if len(w.Below) == 1 || w.Earlier || !p.hasRollupOf(w) || rollup.Cleared || rollup.From != nil && spans.Window(*rollup.From, rollup.Window).Min > all.Min {
 		return nil
 	}
-	spans := withoutAll([]model.Span{all}, slices.Concat(w.Frozen, rollup.Frozen(all))...)
+	periods := withoutAll([]model.Span{all}, slices.Concat(w.Frozen, rollup.Frozen(all))...)
 	for _, r := range notBack {
 		if r.Table != w.root() && slices.Contains(w.Below, r.Table) {
-			spans = withoutAll(spans, w.touched(r.span()))
+			periods = withoutAll(periods, w.touched(r.span()))
 		}
 	}
 	for _, d := range p.deletes { // One that began elsewhere may leave this rollup and its source with different rows.
 		if !slices.Contains(w.Below, d.Table) && (d.Table == w.table() || d.root() == w.root()) {
-			spans = withoutAll(spans, w.touched(d.span()))
+			periods = withoutAll(periods, w.touched(d.span()))
 		}
 	}
-	return spans
+	return periods
 }
 
 // lostBelow returns where the rollups below a set's have lost rows since the restore, whether restored or taken back.
@@ -229,7 +231,7 @@ func (p present) lostBelow(w *Windows, report *Report) (ranges []Range) {
 
 // remade returns the windows that are better made from their raw rows: those are back, are to stay, and have lost
 // nothing to a delete on another rollup. None was frozen, since nothing shows whether all raw rows of such a one are back.
-func (p present) remade(o Object, report *Report) (spans []model.Span) {
+func (p present) remade(o Object, report *Report) (periods []model.Span) {
 	w := o.Windows
 	if p.view.Jobs().Table(w.table()).Rollup.Cleared {
 		return nil
@@ -237,18 +239,18 @@ func (p present) remade(o Object, report *Report) (spans []model.Span) {
 	root := p.view.Jobs().Table(w.root())
 	for file := range p.view.Files(model.Selection{Table: w.root(), Span: o.Holds.span()}) {
 		if !root.HidesAll(&file) {
-			spans = append(spans, w.touched(file.Span))
+			periods = append(periods, w.touched(file.Span))
 		}
 	}
 	if root.Retention != nil {
-		spans = withoutAll(spans, w.touched(p.view.Jobs().Past(root, root.Retention, report.Start.Time.UnixNano())))
+		periods = withoutAll(periods, w.touched(p.view.Jobs().Past(root, root.Retention, report.Start.Time.UnixNano())))
 	}
 	for _, d := range p.deletes {
 		if span := d.spanBelow(); slices.Contains(d.Beside, w.table()) && span.Min <= span.Max {
-			spans = withoutAll(spans, w.touched(span))
+			periods = withoutAll(periods, w.touched(span))
 		}
 	}
-	return withoutAll(spans, w.Frozen...)
+	return withoutAll(periods, w.Frozen...)
 }
 
 // spanOf returns where a delete takes rows of the rollup, or rows that they would bring back into one above.
@@ -264,27 +266,27 @@ func (w *Windows) spanOf(d *Delete) (span model.Span, reaches bool) {
 }
 
 // within returns the parts of some spans that lie in another.
-func within(spans []model.Span, bounds model.Span) (parts []model.Span) {
-	for _, span := range spans {
+func within(periods []model.Span, bounds model.Span) (parts []model.Span) {
+	for _, span := range periods {
 		if span.Overlaps(bounds) {
-			parts = append(parts, jobs.Clip(span, bounds))
+			parts = append(parts, spans.Clip(span, bounds))
 		}
 	}
 	return parts
 }
 
 // withoutAll returns what is left of some spans.
-func withoutAll(spans []model.Span, parts ...model.Span) []model.Span {
+func withoutAll(periods []model.Span, parts ...model.Span) []model.Span {
 	for _, part := range parts {
 		var rest []model.Span
-		for _, span := range spans {
+		for _, span := range periods {
 			if span.Overlaps(part) {
 				rest = append(rest, without(span, part)...)
 			} else {
 				rest = append(rest, span)
 			}
 		}
-		spans = rest
+		periods = rest
 	}
-	return spans
+	return periods
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -73,7 +74,7 @@ func TestADeleteBehindAPausedRollupIsLate(t *testing.T) {
 	r := start(t).reading()
 	r.setRollup("wind")
 	files, _ := r.add("wind", 2)
-	work, window := r.solo.Replica.View().Jobs(), jobs.Window(0, int64(time.Minute))
+	work, window := r.solo.Replica.View().Jobs(), spans.Window(0, int64(time.Minute))
 	tier := work.Table("rollup").Rollup
 	job := work.NewRollupJob(tier, window, model.Striping{})
 	job.Outputs = []string{"data/" + model.NewID().String() + ".bin"}

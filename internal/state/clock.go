@@ -84,10 +84,10 @@ func (s *State) tick(t *logpb.Tick) {
 			step = min(elapsed, time.Duration(max(0, s.clock.Wall-lastWall))) / 2
 		}
 		if shown := max(lastWall, s.clock.Now); s.Level() >= level.Four && time.Duration(max(0, t.GetBucket())-shown)-time.Second > elapsed {
-			s.jobs.PostponeHolds(shown, t.GetBucket())
+			s.jobs.Garbage().PostponeHolds(shown, t.GetBucket())
 		}
 		if s.Level() >= level.Four && lastWall > max(s.clock.Wall, s.clock.Now) {
-			s.jobs.NoteSetBack(lastWall, s.position.Index)
+			s.jobs.Garbage().NoteSetBack(lastWall, s.position.Index)
 		}
 		s.clock = s.clock.advance(step)
 	}

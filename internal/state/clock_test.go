@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -109,11 +110,11 @@ func TestAClockThatAnAncientTimeHasWrappedIsMended(t *testing.T) {
 		for waited := time.Duration(0); waited < roster.DefaultGrace+time.Minute; waited += time.Second {
 			l.Now = l.Now.Add(time.Second)
 			l.Apply(l.State.View().Clock().Mend(state.Tick{Wall: l.Now, Elapsed: time.Second}, at).Encode(at))
-			if clock := l.State.View().Clock(); waited < roster.DefaultGrace && (jobs.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
+			if clock := l.State.View().Clock(); waited < roster.DefaultGrace && (garbage.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
 				t.Fatalf("at level %d an object goes after %v", at, waited)
 			}
 		}
-		if clock := l.State.View().Clock(); clock.Now != l.Now.UnixNano() || !(jobs.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
+		if clock := l.State.View().Clock(); clock.Now != l.Now.UnixNano() || !(garbage.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
 			t.Errorf("at level %d the clock is %+v", at, clock)
 		}
 		l.Commit(l.Traffic(1), nil)
@@ -268,7 +269,7 @@ func TestAHoldThatIsPlacedWhileTheClocksAreSetBackLastsAsLong(t *testing.T) {
 		stands  bool
 	}{{59, true}, {3, false}} {
 		pass(c.seconds, 0)
-		if view = l.State.View(); jobs.Stands(view.Jobs().Hold(hold.Id), view.Clock().Now) != c.stands {
+		if view = l.State.View(); garbage.Stands(view.Jobs().Hold(hold.Id), view.Clock().Now) != c.stands {
 			t.Errorf("after %d s more it stands: %v", c.seconds, !c.stands)
 		}
 	}

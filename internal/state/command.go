@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -103,22 +103,22 @@ func IsOrder(data []byte) bool {
 	return proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder() != nil
 }
 
-// OvertakerIn is jobs.OvertakerOf for a command.
-func OvertakerIn(data []byte) *jobs.Overtaker {
+// OvertakerIn is tables.OvertakerOf for a command.
+func OvertakerIn(data []byte) *tables.Overtaker {
 	var cmd logpb.Command
 	if proto.Unmarshal(data, &cmd) != nil {
 		return nil
 	}
-	return jobs.OvertakerOf(cmd.GetJobs().GetOrder())
+	return tables.OvertakerOf(cmd.GetJobs().GetOrder())
 }
 
 // Overtakes reports whether some orders may take rows that a command adds. One that names no file may add any.
-func (v *View) Overtakes(orders []jobs.Overtaker, data []byte) bool {
+func (v *View) Overtakes(orders []tables.Overtaker, data []byte) bool {
 	var change model.Change
 	if encoded, ok := cutChange(data); ok {
 		change, _, _ = new(decoder).change(encoded)
 	}
-	return slices.ContainsFunc(orders, func(o jobs.Overtaker) bool {
+	return slices.ContainsFunc(orders, func(o tables.Overtaker) bool {
 		return len(change.Add) == 0 || slices.ContainsFunc(change.Add, func(f model.File) bool { return v.Jobs().MayTake(o, f) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,7 +20,7 @@ func (s *State) commit(encoded encodedChange) error {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
 	if change.NotAfter != 0 && s.clock.Wall > change.NotAfter {
-		return model.Refuse(model.Precondition, "the change was to be applied by %s, and it is %s", jobs.FormatTime(change.NotAfter), jobs.FormatTime(s.clock.Wall))
+		return model.Refuse(model.Precondition, "the change was to be applied by %s, and it is %s", spans.FormatTime(change.NotAfter), spans.FormatTime(s.clock.Wall))
 	}
 	if !s.follows() {
 		if err := change.Validate(); err != nil {

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,11 +32,10 @@ func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), 
 // JobParts returns the stored form of the jobs.
 func (v *View) JobParts() (parts []packed.Part) {
 	for _, part := range v.jobs.Parts() {
-		data := part.Encode()
-		if part.Name == "" {
-			parts = append(parts, packed.Part{Digest: packed.DigestOf(data), Data: data})
+		if part.Digest == "" {
+			parts = append(parts, packed.Part{Digest: packed.DigestOf(part.Data), Data: part.Data})
 		} else {
-			parts = append(parts, packed.Part{Digest: packed.DigestOf([]byte(part.Name)), Data: data})
+			parts = append(parts, packed.Part{Digest: packed.DigestOf([]byte(part.Digest)), Data: part.Data})
 		}
 	}
 	return parts
@@ -74,7 +73,7 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 	if summary.GetWall() < 0 { // The other instants may have wrapped, which a tick mends.
 		return nil, errors.New("the clock is before 1970")
 	}
-	maintenance, err := jobs.Load(jobParts)
+	maintenance, err := tables.Load(jobParts)
 	if err != nil {
 		return nil, err
 	}

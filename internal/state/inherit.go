@@ -15,14 +15,14 @@ import (
 // InheritHolds gives a state that was restored from the index the later one's holds, and some that were placed after it.
 func (s *State) InheritHolds(index uint64, later *View, newer ...*logpb.Hold) {
 	if s.Level() >= level.Three {
-		s.jobs.InheritHolds(index, later.jobs, newer, jobs.Clock(later.clock), jobs.Clock(s.clock))
+		s.jobs.Garbage().InheritHolds(index, &later.jobs.Bin, newer, jobs.Clock(later.clock), jobs.Clock(s.clock))
 	}
 }
 
-// Stay is jobs.State.Stay. It is for a state below level 3, and changes no other.
+// Stay is garbage.State.Stay. It is for a state below level 3, and changes no other.
 func (s *State) Stay(holds []*logpb.Hold) {
 	if s.Level() < level.Three {
-		s.jobs.Stay(holds)
+		s.jobs.Garbage().Stay(holds)
 	}
 }
 
@@ -36,20 +36,20 @@ func (s *State) InheritOrigins(later *View, dropped map[string]bool) {
 	}
 }
 
-// DeleteBelow is jobs.State.DeleteBelow, at an index of its own. It needs level 3.
+// DeleteBelow is tables.State.DeleteBelow, at an index of its own. It needs level 3.
 func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string) error {
 	return s.jobs.DeleteBelow(order, rollup, through, s.nextEnv())
 }
 
-// Stand is jobs.State.Stand, at an index of its own.
+// Stand is tables.State.Stand, at an index of its own.
 func (s *State) Stand(order *logpb.Order, window time.Duration, through []string) bool {
 	return s.jobs.Stand(order, window, through, s.nextEnv())
 }
 
-// UndoStanding is jobs.State.UndoStanding.
+// UndoStanding is tables.State.UndoStanding.
 func (s *State) UndoStanding(id model.ID) { s.jobs.UndoStanding(id) }
 
-// Forgo is jobs.State.Forgo, at an index of its own. It needs level 3.
+// Forgo is tables.State.Forgo, at an index of its own. It needs level 3.
 func (s *State) Forgo(rollup string) { s.jobs.Forgo(rollup, s.nextEnv()) }
 
 func (s *State) nextEnv() jobs.Env {
@@ -57,22 +57,22 @@ func (s *State) nextEnv() jobs.Env {
 	return s.env()
 }
 
-// AwaitCheck is jobs.State.AwaitCheck.
+// AwaitCheck is tables.State.AwaitCheck.
 func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
 
-// AbandonCheck is jobs.State.AbandonCheck.
+// AbandonCheck is tables.State.AbandonCheck.
 func (s *State) AbandonCheck() { s.jobs.AbandonCheck(s.env()) }
 
-// AwaitTakeBack is jobs.State.AwaitTakeBack.
+// AwaitTakeBack is tables.State.AwaitTakeBack.
 func (s *State) AwaitTakeBack(table string) { s.jobs.AwaitTakeBack(table) }
 
-// Doubt is jobs.State.Doubt.
+// Doubt is tables.State.Doubt.
 func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span) }
 
-// WatchWrites is jobs.State.WatchWrites.
+// WatchWrites is tables.State.WatchWrites.
 func (s *State) WatchWrites(table string, until int64) { s.jobs.WatchWrites(table, until) }
 
-// Reserve is jobs.State.Reserve.
+// Reserve is tables.State.Reserve.
 func (s *State) Reserve(table, into string, window time.Duration, windows []model.Span) {
 	s.jobs.Reserve(table, into, window, windows)
 }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -25,7 +25,7 @@ type View struct {
 	ids      packed.View
 	idFloor  int64
 	voids    packed.View
-	jobs     *jobs.View
+	jobs     *tables.View
 	marks    []*logpb.Mark
 }
 
@@ -60,7 +60,7 @@ func started(r roster.Roster, c Clock) bool { return r.Formed && c.Now != 0 }
 func (v *View) Catalog() catalog.View { return v.catalog }
 
 // Jobs returns the state of maintenance.
-func (v *View) Jobs() *jobs.View { return v.jobs }
+func (v *View) Jobs() *tables.View { return v.jobs }
 
 // WholeUntil is what a read is told of a span of a rollup's table: how whole its record and its files both show it to be.
 func (v *View) WholeUntil(table string, span model.Span) (int64, bool) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
 
 // maxOvertakers is far more than come between the making of a change and its arrival.
@@ -13,7 +13,7 @@ const maxOvertakers = 1024
 // Overtakers holds every order of the log after some index that may overtake a change.
 type Overtakers struct {
 	after  uint64
-	orders []jobs.Overtaker
+	orders []tables.Overtaker
 	// indexes has for each order the end of its batch.
 	indexes []uint64
 }
@@ -22,7 +22,7 @@ type Overtakers struct {
 func OvertakersAfter(index uint64) Overtakers { return Overtakers{after: index} }
 
 // OvertakersAmong returns those of some requests.
-func OvertakersAmong(requests []*Request) (orders []jobs.Overtaker) {
+func OvertakersAmong(requests []*Request) (orders []tables.Overtaker) {
 	for _, r := range requests {
 		if r.Overtaker != nil {
 			orders = append(orders, *r.Overtaker)
@@ -43,7 +43,7 @@ func (o *Overtakers) Note(index uint64, batch []*Request) {
 
 // Overtake reports whether one of them, or of those that wait, may take rows of a request that was made before it. The view
 // tells which tables belong together. It may be older than the request, and then all that it lacks counts as later.
-func (o *Overtakers) Overtake(r *Request, waiting []jobs.Overtaker, view *state.View) bool {
+func (o *Overtakers) Overtake(r *Request, waiting []tables.Overtaker, view *state.View) bool {
 	asOf := min(r.Op.GetAsOf(), view.Position().Index)
 	first, _ := slices.BinarySearch(o.indexes, asOf+1)
 	return asOf < o.after || view.Overtakes(slices.Concat(o.orders[first:], waiting), r.Op.GetCommand())

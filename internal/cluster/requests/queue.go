@@ -12,7 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -37,7 +37,7 @@ type Request struct {
 	// Relayed is set if it came from a peer, which sends it again itself when the term ends.
 	Relayed bool
 	// Overtaker is set if its command is one.
-	Overtaker *jobs.Overtaker
+	Overtaker *tables.Overtaker
 	// InDoubt is set once an attempt may have been applied.
 	InDoubt bool
 	// HandedOver is the last term in which it started a handover. It may start only one in a term.

@@ -1,6 +1,6 @@
 package history
 
-const jobs = "internal/state/jobs/"
+const rules = "internal/state/tables/"
 
 // The faults that a plant may be expected to cause.
 const (
@@ -13,53 +13,53 @@ const (
 // plants holds each fault of levels 1 and 2 that a history can show, and then each later rule taken out.
 var plants = []plant{
 	{"a late point is taken under a middle tier that has expired", uncounted, []edit{
-		{jobs + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
+		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
 	}},
 	{"a delete does not reach a frozen window", undeleted, []edit{
-		{jobs + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.frozen.overlaps(whole) && (ordered ||"},
+		{rules + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.frozen.Overlaps(whole) && (ordered ||"},
 	}},
 	{"a top tier is called whole before the one below", uncounted, []edit{
-		{jobs + "whole.go", "stopAt(below.dirty.spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.dirty.spans(r.align(span)))\n\t\t}"},
+		{rules + "whole.go", "stopAt(below.dirty.Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.dirty.Spans(r.align(span)))\n\t\t}"},
 	}},
 	{"a file that cannot be read counts as empty", uncounted, []edit{
 		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},
 		{"internal/maintenance/plan/stretch.go", "size), t.owns(file)", "size), true"},
 	}},
 	{"a backfill is taken in a frozen window", uncounted, []edit{
-		{jobs + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && v.early {"},
+		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && v.early {"},
 	}},
 	{"a rollup is widened in place", "was accepted", []edit{
-		{jobs + "policy.go", "case held && old.Window != policy.Window:", "case held && old.Window != policy.Window:\n\t\treturn nil\n\tcase false:"},
+		{rules + "policy.go", "case held && old.Window != policy.Window:", "case held && old.Window != policy.Window:\n\t\treturn nil\n\tcase false:"},
 	}},
 	{"a second rollup ends the first", uncounted, []edit{
-		{jobs + "policy.go", "r := s.link(table, policy)", "for other := range s.RollupsOf(table) {\n\t\ts.edit(other.Into).Rollup.Cleared = true\n\t}\n\tr := s.link(table, policy)"},
+		{rules + "policy.go", "r := s.link(table, policy)", "for other := range s.RollupsOf(table) {\n\t\ts.edit(other.Into).Rollup.Cleared = true\n\t}\n\tr := s.link(table, policy)"},
 	}},
 	{"a rollup goes into a raw table", "was accepted", []edit{
-		{jobs + "policy.go", "case held && old == nil:", "case held && old == nil:\n\t\treturn nil\n\tcase false:"},
+		{rules + "policy.go", "case held && old == nil:", "case held && old == nil:\n\t\treturn nil\n\tcase false:"},
 	}},
 	{"a rollup's table takes raw points", "took the raw point", []edit{
-		{jobs + "door.go", "if r := v.Table(table).Rollup; r != nil {", "if r := v.Table(table).Rollup; r != nil && v.early {"},
+		{rules + "door.go", "if r := v.Table(table).Rollup; r != nil {", "if r := v.Table(table).Rollup; r != nil && v.early {"},
 	}},
 	{"a restore rewrites an intact rollup", shrunk, []edit{
-		{jobs + "epoch.go", "s.freezeRows(r, span, env);", "s.markData(r, span, env);"},
+		{rules + "epoch.go", "s.freezeRows(r, span, env);", "s.markData(r, span, env);"},
 	}},
 	{"clearing forgets the frozen windows", shrunk + "|" + uncounted, []edit{
-		{jobs + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, timeline{}\n\t\t\ts.markData(r, model.AllTime(), env)"},
+		{rules + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, spans.Timeline{}\n\t\t\ts.markData(r, model.AllTime(), env)"},
 	}},
 	{"a rollup ignores its start", "before its start", []edit{
-		{jobs + "tier.go", "if p.From == nil {", "if true {"},
+		{rules + "tier.go", "if p.From == nil {", "if true {"},
 	}},
 	{"a delete does not reach a cleared rollup", undeleted, []edit{
-		{jobs + "delete.go", "for r := range p.RollupsOf(table) {", "for r := range p.RollupsOf(table) {\n\t\tif r.Cleared {\n\t\t\tcontinue\n\t\t}"},
+		{rules + "delete.go", "for r := range p.RollupsOf(table) {", "for r := range p.RollupsOf(table) {\n\t\tif r.Cleared {\n\t\t\tcontinue\n\t\t}"},
 	}},
 	{"a delete may cut a frozen window", undeleted, []edit{
-		{jobs + "delete.go", "case !found:", "case !found || !ordered:"},
+		{rules + "delete.go", "case !found:", "case !found || !ordered:"},
 	}},
 	{"rows that are deleted from a rollup return", undeleted, []edit{
-		{jobs + "delete.go", "for below := range p.chain(r.Into) {", "for below := range p.chain(\"\") {"},
+		{rules + "delete.go", "for below := range p.chain(r.Into) {", "for below := range p.chain(\"\") {"},
 	}},
 	{"a newer delete voids a rewrite", "others keep coming", []edit{
-		{jobs + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},
+		{rules + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},
 	}},
 	{"a delete is called erased within the grace", "said to be erased", []edit{
 		{"internal/server/erasures.go", `out.State = "removed"`, `out.State = "erased"`},
@@ -71,7 +71,7 @@ var plants = []plant{
 		{"internal/state/clock.go", "min(max(0, bucket), c.Wall) - c.Now", "c.Wall - c.Now"},
 	}},
 	{"a row expires by the start of its window", shrunk, []edit{
-		{jobs + "retention.go", "grain := max(1, int64(t.Grain))", "grain := int64(1)"},
+		{rules + "retention.go", "grain := max(1, int64(t.Grain))", "grain := int64(1)"},
 	}},
 	{"a write lands after its client has gone", "never saved", []edit{
 		{"engine/internal/ingest/flush.go", "case slices.ContainsFunc(writes, write.abandoned):", "case len(writes) == 1 && writes[0].abandoned():"},
@@ -84,102 +84,102 @@ var plants = []plant{
 	}},
 
 	{"expiry does not wait for a rollup", uncounted, []edit{
-		{jobs + "retention.go", "func(r *Tier) bool { return r.Cleared })", "func(r *Tier) bool { return true })"},
+		{rules + "retention.go", "func(r *Tier) bool { return r.Cleared })", "func(r *Tier) bool { return true })"},
 	}},
 	{"expiry does not wait for the rollup that fills the table", uncounted + "|" + overwrites, []edit{
-		{jobs + "retention.go", "return slices.AppendSeq(above, v.feeders(t.Name))", "return above"},
+		{rules + "retention.go", "return slices.AppendSeq(above, v.feeders(t.Name))", "return above"},
 	}},
 	{"expiry freezes nothing", shrunk, []edit{
-		{jobs + "whole.go", "s.freeze(r, rows, env)", ""},
+		{rules + "whole.go", "s.freeze(r, rows, env)", ""},
 	}},
 	{"a thaw ends a seal", undeleted, []edit{
-		{jobs + "tier.go", "(v.trusting || r.sealed.overlaps(span))", "v.trusting"},
+		{rules + "tier.go", "(v.trusting || r.sealed.Overlaps(span))", "v.trusting"},
 	}},
 	{"a landing makes current what changed after it read", uncounted + "|" + overwrites, []edit{
-		{jobs + "rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
+		{rules + "rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
 	}},
 	{"a rollup's output has seen every delete", undeleted, []edit{
-		{jobs + "rollup.go", "if f.AsOf = result.ReadIndex; f.Striping.All() {", "if f.Striping.All() {"},
+		{rules + "rollup.go", "if f.AsOf = result.ReadIndex; f.Striping.All() {", "if f.Striping.All() {"},
 	}},
 	{"a rewrite's output has seen every delete", undeleted, []edit{
-		{jobs + "rewrite.go", "if f.AsOf = result.ReadIndex; len(remove) == 0 {", "if len(remove) == 0 {"},
+		{rules + "rewrite.go", "if f.AsOf = result.ReadIndex; len(remove) == 0 {", "if len(remove) == 0 {"},
 	}},
 	{"a delete retires while an older rollup is open", undeleted, []edit{
-		{jobs + "rewrite.go", "return job.Into == table && job.Index < d.Index &&", "return false && job.Index < d.Index &&"},
+		{rules + "rewrite.go", "return job.Into == table && job.Index < d.Index &&", "return false && job.Index < d.Index &&"},
 	}},
 	{"a revision hides its own outputs", shrunk + "|" + uncounted, []edit{
-		{jobs + "rollup.go", "revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))", "_ = slices.Clone(add[i].ID[:])"},
+		{rules + "rollup.go", "revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))", "_ = slices.Clone(add[i].ID[:])"},
 	}},
 	{"clearing does not wait for a delete's cut windows", undeleted, []edit{
-		{jobs + "policy.go", "change(old) == nil && r.owes(model.AllTime())", "false"},
+		{rules + "policy.go", "change(old) == nil && r.owes(model.AllTime())", "false"},
 	}},
 	{"a window that lacks points for good is called whole", uncounted, []edit{
-		{jobs + "whole.go", "stopAt(v.shortWithin(r, r.align(span)))", ""},
+		{rules + "whole.go", "stopAt(v.shortWithin(r, r.align(span)))", ""},
 	}},
 	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
-		{jobs + "raise.go", "s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))", ""},
+		{rules + "raise3.go", "s.edit(r.Into).Rollup.frozen.Add(r.align(expired.Span))", ""},
 	}},
 
 	{"a late point makes one stripe of a window that has lost the others", uncounted, []edit{
-		{jobs + "tier.go", "change.Striping = model.Striping{} //", "//"},
+		{rules + "tier.go", "change.Striping = model.Striping{} //", "//"},
 	}},
 	{"a raw table forgets where it has lost rows", uncounted, []edit{
-		{jobs + "whole.go", "s.markGone(table, rows)", ""},
+		{rules + "whole.go", "s.markGone(table, rows)", ""},
 	}},
 	{"a window stays whole when its own retention takes it", uncounted, []edit{
-		{jobs + "whole.go", "s.edit(table).Rollup.whole.cut(t.Rollup.align(rows))", ""},
+		{rules + "whole.go", "s.edit(table).Rollup.whole.Cut(t.Rollup.align(rows))", ""},
 	}},
 	{"a tier is whole where the one below is not", uncounted, []edit{
-		{jobs + "whole.go", "return t.Rollup.whole.gaps(span, 1)", "return t.gone.spans(span)"},
+		{rules + "whole.go", "return t.Rollup.whole.Gaps(span, 1)", "return t.gone.Spans(span)"},
 	}},
 	{"a table is forgotten with its loss", uncounted, []edit{
-		{jobs + "table.go", " && t.gone.len() == 0", ""},
+		{rules + "table.go", " && t.gone.Len() == 0", ""},
 	}},
 	{"windows with no row freeze and stay closed", "which it could count|never counts", []edit{
-		{jobs + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.edit(r.Into).Rollup.sealed.add(rows)"},
+		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.edit(r.Into).Rollup.sealed.Add(rows)"},
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
-		{jobs + "vouch.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
+		{rules + "vouch.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
 	}},
 	{"a reopen shrinks a cleared rollup", shrunk, []edit{
-		{jobs + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
+		{rules + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
 	}},
 	{"the raise vouches for all that was not short", uncounted, []edit{
-		{jobs + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
+		{rules + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
 	}},
 	{"a landing is judged by its source's coarse record", "never says that it is whole", []edit{
-		{jobs + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.edit(r.Into).Rollup.whole.cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
+		{rules + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.edit(r.Into).Rollup.whole.Cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
 	}},
 	{"a loss leaves whole the windows that wait", uncounted, []edit{
-		{jobs + "whole.go", "s.forfeit(r, r.align(rows))", ""},
+		{rules + "whole.go", "s.forfeit(r, r.align(rows))", ""},
 	}},
 	{"the raise vouches for what an old delete missed", undeleted, []edit{
-		{jobs + "raise4.go", "m.eachTier(m.doubtOldDeletes)", ""},
+		{rules + "raise4.go", "m.eachTier(m.doubtOldDeletes)", ""},
 	}},
 	{"a vouch covers what a retention has taken", uncounted, []edit{
-		{jobs + "vouch.go", "r.taken.addAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
+		{rules + "vouch.go", "r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
 	}},
 	{"a repeated drop widens a delete that cut nothing", shrunk, []edit{
-		{jobs + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
+		{rules + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
 	}},
 	{"a tier above a kept window is called erased", "said to be erased", []edit{
 		{"internal/server/erasures.go", "keep(above.Into)", "_ = above"},
 	}},
 	{"a guard rounds its cutoff down to a window", "the guard of", []edit{
 		{"internal/server/impact.go", "	impact, err := s.measure(ctx, view, order.Table,",
-			"for r := range view.Jobs().RollupsOf(order.Table) {\npast.Max = jobs.Window(past.Max+1, r.Window).Min - 1\n}\nimpact, err := s.measure(ctx, view, order.Table,"},
+			"for r := range view.Jobs().RollupsOf(order.Table) {\npast.Max = spans.Window(past.Max+1, r.Window).Min - 1\n}\nimpact, err := s.measure(ctx, view, order.Table,"},
 	}},
 	{"a reopen is taken under a tier that drops the load", "would drop what is loaded", []edit{
-		{jobs + "reopen.go", "v.Table(r.Source).cutoff(clock.Now); span.Min < cutoff {", "v.Table(r.Source).cutoff(clock.Now); false {"},
+		{rules + "reopen.go", "v.Table(r.Source).cutoff(clock.Now); span.Min < cutoff {", "v.Table(r.Source).cutoff(clock.Now); false {"},
 	}},
 	{"the raise wipes a cleared rollup whose source was emptied", shrunk, []edit{
-		{jobs + "raise4.go", "m.eachTier(m.keepOldRows)\n\tm.eachTier(m.keepUnreached)", ""},
+		{rules + "raise4.go", "m.eachTier(m.keepOldRows)\n\tm.eachTier(m.keepUnreached)", ""},
 	}},
 	{"the raise takes an empty raw table for a rollup", shrunk + "|which it could count", []edit{
-		{jobs + "raise4.go", "m.eachTier(m.unlinkGuess)", ""},
+		{rules + "raise4.go", "m.eachTier(m.unlinkGuess)", ""},
 	}},
 	{"the raise leaves the present window frozen", "which it could count|never counts", []edit{
-		{jobs + "raise4.go", " m.thawEmpty,", ""},
-		{jobs + "tier.go", "(v.trusting || r.sealed.overlaps(span))", "true"},
+		{rules + "raise4.go", " m.thawEmpty,", ""},
+		{rules + "tier.go", "(v.trusting || r.sealed.Overlaps(span))", "true"},
 	}},
 }

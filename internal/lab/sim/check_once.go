@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -135,7 +136,7 @@ func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.J
 		for start := job.GetMinTime(); start < job.GetMaxTime(); start += int64(window) {
 			w := tableWindow{table, start}
 			if earlier := c.data.landed[w]; earlier >= result.GetInputIndex() {
-				c.violate(Once, "the window at %s of %s landed for input %d, and again for %d", jobs.FormatTime(start), table, earlier, result.GetInputIndex())
+				c.violate(Once, "the window at %s of %s landed for input %d, and again for %d", spans.FormatTime(start), table, earlier, result.GetInputIndex())
 			} else if earlier != 0 {
 				c.Reached["a window is revised"]++
 			}

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -79,7 +80,7 @@ func (c *Cluster) keyOf(table string, id model.ID) string {
 // folder is empty until there is a cluster.
 func (c *Cluster) folder() string {
 	if view := c.View(); view != nil {
-		return jobs.Folder(view.Roster().Cluster)
+		return garbage.Folder(view.Roster().Cluster)
 	}
 	return ""
 }
@@ -106,7 +107,7 @@ func (e executor) Rollup(ctx context.Context, objects model.Objects, task model.
 func sums(rows []row) (totals []row) {
 	byWindow := map[int64]uint64{}
 	for _, r := range rows {
-		byWindow[jobs.Window(r.Time, int64(window)).Min] += r.Value
+		byWindow[spans.Window(r.Time, int64(window)).Min] += r.Value
 	}
 	for _, start := range slices.Sorted(maps.Keys(byWindow)) {
 		totals = append(totals, row{start, byWindow[start]})

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -187,7 +187,7 @@ func (p *latePoint) follow(s *scenario, through *Node) (due time.Duration) {
 	switch {
 	case p.change == nil || p.change.Applied.Index == 0 && s.now-p.sent > 3*time.Second:
 		closed := time.Unix(0, s.View().Clock().Now).Add(-2 * window)
-		*p = latePoint{s.write(keptTable, s.trueTime().Sub(closed), 0), s.now, tableWindow{keptTable, jobs.Window(closed.UnixNano(), int64(window)).Min}}
+		*p = latePoint{s.write(keptTable, s.trueTime().Sub(closed), 0), s.now, tableWindow{keptTable, spans.Window(closed.UnixNano(), int64(window)).Min}}
 		through.Attempt(p.change, func(model.Position, error) {})
 	case p.change.Applied.Index == 0:
 	case s.data.landed[p.window] >= p.change.Applied.Index:

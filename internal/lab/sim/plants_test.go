@@ -10,7 +10,7 @@ var essentialPlants = []plant{
 		{"maintenance/output.go", "return w.seal(ctx, key)", "return false, nil"},
 	}},
 	{"skipping the term check on landing", Once, nil, []edit{
-		{"state/jobs/landing.go", "checkTerm(job.Term, env)", "error(nil)"},
+		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
 	}},
 	{"a reader allowed to vote", Roles, nil, []edit{
 		{"state/roster/roster.go", "m.Votes() && m.Role != model.Writer", "false"},
@@ -45,10 +45,10 @@ var basicPlants = []plant{
 		{"maintenance/fence.go", "head.check(f.term.Term(), view)", "error(nil)"},
 	}},
 	{"deleting within the grace", Once, nil, []edit{
-		{"state/jobs/tombstone.go", "plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
+		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
-		{"state/jobs/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
+		{"state/tables/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
 		{"cluster/voter/time.go", "Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched,", "Wall: c.Clock.Wall, Vouched: c.Clock.Wall,"},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -31,7 +32,7 @@ func (s *scenario) demandRest() {
 	}
 	var unfinished string
 	s.searched = 0
-	mark, written := s.history.last(), jobs.Through(s.trueTime().Add(window).UnixNano())
+	mark, written := s.history.last(), spans.Through(s.trueTime().Add(window).UnixNano())
 	if !s.Until(settleWithin, 250*time.Millisecond, func() bool {
 		if s.reviveAll(); s.View().Clock().Lag() > time.Second {
 			s.send(s.confirmClock(), 1)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -146,7 +146,7 @@ func (s *scenario) demandAnswer(exiles []*Node, limit time.Duration, newChange f
 func (s *scenario) demandMaintenance(exiles []*Node) {
 	closed := time.Unix(0, s.View().Clock().Now).Add(-2 * window)
 	late := s.demandAnswer(exiles, leadWithin, func() *Change { return s.write(keptTable, s.trueTime().Sub(closed), 0) })
-	due := tableWindow{keptTable, jobs.Window(closed.UnixNano(), int64(window)).Min}
+	due := tableWindow{keptTable, spans.Window(closed.UnixNano(), int64(window)).Min}
 	if late == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,7 +20,7 @@ func StillDue(view *state.View, failed *logpb.Job) bool {
 		return expires(t) && t.Retention.Index == failed.Cause
 	case jobs.Rollup:
 		r := view.Jobs().RollupOf(failed)
-		return r.Active() && r.InputIndex(jobs.SpanOf(failed)) != 0
+		return r.Active() && r.InputIndex(spans.Of(failed)) != 0
 	default:
 		return t.NeedsRewrite(failed, view)
 	}
@@ -62,7 +63,7 @@ func CopiesThatFit(view *state.View, failed *logpb.Job) int {
 		return 2
 	}
 	var bytes uint64
-	for file := range view.Files(model.Selection{Table: failed.Table, Span: jobs.SpanOf(failed)}) {
+	for file := range view.Files(model.Selection{Table: failed.Table, Span: spans.Of(failed)}) {
 		if bytes += file.Bytes; MemoryFor(bytes) == jobMemory {
 			break
 		}

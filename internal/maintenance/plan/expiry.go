@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -25,9 +27,9 @@ const (
 func hideAfter(keep int64) int64 { return min(max(keep/20, int64(time.Second)), int64(time.Hour)) }
 func trimAfter(keep int64) int64 { return min(max(keep/20, int64(time.Hour)), int64(24*time.Hour)) }
 
-func expires(t *jobs.Table) bool { return t.Retention != nil && !t.Retention.Paused }
+func expires(t *tables.Table) bool { return t.Retention != nil && !t.Retention.Paused }
 
-func expiresOrDid(t *jobs.Table) bool { return expires(t) || t.Retention == nil && t.HasExpired() }
+func expiresOrDid(t *tables.Table) bool { return expires(t) || t.Retention == nil && t.HasExpired() }
 
 // expiryTurn looks for the oldest rows that may go.
 type expiryTurn struct {
@@ -52,7 +54,7 @@ func planExpiry(t *turn) {
 		t.rest = searchRest + time.Duration(t.read)*filePause
 		return
 	}
-	e.keep, e.cutoff = t.table.Retention.Keep, jobs.Cutoff(t.table.Retention, now)
+	e.keep, e.cutoff = t.table.Retention.Keep, tables.Cutoff(t.table.Retention, now)
 	for span := range t.view.Jobs().ExpirableSpans(t.table, now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
@@ -96,10 +98,10 @@ func (e *expiryTurn) jobIn(span model.Span) *Job {
 		shown, shows := firstShown(&file, span)
 		switch {
 		case span.Covers(file.Span):
-			drop, expiring = append(drop, file), jobs.Hull(expiring, file.Span)
+			drop, expiring = append(drop, file), spans.Hull(expiring, file.Span)
 		case !e.modern():
 		case shows && shown < e.cutoff-hideAfter(e.keep):
-			expiring = jobs.Hull(expiring, model.Span{Min: shown, Max: min(span.Max, file.Span.Max)})
+			expiring = spans.Hull(expiring, model.Span{Min: shown, Max: min(span.Max, file.Span.Max)})
 		case e.isWide(&file):
 			e.addWide(file)
 		}
@@ -119,7 +121,7 @@ func (e *expiryTurn) jobIn(span model.Span) *Job {
 
 // firstShown returns the first instant of a span at which no expiry hides a file's rows.
 func firstShown(file *model.File, span model.Span) (instant int64, found bool) {
-	span = jobs.Clip(span, file.Span)
+	span = spans.Clip(span, file.Span)
 	for _, hidden := range file.Expired {
 		if hidden.Covers(span) {
 			return 0, false
@@ -144,11 +146,11 @@ func (e *expiryTurn) untilNext() int64 {
 	grain, wait := e.view.Jobs().ExpiryGrain(e.table), int64(searchLife)
 	// waitFor shortens the wait to when the cutoff has passed the window that holds an instant.
 	waitFor := func(instant int64) {
-		if end := jobs.Window(instant, grain).Max; end < e.cutoff+wait {
+		if end := spans.Window(instant, grain).Max; end < e.cutoff+wait {
 			wait = end - e.cutoff + 1
 		}
 	}
-	kept := model.Span{Min: jobs.Window(e.cutoff, grain).Min, Max: math.MaxInt64}
+	kept := model.Span{Min: spans.Window(e.cutoff, grain).Min, Max: math.MaxInt64}
 	for file := range e.files(e.name, kept) {
 		if file.Span.Min >= kept.Min {
 			waitFor(file.Span.Min)

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -37,7 +38,7 @@ type Fold interface {
 
 // Folding says how windows are folded. With the zero value, none is.
 type Folding struct {
-	Begin func(r *jobs.Tier, window model.Span) Fold
+	Begin func(r *tables.Tier, window model.Span) Fold
 	// All has every window folded, however small.
 	All bool
 }
@@ -68,7 +69,7 @@ func (f *folded) giveUp() {
 
 // tend ends the folds that are of no more use, and then those that do not fit: first the ones that only wait
 // for late points, and then those that are due last.
-func (s *folds) tend(work *jobs.View, wall int64) {
+func (s *folds) tend(work *tables.View, wall int64) {
 	s.all = slices.DeleteFunc(s.all, func(f *folded) bool {
 		r := work.Table(f.lane).Rollup
 		if r.Active() && r.Index == f.cause && wall-f.due <= max(r.Window, int64(leastLinger)) {
@@ -143,7 +144,7 @@ func (r *rollupTurn) hasRows(window model.Span) bool {
 }
 
 func (r *rollupTurn) isTaken(window model.Span) bool {
-	return slices.ContainsFunc(r.taken, func(job *logpb.Job) bool { return jobs.SpanOf(job).Overlaps(window) })
+	return slices.ContainsFunc(r.taken, func(job *logpb.Job) bool { return spans.Of(job).Overlaps(window) })
 }
 
 // offerFolds offers a job for each folded window that is due, or about to be. Its memory is already held, so

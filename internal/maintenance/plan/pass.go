@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -71,7 +72,7 @@ func (t *turn) startPasses() {
 			if twin.Index != d.Index {
 				break
 			}
-			d.Span = jobs.Hull(d.Span, twin.Span)
+			d.Span = spans.Hull(d.Span, twin.Span)
 		}
 		i := slices.IndexFunc(lane.passes, func(p *pass) bool { return t.modern() && !p.ended && alike(p.span, d.Span, extent) })
 		switch {
@@ -79,7 +80,7 @@ func (t *turn) startPasses() {
 			lane.passes = append(lane.passes, &pass{span: d.Span, tallies: []tally{{delete: d.Index}}})
 		case lane.passes[i].began == 0:
 			p := lane.passes[i]
-			p.span, p.tallies = jobs.Hull(p.span, d.Span), append(p.tallies, tally{delete: d.Index})
+			p.span, p.tallies = spans.Hull(p.span, d.Span), append(p.tallies, tally{delete: d.Index})
 			slices.SortFunc(p.tallies, func(a, b tally) int { return cmp.Compare(a.delete, b.delete) })
 		}
 	}
@@ -91,10 +92,10 @@ func alike(a, b, extent model.Span) bool {
 		return false
 	}
 	length := func(span model.Span) uint64 {
-		span = jobs.Clip(span, extent)
+		span = spans.Clip(span, extent)
 		return uint64(span.Max - span.Min)
 	}
-	return length(jobs.Hull(a, b))/2 <= min(length(a), length(b))
+	return length(spans.Hull(a, b))/2 <= min(length(a), length(b))
 }
 
 // step offers the next job of the pass. If there is no room for it, the pass stays where it was.

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -55,7 +56,7 @@ type Planner struct {
 type kind struct {
 	jobs.Kind
 	// concerns reports whether a table may have such work.
-	concerns func(*jobs.Table) bool
+	concerns func(*tables.Table) bool
 	// plan offers a lane's next jobs.
 	plan func(*turn)
 	// clock is the one by which the work falls due.
@@ -143,7 +144,7 @@ func (p *Planner) wall() int64 { return p.view.Clock().Wall + int64(p.sinceTick)
 // follow wakes the lanes of the tables that have changed. A rollup waits for those that feed it, and retention
 // for those too and for the ones that read its table.
 func (p *Planner) follow(view *state.View) {
-	var before *jobs.View
+	var before *tables.View
 	if p.view != nil && view.Clock().Wall >= p.view.Clock().Wall { // or else the times of the alarms are void
 		before = p.view.Jobs()
 	}

@@ -8,13 +8,14 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // MaxRewrites bounds the files that one job rewrites.
 const MaxRewrites = 32
 
-func rewrites(t *jobs.Table) bool { return len(t.Deletes) > 0 }
+func rewrites(t *tables.Table) bool { return len(t.Deletes) > 0 }
 
 // rewriteTurn picks the files from which hidden rows are to be removed.
 type rewriteTurn struct {
@@ -183,13 +184,13 @@ func (p *Planner) Blocked(view *state.View) *logpb.Job {
 }
 
 // RecordOf stands for all the work of a pending delete.
-func RecordOf(table string, d *jobs.PendingDelete) *logpb.Job {
+func RecordOf(table string, d *tables.PendingDelete) *logpb.Job {
 	return &logpb.Job{Kind: jobs.Delete, Table: table, MinTime: d.Span.Min, MaxTime: d.Span.Max, Cause: d.Index}
 }
 
 // pending returns the delete that was saved at an index, or nil if it is no longer pending.
-func pending(t *jobs.Table, index uint64) *jobs.PendingDelete {
-	i, found := slices.BinarySearchFunc(t.Deletes, index, func(d jobs.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+func pending(t *tables.Table, index uint64) *tables.PendingDelete {
+	i, found := slices.BinarySearchFunc(t.Deletes, index, func(d tables.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
 	if !found {
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,13 +49,13 @@ type lesson struct {
 
 func (r *rollupLane) blank() bool { return !r.resumes && len(r.cuts) == 0 && r.lesson == lesson{} }
 
-func rollsUp(t *jobs.Table) bool { return t.Rollup.Active() }
+func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
 
 // rollupTurn picks the windows and series of a rollup's next jobs.
 type rollupTurn struct {
 	*turn
 	*rollupLane
-	rollup *jobs.Tier
+	rollup *tables.Tier
 	// named holds the spans that have a setback, and nameRoom counts those that may still get one.
 	named             []model.Span
 	nameRoom, skipped int
@@ -148,9 +150,9 @@ func (r *rollupTurn) freeStart(due model.Span, dirty model.Striping) (free model
 	free, series, found = due, dirty, true
 	var held []model.Striping
 	for _, job := range r.taken {
-		switch span := jobs.Hull(r.window(job.MinTime), r.window(job.MaxTime)); {
+		switch span := spans.Hull(r.window(job.MinTime), r.window(job.MaxTime)); {
 		case span.Holds(due.Min):
-			free.Max, held = min(free.Max, span.Max), append(held, jobs.StripingOf(job))
+			free.Max, held = min(free.Max, span.Max), append(held, spans.StripingOf(job))
 			if found {
 				series, found = series.Without(held[len(held)-1])
 			}
@@ -230,7 +232,7 @@ func (r *rollupTurn) countNamed() {
 	for setback := range work.Setbacks(jobs.Clock(r.view.Clock())) {
 		job := setback.Job
 		if inAll++; job.Kind == jobs.Rollup && laneOf(r.view, job) == r.name && StillDue(r.view, job) {
-			r.named = append(r.named, jobs.SpanOf(job))
+			r.named = append(r.named, spans.Of(job))
 		}
 	}
 	r.nameRoom = min(MaxNamed-len(r.named), maxNamedInAll-inAll)
@@ -253,4 +255,4 @@ func (r *rollupTurn) skips(s stretch) bool {
 	return true
 }
 
-func (r *rollupTurn) window(instant int64) model.Span { return jobs.Window(instant, r.rollup.Window) }
+func (r *rollupTurn) window(instant int64) model.Span { return spans.Window(instant, r.rollup.Window) }

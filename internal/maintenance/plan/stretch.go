@@ -4,7 +4,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,13 +27,13 @@ type stretch struct {
 // firstStretch returns the windows that begin a span and belong together: those with no data, those that
 // cannot be read, or those that share files, as far as their size allows.
 func (t *turn) firstStretch(table string, free model.Span, size int64) stretch {
-	first := jobs.Window(free.Min, size)
+	first := spans.Window(free.Min, size)
 	s, inFirst := stretch{span: free}, stretch{span: first}
 	maxBytes := uint64(jobBytes)
 	// reach is the end of the last window of the files so far, or of the unreadable ones if there are any.
 	reach := first.Max
 	for file := range t.files(table, free) {
-		start, readable := jobs.Window(max(file.Span.Min, free.Min), size), t.owns(file)
+		start, readable := spans.Window(max(file.Span.Min, free.Min), size), t.owns(file)
 		if start == first && len(s.inputs.files) == sizedFiles {
 			inFirst.inputs.bytes = math.MaxInt64
 			return inFirst
@@ -46,7 +46,7 @@ func (t *turn) firstStretch(table string, free model.Span, size int64) stretch {
 			s.unreadable, reach = true, first.Max
 		}
 		if readable != s.unreadable {
-			reach = max(reach, jobs.Window(file.Span.Max, size).Max)
+			reach = max(reach, spans.Window(file.Span.Max, size).Max)
 		}
 		if s.inputs.add(file); start == first {
 			// If the first window has to read much, the others that share those files come almost free.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -16,7 +17,7 @@ type turn struct {
 	kind  *kind
 	lane  *lane
 	name  string
-	table *jobs.Table
+	table *tables.Table
 	now   time.Duration
 	// taken holds the lane's jobs that a new one must not collide with.
 	taken []*logpb.Job
@@ -56,7 +57,7 @@ func (t *turn) offer(job *Job) bool {
 		running = 0
 	}
 	job.began, job.suspect = t.now, t.lane.suspect
-	if !t.kind.pool.admit(job, running, t.view.Jobs().MaxOpen()) {
+	if !t.kind.pool.admit(job, running, jobs.MaxOpenAt(t.view.Level())) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false
 	}

@@ -13,8 +13,10 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -104,7 +106,7 @@ func (r Recovery) HoldBackup(ctx context.Context, req *connect.Request[api.HoldB
 // hold places a hold. Below level 3 the log cannot, so it leaves a note for the end of the upgrade.
 func (s *operator) hold(ctx context.Context, id string, hold *logpb.Hold) (*api.BackupHold, error) {
 	order := &logpb.Order{Action: &logpb.Order_Hold{Hold: hold}}
-	if err := jobs.ValidateOrder(order); err != nil {
+	if err := tables.ValidateOrder(order); err != nil {
 		return nil, err
 	}
 	if view := s.node.Replica().View(); view != nil && view.Level() < level.Three {
@@ -175,7 +177,7 @@ func backupOf(hold *logpb.Hold, objects uint64, view *state.View) *api.BackupHol
 		Time: api.TimeOf(hold.At), Until: api.TimeOf(hold.Until), Objects: objects,
 	}
 	switch {
-	case !jobs.Stands(hold, view.Clock().Now+1): // one that is released stands until the next tick
+	case !garbage.Stands(hold, view.Clock().Now+1): // one that is released stands until the next tick
 		backup.Caveat = "its hold has ended, and its objects are being deleted"
 	case hold.Late:
 		backup.Caveat = "its hold came after the delete grace, so some of its objects may be gone"

@@ -15,6 +15,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -49,7 +51,7 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d)), Backups: health.BackupsBefore(view, index)}
+	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, spans.Of(d)), Backups: health.BackupsBefore(view, index)}
 	if d.Cut == logpb.RowDelete_CUT_KEEP {
 		res.FrozenRollups = append(res.FrozenRollups, health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())...)
 	}
@@ -111,7 +113,7 @@ func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, spans.Of(d))}
 	res.Backups = health.BackupsBefore(view, view.Position().Index+1)
 	var parts []*logpb.Erasure_Part
 	for _, reach := range reaches {
@@ -121,7 +123,7 @@ func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api
 	return res, nil
 }
 
-func reachOfDelete(view *state.View, order *logpb.Order) ([]jobs.Reach, error) {
+func reachOfDelete(view *state.View, order *logpb.Order) ([]tables.Reach, error) {
 	if view.Level() >= level.Three {
 		return view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	}
@@ -129,12 +131,12 @@ func reachOfDelete(view *state.View, order *logpb.Order) ([]jobs.Reach, error) {
 		return nil, needLevelThree(view, "cutWindows")
 	}
 	// The earlier levels refuse nothing, and a table has one rollup, which is made again.
-	reaches := []jobs.Reach{{Table: order.Table, Hidden: order.GetDelete()}}
+	reaches := []tables.Reach{{Table: order.Table, Hidden: order.GetDelete()}}
 	for t := view.Jobs().Table(order.Table); len(t.Targets) > 0; {
 		t = view.Jobs().Table(t.Targets[0])
-		span := jobs.SpanOf(order.GetDelete())
-		span.Min = jobs.Window(span.Min, t.Rollup.Window).Min
-		reaches = append(reaches, jobs.Reach{Table: t.Name, Remade: []model.Span{span}})
+		span := spans.Of(order.GetDelete())
+		span.Min = spans.Window(span.Min, t.Rollup.Window).Min
+		reaches = append(reaches, tables.Reach{Table: t.Name, Remade: []model.Span{span}})
 	}
 	return reaches, nil
 }
@@ -158,7 +160,7 @@ func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.Reopen
 		return nil, err
 	}
 	res := &api.ReopenResponse{Rollups: rollups}
-	if res.Impact, err = s.measureReach(ctx, s.node.Replica().View(), jobs.Reach{Table: order.Table}); err != nil {
+	if res.Impact, err = s.measureReach(ctx, s.node.Replica().View(), tables.Reach{Table: order.Table}); err != nil {
 		return nil, err
 	}
 	for _, rollup := range rollups {
@@ -177,7 +179,7 @@ func (s Maintenance) screenReopen(ctx context.Context, idText string, order *log
 	if id, err := api.ParseID("id", idText); err == nil && view.Answered(id) {
 		return nil
 	}
-	return view.Jobs().CheckReload(order.Table, jobs.SpanOf(order.GetReopen()), jobs.Clock(view.Clock()))
+	return view.Jobs().CheckReload(order.Table, spans.Of(order.GetReopen()), jobs.Clock(view.Clock()))
 }
 
 // DropTable implements api.MaintenanceServiceHandler.

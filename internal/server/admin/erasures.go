@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/server/health"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,7 +46,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	return connect.NewResponse(res), nil
 }
 
-func findErasure(work *jobs.View, index uint64) *logpb.Erasure {
+func findErasure(work *tables.View, index uint64) *logpb.Erasure {
 	for erasure := range work.Erasures() {
 		if erasure.Delete.Index == index {
 			return erasure

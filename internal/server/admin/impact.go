@@ -10,8 +10,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,7 +33,7 @@ func (s Maintenance) rehearseRetention(ctx context.Context, order *logpb.Order) 
 	}
 	table := view.Jobs().Table(order.Table)
 	// The rows of a window that the cutoff cuts go later, or at once under an older leader, and nothing asks again.
-	past := jobs.Through(jobs.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))
+	past := spans.Through(tables.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))
 	impact, err := s.measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
 	if err == nil && table.Retention != nil && !table.Retention.Paused && table.Retention.Keep <= order.GetSet().Keep {
 		impact.Large = false // it takes nothing that the present policy would not
@@ -41,14 +42,14 @@ func (s Maintenance) rehearseRetention(ctx context.Context, order *logpb.Order) 
 }
 
 // rehearseDelete measures the table first, and then each rollup that the delete reaches.
-func (s Maintenance) rehearseDelete(ctx context.Context, view *state.View, d *logpb.RowDelete, reaches []jobs.Reach) ([]*api.Impact, error) {
+func (s Maintenance) rehearseDelete(ctx context.Context, view *state.View, d *logpb.RowDelete, reaches []tables.Reach) ([]*api.Impact, error) {
 	impacts := make([]*api.Impact, len(reaches))
 	var measuring errgroup.Group
 	measuring.SetLimit(maxSearches)
 	for i, reach := range reaches {
 		measuring.Go(func() (err error) {
 			if impacts[i], err = s.measureReach(ctx, view, reach); err == nil {
-				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
+				impacts[i].Match = s.search(ctx, view, reach, tables.Preview(d).Tags, impacts[i])
 			}
 			return err
 		})
@@ -83,17 +84,17 @@ func (s Maintenance) reweighMatch(ctx context.Context, view *state.View, i *api.
 }
 
 // search looks for rows with the tags in the files that an order affects.
-func (s Maintenance) search(ctx context.Context, view *state.View, reach jobs.Reach, tags map[string]string, impact *api.Impact) *api.Match {
+func (s Maintenance) search(ctx context.Context, view *state.View, reach tables.Reach, tags map[string]string, impact *api.Impact) *api.Match {
 	if impact.Files == 0 {
 		return &api.Match{Complete: true}
 	}
-	spans := slices.Clone(reach.Remade)
+	periods := slices.Clone(reach.Remade)
 	if reach.Hidden != nil {
-		spans = append(spans, jobs.SpanOf(reach.Hidden))
+		periods = append(periods, spans.Of(reach.Hidden))
 	}
-	d := model.Delete{Span: spans[0], Tags: tags}
-	for _, span := range spans {
-		d.Span = jobs.Hull(d.Span, span)
+	d := model.Delete{Span: periods[0], Tags: tags}
+	for _, span := range periods {
+		d.Span = spans.Hull(d.Span, span)
 	}
 	found := s.node.Match(ctx, affectedBy(reach).files(view, model.Selection{Table: reach.Table, Span: d.Span}), d)
 	if found.Searched == 0 {
@@ -119,10 +120,10 @@ func (affects effect) files(view *state.View, selection model.Selection) iter.Se
 	}
 }
 
-func affectedBy(reach jobs.Reach) effect {
-	var hidden *jobs.PendingDelete
+func affectedBy(reach tables.Reach) effect {
+	var hidden *tables.PendingDelete
 	if reach.Hidden != nil {
-		hidden = new(jobs.Preview(reach.Hidden))
+		hidden = new(tables.Preview(reach.Hidden))
 	}
 	return func(f *model.File) (touched, whole bool) {
 		if hidden != nil && hidden.Touches(f) {
@@ -132,7 +133,7 @@ func affectedBy(reach jobs.Reach) effect {
 	}
 }
 
-func (s Maintenance) measureReach(ctx context.Context, view *state.View, reach jobs.Reach) (*api.Impact, error) {
+func (s Maintenance) measureReach(ctx context.Context, view *state.View, reach tables.Reach) (*api.Impact, error) {
 	return s.measure(ctx, view, reach.Table, affectedBy(reach))
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,7 +54,7 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 	if id.IsZero() {
 		return 0, model.Refuse(model.Invalid, "id is zero")
 	}
-	if err := jobs.ValidateOrder(order); err != nil {
+	if err := tables.ValidateOrder(order); err != nil {
 		return 0, err
 	}
 	order.By = access.CallerName(ctx)
@@ -82,7 +82,7 @@ func (s *operator) orderAndSee(ctx context.Context, idText string, order *logpb.
 
 // beforeOrder returns a view that holds all saved changes, unless no state could accept the order.
 func (s *operator) beforeOrder(ctx context.Context, order *logpb.Order) (*state.View, error) {
-	if err := jobs.ValidateOrder(order); err != nil {
+	if err := tables.ValidateOrder(order); err != nil {
 		return nil, err
 	}
 	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})

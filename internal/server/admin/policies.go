@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -155,7 +156,7 @@ func (s Maintenance) changePolicy(ctx context.Context, req *api.PolicyRequest, a
 // ListPolicies implements api.MaintenanceServiceHandler.
 func (s Maintenance) ListPolicies(ctx context.Context, req *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListPoliciesResponse {
-		tables := []*jobs.Table{view.Jobs().Table(req.Msg.Table)}
+		tables := []*tables.Table{view.Jobs().Table(req.Msg.Table)}
 		if req.Msg.Table == "" {
 			tables = view.Jobs().SortedTables()
 		}

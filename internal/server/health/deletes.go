@@ -13,6 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -69,9 +71,9 @@ func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
 }
 
 // pendingPart returns an erasure's delete in one table, while that has files left.
-func pendingPart(work *jobs.View, erasure *logpb.Erasure, table string) *logpb.RowDelete {
+func pendingPart(work *tables.View, erasure *logpb.Erasure, table string) *logpb.RowDelete {
 	deletes := work.Table(table).Deletes
-	i, found := slices.BinarySearchFunc(deletes, erasure.Delete.Index, func(d jobs.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	i, found := slices.BinarySearchFunc(deletes, erasure.Delete.Index, func(d tables.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
 	if !found {
 		return nil
 	}
@@ -79,7 +81,7 @@ func pendingPart(work *jobs.View, erasure *logpb.Erasure, table string) *logpb.R
 }
 
 // obstacleIn names what keeps an erasure from finishing in a table, if that is not the leader's own work.
-func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
+func obstacleIn(work *tables.View, erasure *logpb.Erasure, table string) string {
 	if d := pendingPart(work, erasure, table); d != nil {
 		return foreignFiles(d)
 	}
@@ -89,8 +91,8 @@ func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
 		}
 	}
 	for _, job := range work.Open() {
-		if job.Kind == jobs.Compaction && job.Table == table && job.Index < erasure.Delete.Index && jobs.SpanOf(job).Overlaps(jobs.SpanOf(erasure.Delete)) {
-			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, jobs.FormatTime(job.LeaseEnd))
+		if job.Kind == jobs.Compaction && job.Table == table && job.Index < erasure.Delete.Index && spans.Of(job).Overlaps(spans.Of(erasure.Delete)) {
+			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, spans.FormatTime(job.LeaseEnd))
 		}
 	}
 	return ""
@@ -104,7 +106,7 @@ func foreignFiles(d *logpb.RowDelete) string {
 }
 
 // PendingDeletes shows a delete as a job in each table where it has files left, or waits for other work.
-func PendingDeletes(work *jobs.View, now time.Time) (pending []*api.Job) {
+func PendingDeletes(work *tables.View, now time.Time) (pending []*api.Job) {
 	add := func(table string, d *logpb.RowDelete, stuckOn string, idle time.Duration) {
 		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
 		job.StuckOn, job.Idle, pending = stuckOn, durationpb.New(idle), append(pending, job)
@@ -126,7 +128,7 @@ func PendingDeletes(work *jobs.View, now time.Time) (pending []*api.Job) {
 
 // idleBehind is how long a delete that has no files left in a table has stood still. One that waits for a
 // window to be made again is only as idle as that rollup.
-func idleBehind(work *jobs.View, table string, obstructed bool, waited time.Duration, now time.Time) time.Duration {
+func idleBehind(work *tables.View, table string, obstructed bool, waited time.Duration, now time.Time) time.Duration {
 	switch r := work.Table(table).Rollup; {
 	case obstructed:
 		return max(0, waited)
@@ -138,7 +140,7 @@ func idleBehind(work *jobs.View, table string, obstructed bool, waited time.Dura
 
 // KeptBy names the tables that go on counting some of a delete's rows: those that were left as they are, and
 // those that are made from one, even by a rollup that was set later.
-func KeptBy(work *jobs.View, parts []*logpb.Erasure_Part) (kept []string) {
+func KeptBy(work *tables.View, parts []*logpb.Erasure_Part) (kept []string) {
 	var keep func(table string)
 	keep = func(table string) {
 		if slices.Contains(kept, table) {
@@ -160,7 +162,7 @@ func KeptBy(work *jobs.View, parts []*logpb.Erasure_Part) (kept []string) {
 // BackupsBefore names the backups that may keep an object which had left the catalog by an index.
 func BackupsBefore(view *state.View, index uint64) (names []string) {
 	for _, hold := range view.Jobs().HoldsBefore(index, jobs.Clock(view.Clock())) {
-		names = append(names, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
+		names = append(names, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), spans.FormatTime(hold.Until)))
 	}
 	return names
 }

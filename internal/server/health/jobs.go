@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -61,7 +62,7 @@ func RunsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
 			runs = append(runs, &api.Run{
 				Kind: jobs.KindName(r.Kind), Table: r.Table, WindowStart: api.TimeOf(r.MinTime), WindowEnd: api.TimeOf(r.MaxTime), InputIndex: r.InputIndex,
 				Term: r.Term, Node: r.Node, Index: r.Index, Landed: api.TimeOf(r.At), Files: r.Files, Bytes: r.Bytes,
-				Into: r.Into, Striping: api.StripingOf(jobs.StripingOf(r)), Rows: r.Rows, Revision: r.Revision,
+				Into: r.Into, Striping: api.StripingOf(spans.StripingOf(r)), Rows: r.Rows, Revision: r.Revision,
 			})
 		}
 	}

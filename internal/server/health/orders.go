@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,9 +30,9 @@ func DescribeOrder(order *logpb.Order) string {
 	case *logpb.Order_Delete:
 		return "delete: " + describeDelete(action.Delete)
 	case *logpb.Order_Reopen:
-		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
+		return "reopen: " + describeSpan(spans.Of(action.Reopen))
 	case *logpb.Order_Vouch:
-		return "vouch: " + describeSpan(jobs.SpanOf(action.Vouch))
+		return "vouch: " + describeSpan(spans.Of(action.Vouch))
 	case *logpb.Order_Lost:
 		return "drop the lost file " + model.ID(action.Lost.Id).String()
 	case *logpb.Order_Priority:
@@ -39,7 +40,7 @@ func DescribeOrder(order *logpb.Order) string {
 	case *logpb.Order_Drop:
 		return "drop the table"
 	case *logpb.Order_ConfirmClock:
-		return "confirm the clock: " + jobs.FormatTime(action.ConfirmClock)
+		return "confirm the clock: " + spans.FormatTime(action.ConfirmClock)
 	case *logpb.Order_Hold:
 		return fmt.Sprintf("back up as %q, and hold the objects for %s", action.Hold.Name, time.Duration(action.Hold.Keep))
 	case *logpb.Order_ReleaseHold:
@@ -61,7 +62,7 @@ func DescribeOrder(order *logpb.Order) string {
 func describeRollup(p *logpb.Policy) string {
 	text := fmt.Sprintf("set rollup: into %q, window %s, delay %s", p.Into, time.Duration(p.Window), time.Duration(p.Delay))
 	if p.From != nil {
-		text += ", from " + jobs.FormatTime(*p.From)
+		text += ", from " + spans.FormatTime(*p.From)
 	}
 	return text
 }
@@ -77,11 +78,11 @@ func describeSpan(span model.Span) string {
 	if span == model.AllTime() {
 		return "all time"
 	}
-	return fmt.Sprintf("from %s to %s", jobs.FormatTime(span.Min), jobs.FormatTime(span.Max))
+	return fmt.Sprintf("from %s to %s", spans.FormatTime(span.Min), spans.FormatTime(span.Max))
 }
 
 func describeDelete(d *logpb.RowDelete) string {
-	terms := []string{describeSpan(jobs.SpanOf(d))}
+	terms := []string{describeSpan(spans.Of(d))}
 	if d.Shard != nil {
 		terms = append(terms, fmt.Sprintf("shard %q", *d.Shard))
 	}

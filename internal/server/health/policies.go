@@ -8,11 +8,12 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // PoliciesOf describes the policies of some tables.
-func PoliciesOf(view *state.View, tables []*jobs.Table, now time.Time) (policies []*api.Policy) {
+func PoliciesOf(view *state.View, tables []*tables.Table, now time.Time) (policies []*api.Policy) {
 	for _, t := range tables {
 		if t.Retention != nil {
 			policies = append(policies, retentionOf(view, t, now))
@@ -26,7 +27,7 @@ func PoliciesOf(view *state.View, tables []*jobs.Table, now time.Time) (policies
 	return policies
 }
 
-func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
+func retentionOf(view *state.View, t *tables.Table, now time.Time) *api.Policy {
 	lagged := now.Add(-view.Clock().Lag()) // the lag is a problem of its own
 	late, heldBy := view.Jobs().RetentionLate(t, view, lagged)
 	awaits := view.Jobs().RetentionAwaits(t, view, lagged)
@@ -44,7 +45,7 @@ func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
 	return policy
 }
 
-func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
+func rollupOf(view *state.View, r *tables.Tier, now time.Time) *api.Policy {
 	work, counted := view.Jobs(), model.AllTime()
 	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
 	late := work.RollupLate(r, now)
@@ -66,7 +67,7 @@ func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 }
 
 // rollupIdle counts the progress of the rollups below as a rollup's own, since it may be waiting for them.
-func rollupIdle(work *jobs.View, r *jobs.Tier, idle time.Duration, now time.Time) time.Duration {
+func rollupIdle(work *tables.View, r *tables.Tier, idle time.Duration, now time.Time) time.Duration {
 	for ; r != nil && idle > 0; r = work.Table(r.Source).Rollup {
 		idle = work.Idle(jobs.Rollup, r.Into, idle, now)
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -78,7 +78,7 @@ func (p *problems) inUpgrade(status *api.GetStatusResponse) {
 }
 
 // mixedProblems names the tables that an older level let hold two kinds of rows.
-func mixedProblems(work *jobs.View) (found problems) {
+func mixedProblems(work *tables.View) (found problems) {
 	for _, table := range work.Mixed()[:min(len(work.Mixed()), maxNamed)] {
 		if r := work.Table(table).Rollup; r != nil {
 			found.add(mixedTable, "Table %q holds raw rows beside the rollups of %q, and a query adds the two up. "+

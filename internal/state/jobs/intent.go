@@ -7,7 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -16,18 +19,10 @@ import (
 const Lease = 2 * time.Minute
 
 // Open returns the open jobs, oldest first. The caller must not change them.
-func (v *View) Open() []*logpb.Job { return v.open }
-
-// MaxOpen is the bound on the open jobs of each kind, at the cluster's level.
-func (v *View) MaxOpen() int {
-	if v.early {
-		return level2MaxOpen
-	}
-	return MaxOpen
-}
+func (v *Board) Open() []*logpb.Job { return v.open }
 
 // Job returns an open job, or nil.
-func (v *View) Job(id []byte) *logpb.Job {
+func (v *Board) Job(id []byte) *logpb.Job {
 	if i := slices.IndexFunc(v.open, func(job *logpb.Job) bool { return bytes.Equal(job.Id, id) }); i >= 0 {
 		return v.open[i]
 	}
@@ -42,73 +37,41 @@ func Collide(a, b *logpb.Job) bool {
 	case a.Kind == Collection:
 		return shareTombstones(a, b)
 	case len(a.Inputs)+len(b.Inputs) > 0:
-		return SpanOf(a).Overlaps(SpanOf(b)) && slices.ContainsFunc(a.Inputs, func(id []byte) bool {
+		return spans.Of(a).Overlaps(spans.Of(b)) && slices.ContainsFunc(a.Inputs, func(id []byte) bool {
 			return slices.ContainsFunc(b.Inputs, func(other []byte) bool { return bytes.Equal(id, other) })
 		})
 	}
-	return a.Shard == b.Shard && SpanOf(a).Overlaps(SpanOf(b)) && StripingOf(a).Overlaps(StripingOf(b)) &&
+	return a.Shard == b.Shard && spans.Of(a).Overlaps(spans.Of(b)) && spans.StripingOf(a).Overlaps(spans.StripingOf(b)) &&
 		(a.Kind != Delete || a.Cause == b.Cause)
 }
 
-// intend opens a leader's jobs, and remembers the intent for the head that will name it.
-func (s *State) intend(intent *logpb.Intent, env Env) error {
-	if err := checkTerm(intent.GetTerm(), env); err != nil {
+// Intend opens those of a leader's jobs that pass the check of their kind, and remembers the intent for the head that will name it.
+func (s *State) Intend(intent *logpb.Intent, env Env, check func(*logpb.Job, Env) error) error {
+	if err := CheckTerm(intent.GetTerm(), env); err != nil {
 		return err
 	}
 	if intent.GetEach() {
 		for _, job := range intent.GetJobs() {
-			_ = s.openAll([]*logpb.Job{job}, env, s.checkLeaders) // the leader sees that it is not open
+			_ = s.openAll([]*logpb.Job{job}, env, check) // the leader sees that it is not open
 		}
-	} else if err := s.openAll(intent.GetJobs(), env, s.checkLeaders); err != nil {
+	} else if err := s.openAll(intent.GetJobs(), env, check); err != nil {
 		return err
 	}
 	earlier := s.intents
 	if n := len(earlier); n > 0 && earlier[n-1].Term == intent.GetTerm() && earlier[n-1].Nonce == intent.GetNonce() {
 		earlier = earlier[:n-1]
 	}
-	s.intents = appendLatest(earlier, &logpb.LastIntent{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxIntents)
-	if s.sweep.Founded == 0 {
-		s.sweep = proto.CloneOf(s.sweep)
-		s.sweep.Founded = env.Clock.Wall
-	}
+	s.intents = cow.AppendLatest(earlier, &logpb.LastIntent{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxIntents)
 	return nil
 }
 
-// checkLeaders holds the rule of each kind of job that a leader may open.
-func (s *State) checkLeaders(job *logpb.Job, env Env) error {
-	job.LeaseEnd = 0
-	switch job.Kind {
-	case Retention, Rollup, Delete:
-		return s.rules().checkIntended(job, env)
-	case Collection:
-		return s.checkCollection(job, env)
-	case Sweep:
-		return s.checkSweep()
-	case Checkpoint:
-		return nil
-	}
-	return model.Refuse(model.Invalid, "a leader cannot intend a job of kind %s", KindName(job.Kind))
-}
-
-func (s *State) checkIntended(job *logpb.Job, _ Env) error {
-	switch {
-	case job.Kind == Retention:
-		return s.checkRetention(job)
-	case job.Kind == Rollup:
-		return s.openRollup(job)
-	case len(job.Inputs) > MaxInputs:
-		return model.Refuse(model.Invalid, "a job rewrites %d files; the limit is %d", len(job.Inputs), MaxInputs)
-	}
-	return nil
-}
-
-// claim opens a compactor's job. It belongs to no term, so it survives a change of leader.
-func (s *State) claim(claim *logpb.Job, env Env) error {
+// Claim opens a compactor's job. It belongs to no term, so it survives a change of leader.
+func (s *State) Claim(claim *logpb.Job, env Env) error {
 	return s.openAll([]*logpb.Job{claim}, env, func(job *logpb.Job, env Env) error {
 		if job.Kind != Compaction || job.Into != "" || len(job.Inputs) > 0 {
 			return model.Refuse(model.Invalid, "only a compaction can be claimed")
 		}
-		job.LeaseEnd = plus(env.Clock.Now, int64(Lease))
+		job.LeaseEnd = spans.Plus(env.Clock.Now, int64(Lease))
 		return nil
 	})
 }
@@ -122,7 +85,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := check(job, env); err != nil {
 			return err
 		}
-		if err := s.checkFits(job, open); err != nil {
+		if err := checkFits(job, open, MaxOpenAt(env.Level)); err != nil {
 			return err
 		}
 		if err := reserve(job, env.Catalog); err != nil {
@@ -135,7 +98,15 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 	return nil
 }
 
-func (s *State) checkFits(job *logpb.Job, open []*logpb.Job) error {
+// MaxOpenAt is the bound on the open jobs of each kind, at a level.
+func MaxOpenAt(at level.Level) int {
+	if at < level.Three {
+		return 256
+	}
+	return MaxOpen
+}
+
+func checkFits(job *logpb.Job, open []*logpb.Job, limit int) error {
 	ofKind := 0
 	for _, other := range open {
 		if bytes.Equal(job.Id, other.Id) || Collide(job, other) {
@@ -145,44 +116,20 @@ func (s *State) checkFits(job *logpb.Job, open []*logpb.Job) error {
 			ofKind++
 		}
 	}
-	if ofKind >= s.MaxOpen() {
+	if ofKind >= limit {
 		return model.Refuse(model.Overloaded, "%d jobs of kind %s are open, which is the limit", ofKind, KindName(job.Kind))
 	}
 	return nil
 }
 
-// reserve spends the ids in a job's keys. If the job is refused after all, they stay spent, which
-// nothing can tell from their never having been made.
-func reserve(job *logpb.Job, catalog Catalog) error {
-	keys, idOf := job.Outputs, model.KeyID
-	if job.Kind == Checkpoint {
-		idOf = CheckpointID
-	}
-	if len(keys) > MaxFiles {
-		return model.Refuse(model.Invalid, "a job reserves %d keys; the limit is %d", len(keys), MaxFiles)
-	}
-	for _, key := range keys {
-		id, err := idOf(key)
-		if err != nil {
-			return err
-		}
-		if err := catalog.Spend(id); err != nil {
-			return model.Refuse(model.Conflict, "key %q cannot be reserved: %v", key, err)
-		}
-	}
-	return nil
-}
-
-// EndAll closes every open job, with no result.
-func (s *State) EndAll(env Env) {
-	for _, job := range s.open {
-		_ = s.end(&logpb.JobEnd{Id: job.Id}, env) // only a result can be refused
-	}
-	s.mirror()
+// Close ends an open job, which may have landed.
+func (s *State) Close(job *logpb.Job, landed bool) {
+	s.open = cow.Without(s.open, func(open *logpb.Job) bool { return open == job })
+	s.gated = s.gated || landed && job.Kind != Compaction
 }
 
 // LatestIntent returns the index of the last intent that a leader committed under a nonce.
-func (v *View) LatestIntent(term, nonce uint64) (index uint64, found bool) {
+func (v *Board) LatestIntent(term, nonce uint64) (index uint64, found bool) {
 	for _, intent := range slices.Backward(v.intents) {
 		if intent.Term == term && intent.Nonce == nonce {
 			return intent.Index, true
@@ -192,7 +139,7 @@ func (v *View) LatestIntent(term, nonce uint64) (index uint64, found bool) {
 }
 
 // HasIntent reports whether this history holds an intent, or may have forgotten it.
-func (v *View) HasIntent(term, nonce, index uint64) bool {
+func (v *Board) HasIntent(term, nonce, index uint64) bool {
 	if latest, found := v.LatestIntent(term, nonce); found {
 		return index <= latest
 	}
@@ -200,4 +147,43 @@ func (v *View) HasIntent(term, nonce, index uint64) bool {
 }
 
 // Gated reports whether a leader's job has landed in this epoch, so that a head must exist.
-func (v *View) Gated() bool { return v.gated }
+func (v *Board) Gated() bool { return v.gated }
+
+// BatchOf returns the tombstones of a collection that has been opened. One from before level 3 has their numbers as its span.
+func BatchOf(job *logpb.Job) *logpb.Collection {
+	if job.Collection != nil {
+		return job.Collection
+	}
+	return &logpb.Collection{First: uint64(job.MinTime), Below: uint64(job.MaxTime) + 1}
+}
+
+// shareTombstones tells a failure by the keys that it concerns.
+func shareTombstones(a, b *logpb.Job) bool {
+	x, y := BatchOf(a), BatchOf(b)
+	return bytes.Equal(x.Hold, y.Hold) && x.First < y.Below && y.First < x.Below
+}
+
+// Void keeps the open rollups into a span of a table from landing. They may have read rows that are gone, and a window
+// that counted those without being frozen would shrink when it was next made.
+func (s *State) Void(into string, span model.Span) {
+	for i, job := range s.open {
+		if job.Into == into && spans.Of(job).Overlaps(span) {
+			s.open = slices.Clone(s.open)
+			s.open[i] = proto.CloneOf(job)
+			s.open[i].Cause = 0
+		}
+	}
+}
+
+// MayCopy reports whether a job that opened before an index may still upload rows of a table's span.
+func (v *Board) MayCopy(table string, span model.Span, before uint64) bool {
+	for _, job := range v.open {
+		if job.Index >= before {
+			break
+		}
+		if len(job.Outputs) > 0 && Written(job) == table && spans.Of(job).Overlaps(span) {
+			return true
+		}
+	}
+	return false
+}

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
 
 const (
@@ -34,7 +34,7 @@ type chunk struct {
 
 type note struct {
 	index uint64
-	jobs.Hidden
+	tables.Hidden
 }
 
 type entry struct {
@@ -43,7 +43,7 @@ type entry struct {
 	notes []note
 }
 
-func (h *history) add(index uint64, edits catalog.Edits, hidden []jobs.Hidden) {
+func (h *history) add(index uint64, edits catalog.Edits, hidden []tables.Hidden) {
 	size := entryHeader + len(edits)
 	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+h.chunks[n-1].noteBytes+size > cap(h.chunks[n-1].data) {
 		for h.bytes > historyBytes {

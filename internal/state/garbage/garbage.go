@@ -1,0 +1,73 @@
+// Package garbage is the replicated record of the objects that are to leave the bucket: tombstones that wait out their
+// grace, the holds that keep them for backups, the sweep for orphans, and the checkpoints. Nothing else may condemn an
+// object, and none that it has condemned can be live again.
+package garbage
+
+import (
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+const (
+	maxTombstones = 32_000_000
+	maxErased     = 100_000
+	// keptCheckpoints lets a load that has begun finish, however short the grace.
+	keptCheckpoints = 3
+)
+
+// Bin is the garbage at one index. A copy of it is a snapshot.
+type Bin struct {
+	tombstones cow.Queue
+	// holds are in the order in which they were placed.
+	holds    []hold
+	requeued *logpb.Requeued
+	sweep    *logpb.Sweep
+	// checkpoints are those that are kept, oldest first.
+	checkpoints []*logpb.Checkpoint
+	// erased holds the latest deletes that have finished, whose objects may still be here.
+	erased cow.Queue
+}
+
+// State changes a bin. One goroutine does that, in the order of the log.
+type State struct {
+	*Bin
+	board   *jobs.Board
+	scratch []byte
+}
+
+// New empties a bin, and returns what changes it. The board says which keys the open jobs may still write.
+func New(bin *Bin, board *jobs.Board) State {
+	*bin = Bin{sweep: &logpb.Sweep{}}
+	return State{Bin: bin, board: board}
+}
+
+// BeginEpoch holds the sweep, because the objects that a lost history saved now look like orphans. It forgets the
+// checkpoints, which that history may have deleted.
+func (s *State) BeginEpoch() {
+	s.checkpoints = nil
+	s.HoldSweep(true)
+}
+
+// Store fills in the bin's part of the stored state, and returns the queues that are stored beside that.
+func (v *Bin) Store(stored *logpb.JobsState) (tombstones, erased *cow.Queue, held []*cow.Queue) {
+	stored.Sweep, stored.Checkpoints, stored.Requeued = v.sweep, v.checkpoints, v.requeued
+	for i := range v.holds {
+		stored.Holds, held = append(stored.Holds, v.holds[i].Hold), append(held, &v.holds[i].kept)
+	}
+	return &v.tombstones, &v.erased, held
+}
+
+// Load undoes Store, but for the contents of the queues.
+func (s *State) Load(stored *logpb.JobsState) error {
+	if stored.Sweep == nil {
+		return errors.New("the record of the sweep is missing")
+	}
+	s.sweep, s.checkpoints, s.requeued = stored.Sweep, stored.Checkpoints, stored.Requeued
+	for _, h := range stored.Holds {
+		s.holds = append(s.holds, hold{Hold: h})
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package jobs
+
+import (
+	"iter"
+
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// RecordRun remembers what a job did as it landed.
+func (s *State) RecordRun(job *logpb.Job, env Env, run *logpb.Run) {
+	run.Kind, run.Table, run.Node = job.Kind, job.Table, job.Node
+	run.Term, run.Index, run.At = env.At.Term, env.At.Index, env.Clock.Wall
+	s.runs.PushMessage(run, maxRuns)
+}
+
+// Runs yields the latest effects that landed, newest first.
+func (v *Board) Runs() iter.Seq[*logpb.Run] { return cow.Backward[logpb.Run](&v.runs) }
+
+// ForgottenRuns counts the runs that Runs no longer yields.
+func (v *Board) ForgottenRuns() uint64 { return v.runs.First() }
+
+// RecordOrder remembers an order that has been applied. It leaves out what take-back reports: there is no bound on that, and it would push out the deletes.
+func (s *State) RecordOrder(order *logpb.Order, env Env) {
+	if order.GetLeftBehind() != nil || order.GetTookBack() {
+		return
+	}
+	order.Index, order.At = env.At.Index, env.Clock.Wall
+	s.orders.PushMessage(order, maxOrders)
+}
+
+// Orders yields the latest orders that were applied, newest first.
+func (v *Board) Orders() iter.Seq[*logpb.Order] { return cow.Backward[logpb.Order](&v.orders) }
+
+// OrderCount counts the orders that were ever applied, and those of them that Orders no longer yields.
+func (v *Board) OrderCount() (all, forgotten uint64) { return v.orders.End(), v.orders.First() }
+
+// SweepOrderedSince reports whether the sweep has been held, released or given other prefixes after an index.
+func (v *Board) SweepOrderedSince(index uint64) bool {
+	for order := range v.Orders() {
+		if order.Index <= index {
+			break
+		}
+		switch order.Action.(type) {
+		case *logpb.Order_HoldSweep, *logpb.Order_SweptPrefix:
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,120 @@
+package tables
+
+import (
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Erasures yields the users' deletes that have not finished, and then the latest that have, each newest
+// first. A delete has finished once no live file of any table holds or counts its rows.
+func (v *View) Erasures() iter.Seq[*logpb.Erasure] {
+	return func(yield func(*logpb.Erasure) bool) {
+		for _, erasure := range slices.Backward(v.erasures) {
+			if !yield(erasure) {
+				return
+			}
+		}
+		v.Erased()(yield)
+	}
+}
+
+// OpenErasures returns the deletes that have not finished, oldest first. The caller must not change them.
+func (v *View) OpenErasures() []*logpb.Erasure { return v.erasures }
+
+// amendErasures changes one table's part in the open erasures that match.
+func (s *State) amendErasures(table string, match func(*logpb.RowDelete) bool, amend func(*logpb.Erasure_Part)) {
+	s.erasures = slices.Clone(s.erasures)
+	for i, erasure := range s.erasures {
+		if !match(erasure.Delete) {
+			continue
+		}
+		if part := garbage.PartOf(erasure, table); part >= 0 {
+			s.erasures[i] = proto.CloneOf(erasure)
+			amend(s.erasures[i].Parts[part])
+		}
+	}
+}
+
+// rowsUntil bounds the times of the rows that a delete takes. Its span may have no end, and a restore that undoes it
+// once its objects have gone has nothing else to tell where points were lost. Those that await take-back may be of any time.
+func (s *State) rowsUntil(table string, span model.Span, env jobs.Env) int64 {
+	if s.trusting || s.uncheckedUntil != 0 && !s.restoring {
+		return 0
+	}
+	if span.Min = max(span.Min, env.Clock.Wall); span.Min > span.Max {
+		return env.Clock.Wall
+	}
+	return max(env.Clock.Wall, filed(env.Catalog, table, span).Max)
+}
+
+// noteOvertaken extends that bound to the files which were added after a delete, and are subject to it.
+func (s *State) noteOvertaken(add []model.File) {
+	for _, file := range add {
+		for i := len(s.erasures) - 1; file.AsOf != 0 && i >= 0 && s.erasures[i].Delete.Index > file.AsOf; i-- {
+			erasure := s.erasures[i]
+			if erasure.Table == file.Table && spans.Of(erasure.Delete).Overlaps(file.Span) && erasure.RowsUntil != 0 && erasure.RowsUntil < file.Span.Max {
+				s.erasures = slices.Clone(s.erasures)
+				s.erasures[i] = proto.CloneOf(erasure)
+				s.erasures[i].RowsUntil = file.Span.Max
+			}
+		}
+	}
+}
+
+// keepErased records that windows which still count deleted rows have been frozen, as only a loss does. The
+// rollups above are made from them, and so count those rows too.
+func (s *State) keepErased(table string, span model.Span, env jobs.Env) {
+	for _, r := range slices.AppendSeq([]*Tier{s.Table(table).Rollup}, s.above(table)) {
+		s.amendErasures(r.Into, func(d *logpb.RowDelete) bool { return spans.Of(d).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+	}
+	s.finishErasures(table, env)
+}
+
+// finishErasures closes the erasures that were waiting only for a table.
+func (s *State) finishErasures(table string, env jobs.Env) {
+	if len(s.erasures) == 0 {
+		return
+	}
+	s.erasures = cow.Without(s.erasures, func(erasure *logpb.Erasure) bool {
+		if garbage.PartOf(erasure, table) < 0 || s.WaitsFor(erasure) != "" {
+			return false
+		}
+		s.garbage.FinishErasure(erasure, env)
+		return true
+	})
+}
+
+// WaitsFor names a table in which an open erasure has work left: a pending delete, a window to make again,
+// the old rows of such a window in a file that it shares with others, or an older job that may copy them.
+func (v *View) WaitsFor(erasure *logpb.Erasure) string {
+	remade := slices.ContainsFunc(erasure.Parts, (*logpb.Erasure_Part).GetRemade)
+	for _, part := range erasure.Parts {
+		t, span := v.Table(part.Table), spans.Of(erasure.Delete)
+		if t.Rollup != nil {
+			if span = t.Rollup.align(span); remade && t.Rollup.owes(span) {
+				return part.Table
+			}
+		}
+		if v.MayCopy(part.Table, span, erasure.Delete.Index) {
+			return part.Table
+		}
+		for _, d := range t.deletesAfter(erasure.Delete.Index - 1) {
+			if d.Index == erasure.Delete.Index || remade && d.Record.Erases && d.Span.Overlaps(span) {
+				return part.Table
+			}
+			if !remade {
+				break
+			}
+		}
+	}
+	return ""
+}

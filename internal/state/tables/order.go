@@ -1,0 +1,149 @@
+package tables
+
+import (
+	"cmp"
+
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var errUnknownOrder = model.Refuse(model.Invalid, "unknown order")
+
+// ValidateOrder returns an Invalid refusal if no state could accept the order.
+func ValidateOrder(order *logpb.Order) error {
+	var err error
+	switch action := order.GetAction().(type) {
+	case nil:
+		return errUnknownOrder
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack,
+		*logpb.Order_Transferred, *logpb.Order_Removes:
+		return nil
+	case *logpb.Order_Hold:
+		return garbage.ValidateHold(action.Hold)
+	case *logpb.Order_SweptPrefix:
+		return garbage.ValidatePrefix(action.SweptPrefix.GetPrefix())
+	case *logpb.Order_Set:
+		err = validatePolicy(action.Set)
+	case *logpb.Order_Delete:
+		err = validateDelete(action.Delete)
+	case *logpb.Order_Drop:
+		err = validateDelete(&logpb.RowDelete{Id: action.Drop})
+	case *logpb.Order_Reopen, *logpb.Order_Vouch, *logpb.Order_LeftBehind:
+		if span := spans.Of(cmp.Or(order.GetReopen(), order.GetVouch(), order.GetLeftBehind())); span.Min > span.Max {
+			err = model.Refuse(model.Invalid, "minTime is after maxTime")
+		}
+	case *logpb.Order_StripeTag:
+		err = model.ValidateStripeTag(action.StripeTag)
+	}
+	if err != nil {
+		return err
+	}
+	return model.ValidateTable(order.Table)
+}
+
+// takeOrder applies an operator's order, and records who gave it.
+func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
+	err := ValidateOrder(order)
+	if err != nil {
+		return err
+	}
+	switch action := order.Action.(type) {
+	case *logpb.Order_Retry:
+		err = s.jobs.Retry(action.Retry)
+	case *logpb.Order_HoldSweep:
+		if s.garbage.HoldSweep(action.HoldSweep); !action.HoldSweep {
+			s.endCheck(false, env)
+		}
+	case *logpb.Order_TookBack:
+		s.endCheck(true, env)
+	case *logpb.Order_SweptPrefix:
+		err = s.garbage.SetSweptPrefix(action.SweptPrefix)
+	case *logpb.Order_Hold:
+		err = s.garbage.AddHold(action.Hold, order.By, env)
+	case *logpb.Order_ReleaseHold:
+		err = s.garbage.ReleaseHold(action.ReleaseHold, env.Clock)
+	case *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_Transferred, *logpb.Order_Removes:
+	default:
+		return s.rules().obey(order, env)
+	}
+	if err == nil {
+		s.jobs.RecordOrder(order, env)
+	}
+	return err
+}
+
+// plan is an order about a table that has passed every check, so that a dry run and the log judge it by
+// the same code. It has no apply if it would change nothing.
+type plan struct {
+	reaches []Reach
+	apply   func(*State, jobs.Env)
+}
+
+func (s *State) obey(order *logpb.Order, env jobs.Env) error {
+	plan, err := s.plan(order, env.Catalog, env.Clock)
+	if err == nil && plan.apply != nil {
+		plan.apply(s, env)
+		s.jobs.RecordOrder(order, env)
+	}
+	return err
+}
+
+// Check returns the refusal that level 3 would give an order about a table, or else what a delete, a
+// reopen or a drop would do to each table. Below that level, the log accepts more.
+func (v *View) Check(order *logpb.Order, files jobs.Lister, clock jobs.Clock) ([]Reach, error) {
+	if err := ValidateOrder(order); err != nil {
+		return nil, err
+	}
+	plan, err := v.plan(order, files, clock)
+	if err != nil {
+		return nil, err
+	}
+	return plan.reaches, nil
+}
+
+// Changes reports whether level 3 would change anything for an order that it accepts.
+func (v *View) Changes(order *logpb.Order, files jobs.Lister, clock jobs.Clock) bool {
+	plan, err := v.plan(order, files, clock)
+	return err != nil || plan.apply != nil
+}
+
+func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (plan, error) {
+	switch action := order.Action.(type) {
+	case *logpb.Order_Set:
+		return v.planSet(order, action.Set, files)
+	case *logpb.Order_Clear:
+		return v.planChange(order, action.Clear, func(*logpb.Policy) *logpb.Policy { return nil })
+	case *logpb.Order_Pause:
+		return v.planChange(order, action.Pause, func(p *logpb.Policy) *logpb.Policy { return paused(p, true) })
+	case *logpb.Order_Resume:
+		return v.planChange(order, action.Resume, func(p *logpb.Policy) *logpb.Policy { return paused(p, false) })
+	case *logpb.Order_Delete:
+		reaches, err := v.planDelete(order.Table, action.Delete, files)
+		if err == nil {
+			err = cmp.Or(v.checkTakenBack(order.Table, spans.Of(action.Delete)), v.checkReserved(order.Table, action.Delete))
+		}
+		return plan{reaches, func(s *State, env jobs.Env) { s.erase(action.Delete, reaches, env) }}, err
+	case *logpb.Order_Reopen:
+		return v.planReopen(order.Table, spans.Of(action.Reopen), files, clock)
+	case *logpb.Order_Vouch:
+		return v.planVouch(order.Table, spans.Of(action.Vouch))
+	case *logpb.Order_LeftBehind:
+		return v.planLeft(order.Table, spans.Of(action.LeftBehind))
+	case *logpb.Order_Lost:
+		return planLoss(order.Table, action.Lost, files)
+	case *logpb.Order_Drop:
+		return v.planDrop(order.Table, action.Drop)
+	case *logpb.Order_StripeTag:
+		if v.Table(order.Table).StripeTag == action.StripeTag {
+			return plan{}, nil
+		}
+		return plan{apply: func(s *State, env jobs.Env) {
+			s.edit(order.Table).StripeTag = action.StripeTag
+			s.tidy(order.Table, env)
+		}}, v.checkRoom(order.Table)
+	}
+	return plan{}, errUnknownOrder
+}

@@ -1,0 +1,121 @@
+package tables
+
+import (
+	"iter"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A change is made as of one index and saved at a later one. A delete in between has overtaken it, and
+// must win, or a write that was held up would bring erased rows back.
+
+// maxOvertaken bounds a change's files times the deletes since it was made. Every node spends time on each
+// pair while it applies nothing else, and keeps it for its watches.
+const maxOvertaken = 100_000
+
+// Backdate makes the files of a change subject to the deletes that have overtaken it. It refuses the change
+// if one of those is no longer pending in a file's table: that delete may have been called finished.
+func (v *View) Backdate(add []model.File, asOf uint64) error {
+	pairs := 0
+	for erasure := range v.erasuresAfter(asOf) {
+		if erasure == nil {
+			return model.Refuse(model.Conflict, "the change is as of index %d, and the deletes since then are no longer all known", asOf)
+		}
+		if pairs += len(add); pairs > maxOvertaken {
+			return model.Refuse(model.Conflict, "the change is as of index %d, and its files times the deletes since then are over %d: commit fewer files at once, or as of a later index", asOf, maxOvertaken)
+		}
+		overtaker := pendingDelete(erasure.Delete)
+		for i := range add {
+			file := add[i]
+			if v.Table(file.Table).Rollup != nil && v.Root(file.Table) == v.Root(erasure.Table) {
+				return model.Refuse(model.Conflict, "the change is as of index %d, and a delete of table %q has come since", asOf, erasure.Table)
+			}
+			if file.AsOf = asOf; !v.concerns(&overtaker, erasure.Table, &file) {
+				continue
+			}
+			pending := v.Table(file.Table).deletesAfter(overtaker.Index - 1)
+			if len(pending) == 0 || pending[0].Index != overtaker.Index {
+				return model.Refuse(model.Conflict, "the change is as of index %d, and the delete %s of table %q at index %d may take rows of file %s: leave those out, and commit as of a later index",
+					asOf, overtaker.ID, erasure.Table, overtaker.Index, file.ID)
+			}
+			add[i].AsOf = asOf
+		}
+	}
+	return nil
+}
+
+// concerns reports whether a delete from a table may take rows of a file, or what a rollup would make of them.
+func (v *View) concerns(d *PendingDelete, table string, file *model.File) bool {
+	if file.Table == table {
+		return d.Touches(file)
+	}
+	return file.Table == v.Root(table) && v.Table(table).Rollup.align(d.Span).Overlaps(file.Span)
+}
+
+// Overtaker is an order that may take rows of a change which was made before it. Below level 4 no entry can say when that
+// was, so the leader judges by these, before it has applied them.
+type Overtaker struct {
+	Table string
+	Span  model.Span
+}
+
+// OvertakerOf returns nil for any order but a delete, a drop and the setting of a rollup. That counts since it lets a delete
+// from another table reach this one's rows, which a state from before it cannot tell.
+func OvertakerOf(order *logpb.Order) *Overtaker {
+	switch {
+	case order.GetDelete() != nil:
+		return &Overtaker{order.Table, spans.Of(order.GetDelete())}
+	case order.GetDrop() != nil, order.GetSet().GetKind() == jobs.Rollup:
+		return &Overtaker{order.Table, model.AllTime()}
+	}
+	return nil
+}
+
+// MayTake reports whether an order may take rows of a file, or what a rollup would make of them.
+func (v *View) MayTake(o Overtaker, file model.File) bool {
+	if o.Table == file.Table {
+		return o.Span.Overlaps(file.Span)
+	}
+	return v.Root(o.Table) == v.Root(file.Table)
+}
+
+// DeletesAfter returns the users' deletes and drops that were saved after an index, by the table that they name.
+func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
+	deletes := map[string][]model.Delete{}
+	for erasure := range v.erasuresAfter(index) {
+		if erasure != nil {
+			deletes[erasure.Table] = append(deletes[erasure.Table], pendingDelete(erasure.Delete).Delete)
+		}
+	}
+	return deletes
+}
+
+// DeletesAreAmong reports whether every user's delete and drop after an index is known to be among some.
+func (v *View) DeletesAreAmong(index uint64, has func(id model.ID) bool) bool {
+	for erasure := range v.erasuresAfter(index) {
+		if erasure == nil || !has(model.ID(erasure.Delete.Id)) {
+			return false
+		}
+	}
+	return !v.early
+}
+
+// erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.
+func (v *View) erasuresAfter(index uint64) iter.Seq[*logpb.Erasure] {
+	return func(yield func(*logpb.Erasure) bool) {
+		for erasure := range v.Erasures() {
+			if erasure.Finished != 0 && erasure.Finished <= index {
+				return
+			}
+			if erasure.Delete.GetIndex() > index && !yield(erasure) {
+				return
+			}
+		}
+		if v.ForgottenErasures() > 0 {
+			yield(nil)
+		}
+	}
+}

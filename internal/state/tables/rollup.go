@@ -1,0 +1,205 @@
+package tables
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// NewRollupJob returns the job that makes some whole windows, as the cluster's level can express it.
+func (v *View) NewRollupJob(r *Tier, span model.Span, striping model.Striping) *logpb.Job {
+	job := &logpb.Job{Kind: jobs.Rollup, Table: r.Source, MinTime: span.Min, MaxTime: span.Max, Cause: r.Index}
+	if !v.early {
+		job.Into, job.Striping = r.Into, spans.StripingProto(striping)
+	}
+	return job
+}
+
+// RollupOf returns the rollup that a job carries out, or nil if that has been changed or cleared.
+func (v *View) RollupOf(job *logpb.Job) *Tier {
+	for r := range v.RollupsOf(job.Table) {
+		if r.Index == job.Cause && !r.Cleared && (v.early || r.Into == job.Into) {
+			return r
+		}
+	}
+	return nil
+}
+
+// checkRollup holds when a rollup is intended and again when it lands.
+func (s *State) checkRollup(job *logpb.Job) (*Tier, error) {
+	r, span := s.RollupOf(job), spans.Of(job)
+	if !r.Active() {
+		return nil, errPolicyChanged(job)
+	}
+	switch counted, _ := r.counted(span); {
+	case counted != span:
+		return nil, model.Refuse(model.Invalid, "the rollup does not cover whole windows from its start on")
+	case r.frozen.Overlaps(span):
+		return nil, model.Refuse(model.Conflict, "the window at %s is frozen", spans.FormatTime(span.Min))
+	case r.InputIndex(span) == 0:
+		return nil, model.Refuse(model.Conflict, "the window at %s has already landed for its inputs", spans.FormatTime(span.Min))
+	}
+	return r, model.ValidateStripeTag(job.GetStriping().GetTag())
+}
+
+func (s *State) openRollup(job *logpb.Job) error {
+	r, err := s.checkRollup(job)
+	if err != nil {
+		return err
+	}
+	if err := s.CheckInputs(r, spans.Of(job), math.MaxUint64); err != nil {
+		return err
+	}
+	job.InputIndex = r.InputIndex(spans.Of(job))
+	return nil
+}
+
+// CheckInputs refuses to make windows from rows that have been wrong since an index or before. A rollup that read
+// them would shrink, or would pass for rid of deleted rows. They may go wrong between its opening and its reading.
+func (v *View) CheckInputs(r *Tier, span model.Span, read uint64) error {
+	for below := range v.feeders(r.Source) {
+		for waiting := range below.dirty.Within(span) {
+			if waiting.IsOwed() && waiting.Owed <= read {
+				return model.Refuse(model.Conflict, "table %q must first be rolled up again at %s", below.Into, spans.FormatTime(span.Min))
+			}
+		}
+	}
+	return nil
+}
+
+// landRollup replaces the earlier rollup rows of the job's windows in one step.
+//
+// A window that changed after the job read it stays dirty, and the job lands all the same: under a
+// steady trickle of late data, a job that had to be current would never land. No input index lands
+// twice, since one job at a time holds a window and each reads at least what made it dirty.
+func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env) error {
+	r, err := s.checkRollup(job)
+	if err != nil {
+		return err
+	}
+	// A delete waits only for the jobs that were open before it, so none may read from further back.
+	if result.InputIndex < job.InputIndex || result.ReadIndex < max(job.Index, result.InputIndex) || result.ReadIndex >= env.At.Index {
+		return model.Refuse(model.Conflict, "the rollup read input index %d at index %d, but was intended for %d at %d",
+			result.InputIndex, result.ReadIndex, job.InputIndex, job.Index)
+	}
+	span, striping := spans.Of(job), spans.StripingOf(job)
+	if err := s.CheckInputs(r, span, result.ReadIndex); err != nil && !s.trusting {
+		return err
+	}
+	add, err := jobs.OutputFiles(job, result, r.Into, func(f *model.File) bool {
+		if f.AsOf = result.ReadIndex; f.Striping.All() {
+			f.Striping = striping
+		}
+		return f.Shard == model.RollupShard && span.Covers(f.Span) && striping.Covers(f.Striping)
+	})
+	if err != nil {
+		return err
+	}
+	remove, more := earlierRollups(env.Catalog, r.Into, span, striping)
+	standing := s.standingAt(r, span)
+	if pending := len(s.Table(r.Into).Deletes); (more || len(standing) > 0) && pending >= maxPending {
+		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, pending)
+	}
+	if err := s.swap(add, remove, env); err != nil {
+		return err
+	}
+	if more {
+		revision := &logpb.RowDelete{Id: job.Id, MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Striping: job.Striping, Revision: true, Erases: r.owes(span)}
+		for i := range add {
+			revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))
+		}
+		s.hide(r.Into, revision, env)
+	}
+	if len(add) > 0 {
+		s.gotRows(r, r.align(jobs.HullOf(add)), result.Untagged)
+		for _, d := range standing {
+			s.hideAgain(r, d.Id, spans.Clip(spans.Of(d), span), d.Tags, env)
+		}
+	}
+	changed := more || len(add)+len(remove) > 0
+	for _, made := range s.settle(r, job, result.ReadIndex) {
+		if changed {
+			s.deliver(r, made, striping, env)
+		}
+	}
+	if changed || result.Inputs > 0 {
+		s.jobs.RecordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: result.Inputs, Bytes: jobs.TotalBytes(add), Revision: more || len(remove) > 0})
+	}
+	return nil
+}
+
+// gotRows notes that some windows have rows, even if the target's own retention had taken them.
+func (s *State) gotRows(r *Tier, span model.Span, untagged bool) {
+	if s.trusting {
+		s.relapse(r, span)
+		return
+	}
+	r = s.edit(r.Into).Rollup
+	r.taken.Cut(span)
+	r.untagged = r.untagged || untagged
+}
+
+// settle makes a job's windows current, as far as it read their changes, and returns what they were.
+func (s *State) settle(r *Tier, job *logpb.Job, read uint64) []spans.Stretch {
+	r = s.edit(r.Into).Rollup
+	made := r.dirty.Cut(spans.Of(job))
+	for _, left := range made {
+		rest, partly := left.Striping.Without(spans.StripingOf(job))
+		switch {
+		case left.Index <= read && !partly:
+			continue
+		case left.Index <= read:
+			left.Striping = rest
+		case !partly:
+			if left.Since = max(left.Since, job.At); left.Owed <= read {
+				left.Owed = 0
+			}
+		}
+		r.dirty.Put(left)
+	}
+	return made
+}
+
+// deliver makes the windows above a landed stretch dirty. They have waited for as long as it did.
+func (s *State) deliver(r *Tier, made spans.Stretch, striping model.Striping, env jobs.Env) {
+	for above := range s.RollupsOf(r.Into) {
+		change := spans.Stretch{Span: made.Span, Index: env.At.Index, Since: made.Since, Striping: striping}
+		owed := made.IsOwed() && !above.Cleared && s.mayHold(above, above.align(made.Span), env.Catalog)
+		if owed && s.trusting {
+			change.Owed = env.At.Index
+		}
+		if s.mark(above, change); owed && !s.trusting {
+			change.Span = above.align(made.Span)
+			s.owe(above, change, env)
+		}
+	}
+}
+
+// mayHold reports whether a rollup's target has a file within a span, or an open job may yet land one
+// from what it has read.
+func (v *View) mayHold(r *Tier, span model.Span, files jobs.Lister) bool {
+	return hasFiles(files, r.Into, span) || slices.ContainsFunc(v.Open(), func(job *logpb.Job) bool {
+		return job.Into == r.Into && spans.Of(job).Overlaps(span)
+	})
+}
+
+// earlierRollups returns the rollup files that lie within a job's windows and series, and whether other
+// files hold such rows too: those that compaction merged with others, or those beyond MaxFiles.
+func earlierRollups(catalog jobs.Catalog, table string, span model.Span, striping model.Striping) (whole []model.File, more bool) {
+	for file := range catalog.Files(model.Selection{Table: table, Shard: new(model.RollupShard), Span: span}) {
+		switch {
+		case !striping.Overlaps(file.Striping):
+		case len(whole) == jobs.MaxFiles:
+			return whole, true
+		case span.Covers(file.Span) && striping.Covers(file.Striping):
+			whole = append(whole, file)
+		default:
+			more = true
+		}
+	}
+	return whole, more
+}

@@ -1,0 +1,140 @@
+package tables
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func encodeTables(tables iter.Seq[*Table]) []byte {
+	var stored logpb.TableChunk
+	for t := range tables {
+		stored.Tables = append(stored.Tables, t.proto())
+	}
+	return cow.Marshal(&stored)
+}
+
+func (t *Table) proto() *logpb.TableRecord {
+	stored := &logpb.TableRecord{
+		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.Proto(),
+		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
+		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
+	}
+	for _, r := range t.reserved {
+		stored.Reserved = append(stored.Reserved, &logpb.Reservation{Into: r.into, Window: r.window, Windows: r.windows.Proto()})
+	}
+	if r := t.Rollup; r != nil {
+		stored.Rollup = &logpb.RollupRecord{
+			Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Untagged: r.untagged, Dirty: r.dirty.Proto(), Frozen: r.frozen.Proto(),
+			Sealed: r.sealed.Proto(), Whole: r.whole.Proto(), Taken: r.taken.Proto(), Short: r.short.Proto(), Lapsed: r.lapsed.Proto(),
+		}
+	}
+	return stored
+}
+
+func (h *hiding) records() (records []*logpb.RowDelete) {
+	for _, d := range h.Deletes {
+		records = append(records, d.Record)
+	}
+	return records
+}
+
+func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
+	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
+		return errMissingPart
+	}
+	s.erasures, s.mixed = stored.Erasures, stored.Mixed
+	for _, table := range stored.Tables {
+		if err := (level2{s}).edit(table.Name).load(table); err != nil {
+			return fmt.Errorf("table %q: %w", table.Name, err)
+		}
+	}
+	s.mirror()
+	for _, data := range chunks {
+		var chunk logpb.TableChunk
+		if err := proto.Unmarshal(data, &chunk); err != nil {
+			return err
+		}
+		for _, table := range chunk.Tables {
+			s.edit(table.Name).load(table)
+		}
+	}
+	return s.Verify()
+}
+
+func (t *Table) load(stored *logpb.TableRecord) {
+	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
+	t.hiding.load(stored.Deletes, stored.Expired)
+	t.gone.Load(stored.Gone)
+	t.unchecked.Load(stored.Unchecked)
+	t.untouched.Load(stored.Untouched)
+	t.dropped, t.awaitsTakeBack = stored.Dropped, stored.AwaitsTakeBack
+	copy(t.progress[:], stored.Progress)
+	for i, r := range stored.Reserved {
+		t.reserved = append(t.reserved, reservation{into: r.Into, window: r.Window})
+		t.reserved[i].windows.Load(r.Windows)
+	}
+	if r := stored.Rollup; r != nil {
+		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, untagged: r.Untagged}, time.Duration(r.Policy.GetWindow())
+		t.Rollup.dirty.Load(r.Dirty)
+		t.Rollup.frozen.Load(r.Frozen)
+		t.Rollup.sealed.Load(r.Sealed)
+		t.Rollup.whole.Load(r.Whole)
+		t.Rollup.taken.Load(r.Taken)
+		t.Rollup.short.Load(r.Short)
+		t.Rollup.lapsed.Load(r.Lapsed)
+	}
+}
+
+func (h *hiding) load(deletes []*logpb.RowDelete, expired []*logpb.Stretch) {
+	for _, record := range deletes {
+		h.Deletes = append(h.Deletes, pendingDelete(record))
+	}
+	h.expired.Load(expired)
+}
+
+// Verify returns an error unless the rollups form trees, with no window both dirty and frozen.
+func (v *View) Verify() error {
+	for t := range v.Tables() {
+		if err := v.verify(t); err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+	}
+	return nil
+}
+
+func (v *View) verify(t *Table) error {
+	for r := range v.RollupsOf(t.Name) {
+		if r == nil || r.Source != t.Name {
+			return errors.New("a target does not know it")
+		}
+	}
+	r := t.Rollup
+	if r == nil {
+		return nil
+	}
+	if r.GetWindow() <= 0 || r.Into != t.Name || !slices.Contains(v.Table(r.Source).Targets, t.Name) {
+		return errors.New("its rollup has no window or no source")
+	}
+	height := 0
+	for range v.chain(t.Name) {
+		if height++; height > v.TableCount() {
+			return errors.New("its rollups form a cycle")
+		}
+	}
+	for dirty := range r.dirty.Within(model.AllTime()) {
+		if r.frozen.Overlaps(dirty.Span) && !v.early {
+			return fmt.Errorf("the windows %s are dirty and frozen", spans.Format(dirty.Span))
+		}
+	}
+	return nil
+}

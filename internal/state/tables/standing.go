@@ -1,0 +1,114 @@
+package tables
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A restore may have to repeat a delete on a rollup that has yet to count the raw rows, while another rollup has yet to
+// count them too. Neither may freeze then, and the rows must stay. So the delete stands: it takes its series from those
+// windows whenever they land. It cannot tell a later point from the others, so the raw table takes none there.
+
+// maxStanding bounds the deletes that a restore lets stand. Every write looks at each.
+const maxStanding = 256
+
+// Stand obeys a delete on a rollup in that way, if another rollup needs it. The rollup need not be set. It has some window,
+// and is made through some tables, of which the last is the raw one.
+func (s *State) Stand(order *logpb.Order, window time.Duration, through []string, env jobs.Env) (stands bool) {
+	d, table, root := order.GetDelete(), order.Table, through[len(through)-1]
+	windows := WholeWindows(spans.Of(d), window, d.Cut == logpb.RowDelete_CUT_WIDEN)
+	if s.trusting || s.Table(root).Rollup != nil || len(s.standing) >= maxStanding || windows.Min > windows.Max || !s.othersWait(table, through, windows) {
+		return false
+	}
+	rows := spans.Nowhere
+	for _, below := range through {
+		rows = spans.Hull(rows, s.shown(env.Catalog, below, windows))
+	}
+	if rows == spans.Nowhere {
+		return false
+	}
+	standing := &logpb.StandingDelete{Table: table, Root: root, Window: int64(window), Delete: proto.CloneOf(d)}
+	standing.Delete.MinTime, standing.Delete.MaxTime = spans.Window(rows.Min, standing.Window).Min, spans.Window(rows.Max, standing.Window).Max
+	if r := s.Table(table).Rollup; r != nil {
+		plan := deletePlan{View: &s.View, files: env.Catalog, delete: d}
+		if !s.standsOn(standing, r) || plan.reach(r, spans.Of(d), true) != nil {
+			return false
+		}
+		s.erase(d, plan.reaches, env)
+	}
+	s.standing = append(slices.Clip(s.standing), standing)
+	s.jobs.RecordOrder(order, env)
+	return true
+}
+
+// othersWait reports whether a rollup that a delete on another does not reach has yet to count rows of a span.
+func (v *View) othersWait(rollup string, through []string, span model.Span) bool {
+	for r := range v.above(through[len(through)-1]) {
+		for below := range v.chain(r.Into) {
+			if !v.isReached(r, rollup, through) && below.dirty.Overlaps(r.align(span)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (v *View) standsOn(d *logpb.StandingDelete, r *Tier) bool {
+	return d.Table == r.Into && d.Window == r.Window && d.Root == v.Root(r.Into)
+}
+
+// standingAt returns the deletes that the landing of some windows must obey.
+func (v *View) standingAt(r *Tier, span model.Span) (deletes []*logpb.RowDelete) {
+	for _, d := range v.standing {
+		if v.standsOn(d, r) && spans.Of(d.Delete).Overlaps(span) {
+			deletes = append(deletes, d.Delete)
+		}
+	}
+	return deletes
+}
+
+// standingIn is model.Door for the standing deletes.
+func (v *View) standingIn(table string, span model.Span) (model.Span, error) {
+	for _, d := range v.standing {
+		if windows := spans.Of(d.Delete); d.Root == table && windows.Overlaps(span) {
+			return spans.Clip(windows, span), model.Refuse(model.Precondition,
+				"rollup %q could not count it: its windows %s are frozen, since a restore has repeated a delete there; `keelson policy reopen` lets them be loaded again", d.Table, spans.Format(windows))
+		}
+	}
+	return model.Span{}, nil
+}
+
+// reopenStanding ends the deletes that stand above a raw table, in the windows that a span touches.
+func (s *State) reopenStanding(table string, span model.Span) {
+	var left []*logpb.StandingDelete
+	for _, d := range s.standing {
+		var reopened spans.Timeline
+		if d.Root == table {
+			reopened.Add(span)
+		}
+		for rest := range reopened.Gaps(spans.Of(d.Delete), d.Window) {
+			part := proto.CloneOf(d)
+			part.Delete.MinTime, part.Delete.MaxTime = rest.Min, rest.Max
+			left = append(left, part)
+		}
+	}
+	s.standing = left
+}
+
+// dropStanding ends the deletes that stand on a table or above it.
+func (s *State) dropStanding(table string) {
+	s.standing = cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return d.Table == table || d.Root == table })
+}
+
+// UndoStanding ends a delete that a later restore leaves out.
+func (s *State) UndoStanding(id model.ID) {
+	s.standing = cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return model.ID(d.Delete.Id) == id })
+}

@@ -1,0 +1,129 @@
+package tables
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Table is what maintenance knows about one table. One that a View returns never changes.
+type Table struct {
+	Name string
+	// Retention is nil unless it is set.
+	Retention *logpb.Policy
+	// Rollup fills this table, and Grain is its window. A table without one holds raw rows.
+	Rollup *Tier
+	Grain  time.Duration
+	// Targets names, in order, the tables that this one is rolled up into. Some may be cleared.
+	Targets []string
+	// StripeTag is the tag by which compaction should spread the series over files.
+	StripeTag string
+	// Origin names where the table's points come from, so that those of another are not mixed in.
+	Origin string
+	hiding
+	// gone holds the times at which a raw table has lost rows, other than by a delete. If dropped is set it has lost
+	// none since its drop, and they matter only to the rollups that have outlived that.
+	gone    spans.Timeline
+	dropped bool
+	// unchecked and untouched are a raw table's, after a restore. See takeback.go.
+	unchecked, untouched spans.Timeline
+	// awaitsTakeBack is set while take-back may have more rows for the table.
+	awaitsTakeBack bool
+	reserved       []reservation
+	progress       progress
+}
+
+// blank stands for every table that maintenance knows nothing about.
+var blank = &Table{}
+
+// Table never returns nil.
+func (v *View) Table(name string) *Table { return v.tables.Get(name, blank) }
+
+// Tables yields the tables that maintenance knows of, in no useful order.
+func (v *View) Tables() iter.Seq[*Table] { return v.tables.All() }
+
+// SortedTables is Tables by name.
+func (v *View) SortedTables() []*Table { return v.tables.Sorted() }
+
+// TableCount counts what Tables yields.
+func (v *View) TableCount() int { return v.tables.Len() }
+
+// Changed yields the names of the known tables whose record or files differ from those of an earlier
+// view, or all of them if that is nil. It takes time in proportion to what it yields.
+func (v *View) Changed(since *View) iter.Seq[string] {
+	if since == nil {
+		since = &View{}
+	}
+	return v.tables.Changed(&since.tables)
+}
+
+// edit returns a table that may be changed, and creates it if need be.
+func (s *State) edit(name string) *Table {
+	if s.Table(name) == blank {
+		name = strings.Clone(name) // it may be a slice of a large command
+	}
+	return s.tables.Edit(name, blank, func(t *Table) *Table {
+		if t = new(*t); t.Name == "" {
+			t.Name = name
+		}
+		share(&t.expired, &t.gone, &t.unchecked, &t.untouched)
+		t.reserved = slices.Clone(t.reserved)
+		for i := range t.reserved {
+			t.reserved[i].windows.Share()
+		}
+		if t.Rollup != nil {
+			r := new(*t.Rollup)
+			share(&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed)
+			t.Rollup = r
+		}
+		return t
+	})
+}
+
+func share(timelines ...*spans.Timeline) {
+	for _, t := range timelines {
+		t.Share()
+	}
+}
+
+// touch makes Changed yield a table whose files have changed.
+func (s *State) touch(name string) {
+	if s.Table(name) != blank {
+		s.edit(name)
+	}
+}
+
+// checkRoom refuses to know of more tables than the limit.
+func (v *View) checkRoom(names ...string) error {
+	unknown := slices.DeleteFunc(names, func(name string) bool { return v.Table(name) != blank })
+	if len(unknown) > 0 && v.TableCount()+len(unknown) > MaxTables {
+		return model.Refuse(model.Overloaded, "%d tables have policies or pending deletes, and the limit is %d: drop some", v.TableCount(), MaxTables)
+	}
+	return nil
+}
+
+// tidy forgets what no longer bears on any row: a cleared rollup that has none, and then a table about
+// which there is nothing to remember.
+func (s *State) tidy(name string, env jobs.Env) {
+	s.unmix(name, env)
+	t := s.Table(name)
+	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
+		return
+	}
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
+	if t.Rollup == nil && !unused {
+		return
+	}
+	if (t.Rollup != nil || t.expired.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
+		return
+	}
+	if s.unlink(name, env); unused {
+		s.tables.Delete(name)
+	}
+}

@@ -1,0 +1,127 @@
+package tables
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A restore loses points that the state never knew of, and an upgrade inherits records that may be wrong. So both stop
+// vouching for what they cannot tell, and leave it to an operator who knows better.
+
+// ForgetSince follows BeginEpoch. Any table may have taken points between the restored state's time and now,
+// and so may those that were then still on their way.
+func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env jobs.Env) {
+	if s.trusting {
+		return
+	}
+	for name := range withFiles {
+		if s.checkRoom(name) == nil {
+			s.edit(name)
+		}
+	}
+	for _, t := range s.SortedTables() {
+		if t.Rollup != nil {
+			continue
+		}
+		var delay int64
+		for r := range s.RollupsOf(t.Name) {
+			delay = max(delay, r.Delay)
+		}
+		s.doubt(t.Name, model.Span{Min: spans.Plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.Latest()})
+	}
+}
+
+// ExpiredRows returns where a table has lost rows to its retention, if that has been there since an index.
+func (v *View) ExpiredRows(table string, after uint64) (spans []model.Span) {
+	for span := range v.Table(table).ExpiredAfter(after) {
+		if v.trusting { // It does not know where in the span they were.
+			spans = append(spans, span)
+		} else {
+			spans = slices.AppendSeq(spans, v.Table(table).lacks(span))
+		}
+	}
+	return spans
+}
+
+// MarkGone is for the first state of an epoch, in which a table may lack points that the whole windows above it count.
+func (s *State) MarkGone(table string, span model.Span) {
+	if r := s.Table(table).Rollup; r != nil {
+		s.edit(table).Rollup.whole.Cut(r.align(span))
+	} else if s.checkRoom(table) == nil {
+		s.markGone(table, span)
+	}
+}
+
+// markUntraced precedes a table's first rollup, since the raise may not have known the table.
+func (s *State) markUntraced(table string) {
+	if s.untracedUntil != 0 && s.Table(table).Rollup == nil {
+		s.markGone(table, spans.Through(s.untracedUntil))
+	}
+}
+
+// doubt records that a raw table may have been given points which neither it nor any of its rollups has.
+func (s *State) doubt(table string, span model.Span) {
+	s.markGone(table, span)
+	for r := range s.RollupsOf(table) {
+		s.markShort(r, span)
+	}
+}
+
+// planLeft is for an object that was not taken back. If it is a rollup's, its raw rows may have gone since.
+func (v *View) planLeft(table string, span model.Span) (plan, error) {
+	root := v.Root(table)
+	if r := v.Table(table).Rollup; r != nil {
+		span = r.align(span)
+	}
+	return plan{apply: func(s *State, _ jobs.Env) { s.doubt(root, span) }}, v.checkRoom(root)
+}
+
+// planVouch takes an operator's word that the rollups of a table lack no point in a span. That covers neither
+// what is before a rollup's start nor what a retention has taken. A window that the span cuts is judged anew.
+func (v *View) planVouch(table string, span model.Span) (plan, error) {
+	if v.Table(table).Rollup != nil {
+		return plan{}, model.Refuse(model.Precondition, "table %q holds rollups; vouch for %q, which reaches every rollup above it", table, v.Root(table))
+	}
+	if v.Table(table) == blank {
+		return plan{}, errNoPolicy(table, jobs.Rollup)
+	}
+	return plan{apply: func(s *State, env jobs.Env) {
+		lost := spans.TimelineOf(s.Table(table).expired.Spans(span))
+		for r := range s.RollupsOf(table) {
+			lost.AddAll(r.frozen.Spans(span))
+		}
+		for held := range lost.Gaps(span, 1) {
+			s.edit(table).gone.Cut(held)
+		}
+		s.edit(table).unchecked.Cut(span)
+		for _, r := range slices.Collect(s.above(table)) {
+			s.vouch(s.edit(r.Into).Rollup, span, env)
+		}
+		s.tidy(table, env)
+	}}, nil
+}
+
+func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
+	covered, cuts := spans.Split(span, r.Window)
+	for below := range s.chain(r.Into) {
+		if start := startOf(below.Policy); start > covered.Min {
+			covered.Min = spans.Plus(spans.Window(start-1, r.Window).Max, 1)
+		}
+	}
+	if covered.Min <= covered.Max {
+		for expired := range s.Table(r.Into).expired.Spans(covered) { // A doubt has cut these from taken.
+			r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))
+		}
+		r.whole.AddAll(r.taken.Gaps(covered, r.Window))
+	}
+	for _, cut := range cuts {
+		if !r.whole.Covers(cut) && !r.frozen.Overlaps(cut) && !r.taken.Overlaps(cut) {
+			s.grant(r, cut)
+			s.markData(r, cut, env)
+		}
+	}
+}
