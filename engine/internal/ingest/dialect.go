@@ -51,6 +51,8 @@ func precisions(unnamed time.Duration, own map[string]time.Duration) map[string]
 type options struct {
 	precision time.Duration
 	origin    origin
+	// org and bucket are the parameters from which the origin was made.
+	org, bucket string
 	// partial saves the good lines of a request that has others.
 	partial bool
 }
@@ -67,6 +69,7 @@ func (d *dialect) options(rawQuery string) (o options, err error) {
 	if o.partial, err = strconv.ParseBool(cmp.Or(query.Get("accept_partial"), "true")); err != nil {
 		return o, model.Refuse(model.Invalid, "accept_partial %.20q is neither true nor false", query.Get("accept_partial"))
 	}
-	o.origin, err = newOrigin(cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket), query.Get("rp"))
+	o.org, o.bucket = cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket)
+	o.origin, err = newOrigin(o.org, o.bucket, query.Get("rp"))
 	return o, err
 }

@@ -86,7 +86,7 @@ func (in *Service) write(r *http.Request, o options) error {
 	if err := readBody(r, text, &held); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
+	w := write{client: r.Context(), bytes: int(held.bytes), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
 	return in.saveLines(w, text.Bytes(), o)
 }
 
@@ -100,9 +100,14 @@ func (in *Service) saveLines(w write, text []byte, o options) error {
 	var refusal error
 	for tried, current := -1, false; ; {
 		batch, err := in.parseStamped(w.client, &parser, columns, text, read)
-		switch {
+		if err != nil {
+			return err
+		}
+		switch again, err := followExport(batch, &parser, &o); {
 		case err != nil:
 			return err
+		case again:
+			continue
 		case batch.Closed > 0 && !current:
 			if err := in.catchUp(w.client); err != nil {
 				return err
@@ -116,7 +121,7 @@ func (in *Service) saveLines(w write, text []byte, o options) error {
 		case batch.Refused <= tried:
 			return refusal
 		}
-		w.tables, tried = batch.Tables, batch.Refused
+		w.tables, w.origin, tried = batch.Tables, o.origin, batch.Refused
 		refusal = in.queue.save(w)
 		if refusal == nil && batch.Refused > 0 {
 			return &linesError{batch, batch.Taken}

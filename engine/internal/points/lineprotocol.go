@@ -28,6 +28,8 @@ type Parser struct {
 	Now time.Time
 	// Door is called when a table is first named. What it returns judges each line, by its time.
 	Door func(table string) func(at int64) error
+	// SectionDoor, if set, judges the lines of each section of an export.
+	SectionDoor func(Section) error
 	// Widened, if set, is told how many tags and columns a line has added to its table. An error ends the parse.
 	Widened func(columns int) error
 
@@ -35,6 +37,9 @@ type Parser struct {
 	tables map[string]*table
 	last   *table
 	line   line
+	// section is that of the last sound line, and outside is SectionDoor's answer to it.
+	section *Section
+	outside error
 	// expected is the number of lines for the next new table.
 	expected int
 	// number is that of the line which holds the text's byte at counted.
@@ -54,6 +59,9 @@ type Batch struct {
 	Unread int
 	// Untimed is set if a sound line has no timestamp.
 	Untimed bool
+	// Section is that of the first sound line. Mixed is set if another has a different one.
+	Section Section
+	Mixed   bool
 	// Err is that of Widened. The batch is then incomplete.
 	Err error
 }
@@ -70,6 +78,7 @@ var ErrClosed = errors.New("the table does not take it")
 // Parse takes the good lines of the text, each whole or not at all. It keeps no reference to the text.
 func (p *Parser) Parse(text []byte) Batch {
 	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
+	p.section, p.outside = nil, nil
 	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF"))}
 	for malformed := 0; p.batch.Err == nil && s.nextEntry(); {
 		start := s.at
@@ -82,6 +91,9 @@ func (p *Parser) Parse(text []byte) Batch {
 				p.expected = len(s.text) / (s.at - start) * 9 / 8
 			}
 			p.batch.Untimed = p.batch.Untimed || p.line.untimed
+			if p.section == nil || *p.section != s.section {
+				p.enter(s.section)
+			}
 			if err := p.take(&p.line); err != nil {
 				p.refuse(s.text, start, err)
 			}
@@ -96,6 +108,16 @@ func (p *Parser) Parse(text []byte) Batch {
 	}
 	p.line = line{}
 	return p.batch
+}
+
+func (p *Parser) enter(section Section) {
+	if p.section == nil {
+		p.batch.Section = section
+	}
+	p.section, p.batch.Mixed = &section, p.section != nil
+	if p.SectionDoor != nil {
+		p.outside = p.SectionDoor(section)
+	}
 }
 
 func (p *Parser) numberAt(text []byte, at int) int {
@@ -145,6 +167,9 @@ func (p *Parser) refuse(text []byte, start int, cause error) {
 var errTooManyTables = fmt.Errorf("a request may name at most %d tables", MaxTables)
 
 func (p *Parser) take(l *line) error {
+	if p.outside != nil {
+		return p.outside
+	}
 	t := p.last
 	if t == nil || t.name != string(l.table) {
 		t = p.tables[string(l.table)]

@@ -14,6 +14,7 @@ type scanner struct {
 	at   int
 	// unescaped holds the tokens of the present line that had an escape.
 	unescaped []byte
+	export
 }
 
 // alphabet says what each byte means within one kind of token.
@@ -145,10 +146,13 @@ func firstLine(text []byte) []byte {
 	return bytes.TrimSuffix(line, []byte("\r"))
 }
 
-// nextEntry steps over blank lines and comments, and reports whether anything follows.
+// nextEntry steps over blank lines, comments and an export's statements, and reports whether anything follows.
 func (s *scanner) nextEntry() bool {
 	for s.spaces(); s.at < len(s.text); s.spaces() {
 		if s.text[s.at] == '#' && !bytes.ContainsFunc(s.restOfLine(), isControl) {
+			s.follow(s.restOfLine())
+			s.at += len(s.restOfLine())
+		} else if s.ddl && createsDatabase(s.restOfLine()) {
 			s.at += len(s.restOfLine())
 		}
 		if !s.endLine() {

@@ -1,0 +1,59 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// section holds one point, as `influx_inspect export` writes it. All are of one series and one time.
+func section(database, policy string, value int) string {
+	return fmt.Sprintf("# CONTEXT-DATABASE:%s\n# CONTEXT-RETENTION-POLICY:%s\n# writing tsm data\nm f=%d 1\n", database, policy, value)
+}
+
+func TestNoSectionOfAnExportOverwritesAnother(t *testing.T) {
+	t.Parallel()
+	const head = "# INFLUXDB EXPORT: 1677-09-21T00:12:43Z - 2262-04-11T23:47:16Z\n# DDL\nCREATE DATABASE prod WITH NAME autogen\n# DML\n"
+	prod, hourly, test := section("prod", "autogen", 1), section("prod", "hourly", 2), section("test", "autogen", 4)
+	for _, c := range []struct {
+		name, target, text string
+		status             int
+		sum                float64
+		origin             string
+	}{
+		{"one section", "/write?db=prod", head + prod, 204, 1, "bucket=prod"},
+		{"its log after its files", "/write?db=prod", head + prod + section("prod", "autogen", 8), 204, 8, "bucket=prod"},
+		{"one section under a new name", "/api/v2/write?bucket=new", head + prod, 204, 1, "bucket=new"},
+		{"one section and no name", "/api/v2/write?org=o", head + hourly, 204, 2, "bucket=prod%2Fhourly&org=o"},
+		{"an empty section beside it", "/write?db=new", prod + "# CONTEXT-DATABASE:test\n", 204, 1, "bucket=new"},
+		{"the first of three", "/write?db=prod", head + prod + hourly + test, 400, 1, "bucket=prod"},
+		{"the second of three", "/write?db=prod&rp=hourly", head + prod + hourly + test, 400, 2, "bucket=prod%2Fhourly"},
+		{"the second, in version 2", "/api/v2/write?org=o&bucket=prod/hourly", head + prod + hourly + test, 400, 2, "bucket=prod%2Fhourly&org=o"},
+		{"the last, in version 3", "/api/v3/write_lp?db=test&precision=ns", head + prod + test + hourly, 400, 4, "bucket=test"},
+		{"none of them", "/write?db=new", head + prod + test, 400, 0, ""},
+		{"no name for several", "/write", head + prod + test, 400, 0, ""},
+		{"all or nothing", "/write?db=prod&accept_partial=false", head + prod + test, 400, 0, ""},
+		{"a piece that begins within a section", "/write?db=prod", "m f=1 1\n" + test, 400, 1, "bucket=prod"},
+		{"a piece that begins within a heading", "/write?db=prod", "m f=1 1\n# CONTEXT-RETENTION-POLICY:hourly\nm f=2 1\n", 400, 1, "bucket=prod"},
+		{"CRLF and spaces", "/write?db=prod", strings.NewReplacer("\n", "\r\n", "E:", "E: ").Replace(head + prod + test), 400, 1, "bucket=prod"},
+		{"a heading inside a string", "/write?db=prod", "m s=\"\n# CONTEXT-DATABASE:test\n\" 1\nm f=1 1", 204, 1, "bucket=prod"},
+	} {
+		n := newFakeNode()
+		reply := n.PostTo(c.target, c.text)
+		if sum := n.Total(t, "m", "f").Sum; reply.Code != c.status || sum != c.sum || n.Origins["m"] != c.origin {
+			t.Errorf("%s: %d %s, with the sum %v and the origin %q", c.name, reply.Code, reply.Body, sum, n.Origins["m"])
+		}
+		if reply.Code == http.StatusBadRequest && !strings.Contains(reply.Body.String(), "several buckets") {
+			t.Errorf("%s: the answer does not name the cause: %s", c.name, reply.Body)
+		}
+	}
+}
+
+func TestAnExportThatNamesItsOwnBucketOverwritesNoOther(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, section("prod", "autogen", 1))
+	if reply := n.Post(section("test", "autogen", 4)); reply.Code != http.StatusUnprocessableEntity || n.Total(t, "m", "f").Sum != 1 {
+		t.Errorf("%d %s", reply.Code, reply.Body)
+	}
+}
