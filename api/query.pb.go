@@ -172,9 +172,12 @@ type Row struct {
 	ExactMin string `protobuf:"bytes,8,opt,name=exact_min,json=exactMin,proto3" json:"exact_min,omitempty"`
 	ExactMax string `protobuf:"bytes,9,opt,name=exact_max,json=exactMax,proto3" json:"exact_max,omitempty"`
 	// The value of each tag in group_by, which is empty for the series that lack it.
-	Tags          map[string]string `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tags map[string]string `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The row counts a rollup's window from below level 3, which did not record how many of its points are strings.
+	// The field strings is then only the least that there may be. The count, the sum and the bounds are right.
+	StringsUnknown bool `protobuf:"varint,11,opt,name=strings_unknown,json=stringsUnknown,proto3" json:"strings_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -275,6 +278,13 @@ func (x *Row) GetTags() map[string]string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *Row) GetStringsUnknown() bool {
+	if x != nil {
+		return x.StringsUnknown
+	}
+	return false
 }
 
 type QueryResponse struct {
@@ -664,7 +674,7 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\arounded\x18\f \x01(\bR\arounded\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x03\n" +
 	"\x03Row\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
@@ -676,7 +686,8 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\texact_min\x18\b \x01(\tR\bexactMin\x12\x1b\n" +
 	"\texact_max\x18\t \x01(\tR\bexactMax\x12-\n" +
 	"\x04tags\x18\n" +
-	" \x03(\v2\x19.keelson.v1.Row.TagsEntryR\x04tags\x1a7\n" +
+	" \x03(\v2\x19.keelson.v1.Row.TagsEntryR\x04tags\x12'\n" +
+	"\x0fstrings_unknown\x18\v \x01(\bR\x0estringsUnknown\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -59,6 +60,9 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 			rows.row(append(cells, cellsOfRow(r)...)...)
 		}
 		rows.flush()
+		if slices.ContainsFunc(answer.Rows, (*api.Row).GetStringsUnknown) {
+			fmt.Fprintln(s.Err, "A mean that ends in ? counts windows from before an upgrade, which did not record their strings. It takes any strings for zeros.")
+		}
 		read := answer.Read.Model()
 		if answer.WholeUntil != nil {
 			read.WholeUntil = answer.WholeUntil.AsTime()
@@ -73,7 +77,11 @@ func cellsOfRow(r *api.Row) []any {
 	if numbers == 0 {
 		return []any{r.Time.AsTime(), r.Count, "", "", "", ""}
 	}
-	return []any{r.Time.AsTime(), r.Count, inFull(r.Sum, r.ExactSum), inFull(r.Min, r.ExactMin), inFull(r.Max, r.ExactMax), r.Sum / float64(numbers)}
+	var mean any = r.Sum / float64(numbers)
+	if r.StringsUnknown {
+		mean = fmt.Sprintf("%.6g?", mean)
+	}
+	return []any{r.Time.AsTime(), r.Count, inFull(r.Sum, r.ExactSum), inFull(r.Min, r.ExactMin), inFull(r.Max, r.ExactMax), mean}
 }
 
 // inFull shows every digit of what may be an integer, where a table would round it.

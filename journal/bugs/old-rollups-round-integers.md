@@ -25,4 +25,4 @@ refused in the same way, and no right one is. What is still passed off is off by
 | Stop `wholeUntil` there (argued) | The window does count every point. |
 
 **Tests.** `TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros`, `TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger`, `TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused`, `TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused` and
-`TestTheFinishRecordsThatOldWindowsMayBeRounded`. `TestARollupFromBelowLevel3CountsTheStringsAmongNumbers` is expected to fail.
+`TestTheFinishRecordsThatOldWindowsMayBeRounded`. No file tells such a string from a zero, so the row says `stringsUnknown`: `TestARollupFromBelowLevel3SaysThatItsStringsAreUnknown`.

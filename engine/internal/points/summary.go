@@ -185,6 +185,10 @@ func (s *Summary) Strings() uint64 {
 	return s.Texts
 }
 
+// MayHideTexts reports whether it has points that are not known for integers or Texts. Those of a summary from below
+// level 3 may be Texts too, unless there is no number at all.
+func (s *Summary) MayHideTexts() bool { return s.hasMin && s.Integers+s.Texts != s.Count }
+
 // Exact returns each of Sum, Min and Max in full where it is an integer of ExactBelow or more, and otherwise
 // nil. A double may happen to hold such a one, but its shortest decimal form, as in JSON, is then another integer.
 // A sum that includes a Float is a double by nature.

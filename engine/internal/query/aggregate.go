@@ -228,7 +228,7 @@ func (a *aggregate) answer(exact, rounded bool) (rows []*api.Row, err error) {
 			}
 			rows = append(rows, &api.Row{
 				Time: api.TimeOf(start), Tags: tags, Count: s.Count, Strings: s.Strings(), Sum: s.Total(), Min: s.Min, Max: s.Max,
-				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most),
+				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most), StringsUnknown: s.old && s.MayHideTexts(),
 			})
 		}
 	}

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -83,17 +84,28 @@ func TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused(t *testing.T)
 }
 
 // Nothing in its file tells such a string from a zero: see journal/no-fix.md.
-func TestARollupFromBelowLevel3CountsTheStringsAmongNumbers(t *testing.T) {
+func TestARollupFromBelowLevel3SaysThatItsStringsAreUnknown(t *testing.T) {
 	n := newFakeNode()
 	n.AtLevel = 2
-	n.MustWrite(t, "m f=-1 1\nm f=1 2\nm f=\"on\" 3")
-	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	n.MustWrite(t, "m f=-1,s=\"a\" 1\nm f=1 2\nm f=\"on\" 3\nm f=1 101")
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
 	n.AtLevel, n.Rules.RoundedUntil = host.PlaceLevel, 10
-	var wrong error
-	if rows, err := n.Query(&api.QueryRequest{Table: "r", Field: "f"}); err == nil && rows[0].Strings != 1 {
-		wrong = fmt.Errorf("it counts %d strings", rows[0].Strings)
+	n.MustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
+	for table, unknown := range map[string]bool{"m": false, "old": true, "above": true} {
+		rows, err := n.Query(&api.QueryRequest{Table: table, Field: "f", Every: durationpb.New(100)})
+		if err != nil || len(rows) != 2 {
+			t.Fatalf("%s: %v and %v", table, rows, err)
+		}
+		if r := rows[0]; r.StringsUnknown != unknown || !unknown && r.Strings != 1 || r.Count != 3 || r.Sum != 0 || r.Min != -1 || r.Max != 1 {
+			t.Errorf("%s: the old window gives %v", table, r)
+		}
+		if rows[1].StringsUnknown {
+			t.Errorf("%s: a later window gives %v", table, rows[1])
+		}
+		if r := n.Total(t, table, "s"); r.StringsUnknown || r.Strings != 1 {
+			t.Errorf("%s: a field of only strings gives %v", table, r)
+		}
 	}
-	known.Bug(t, wrong)
 }
 
 func TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros(t *testing.T) {
