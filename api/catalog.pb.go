@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Durability says what must have a change before it is confirmed.
+type Durability int32
+
+const (
+	// ARCHIVED if the change has an as_of or a file that the cluster's executor owns, and otherwise REPLICATED.
+	Durability_DURABILITY_UNSPECIFIED Durability = 0
+	// The writers' disks. The archive follows within 0.4 s if the bucket works. A cluster that was started
+	// with --archive-commits waits for the archive all the same.
+	Durability_DURABILITY_REPLICATED Durability = 1
+	// The archive in the bucket too, so that the change survives the loss of every disk. It needs level 5.
+	Durability_DURABILITY_ARCHIVED Durability = 2
+)
+
+// Enum value maps for Durability.
+var (
+	Durability_name = map[int32]string{
+		0: "DURABILITY_UNSPECIFIED",
+		1: "DURABILITY_REPLICATED",
+		2: "DURABILITY_ARCHIVED",
+	}
+	Durability_value = map[string]int32{
+		"DURABILITY_UNSPECIFIED": 0,
+		"DURABILITY_REPLICATED":  1,
+		"DURABILITY_ARCHIVED":    2,
+	}
+)
+
+func (x Durability) Enum() *Durability {
+	p := new(Durability)
+	*p = x
+	return p
+}
+
+func (x Durability) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Durability) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_v1_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Durability) Type() protoreflect.EnumType {
+	return &file_keelson_v1_catalog_proto_enumTypes[0]
+}
+
+func (x Durability) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Durability.Descriptor instead.
+func (Durability) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{0}
+}
+
 // File is an immutable object in the bucket. Its time range includes both ends.
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +573,9 @@ type CommitRequest struct {
 	// By table, where the added rows come from. A table refuses any origin but its first.
 	Origins map[string]string `protobuf:"bytes,5,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The log index as of which the added files were made, so that a later delete or drop wins over them. It needs level 4.
-	AsOf          uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// What the answer waits for. A retry may choose differently.
+	Durability    Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +650,13 @@ func (x *CommitRequest) GetAsOf() uint64 {
 		return x.AsOf
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_DURABILITY_UNSPECIFIED
 }
 
 type CommitResponse struct {
@@ -1288,14 +1351,17 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12+\n" +
 	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\"!\n" +
 	"\aRefused\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb9\x02\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xf1\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
 	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\x127\n" +
 	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12@\n" +
 	"\aorigins\x18\x05 \x03(\v2&.keelson.v1.CommitRequest.OriginsEntryR\aorigins\x12\x13\n" +
-	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x1a:\n" +
+	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x126\n" +
+	"\n" +
+	"durability\x18\a \x01(\x0e2\x16.keelson.v1.DurabilityR\n" +
+	"durability\x1a:\n" +
 	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
@@ -1346,7 +1412,12 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
 	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\x123\n" +
 	"\adeletes\x18\x04 \x03(\v2\x19.keelson.v1.PendingDeleteR\adeletes\x12*\n" +
-	"\aexpired\x18\x05 \x03(\v2\x10.keelson.v1.SpanR\aexpired2\xf8\x02\n" +
+	"\aexpired\x18\x05 \x03(\v2\x10.keelson.v1.SpanR\aexpired*\\\n" +
+	"\n" +
+	"Durability\x12\x1a\n" +
+	"\x16DURABILITY_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15DURABILITY_REPLICATED\x10\x01\x12\x17\n" +
+	"\x13DURABILITY_ARCHIVED\x10\x022\xf8\x02\n" +
 	"\x0eCatalogService\x12?\n" +
 	"\x06Commit\x12\x19.keelson.v1.CommitRequest\x1a\x1a.keelson.v1.CommitResponse\x12N\n" +
 	"\vCommitBatch\x12\x1e.keelson.v1.CommitBatchRequest\x1a\x1f.keelson.v1.CommitBatchResponse\x12H\n" +
@@ -1367,77 +1438,80 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
+var file_keelson_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelson_v1_catalog_proto_goTypes = []any{
-	(*File)(nil),                  // 0: keelson.v1.File
-	(*Span)(nil),                  // 1: keelson.v1.Span
-	(*PendingDelete)(nil),         // 2: keelson.v1.PendingDelete
-	(*Striping)(nil),              // 3: keelson.v1.Striping
-	(*Read)(nil),                  // 4: keelson.v1.Read
-	(*Refused)(nil),               // 5: keelson.v1.Refused
-	(*CommitRequest)(nil),         // 6: keelson.v1.CommitRequest
-	(*CommitResponse)(nil),        // 7: keelson.v1.CommitResponse
-	(*CommitBatchRequest)(nil),    // 8: keelson.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),   // 9: keelson.v1.CommitBatchResponse
-	(*CommitResult)(nil),          // 10: keelson.v1.CommitResult
-	(*ListFilesRequest)(nil),      // 11: keelson.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),     // 12: keelson.v1.ListFilesResponse
-	(*ListTablesRequest)(nil),     // 13: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 14: keelson.v1.ListTablesResponse
-	(*WatchRequest)(nil),          // 15: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 16: keelson.v1.WatchResponse
-	nil,                           // 17: keelson.v1.PendingDelete.TagsEntry
-	nil,                           // 18: keelson.v1.CommitRequest.OriginsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(Durability)(0),               // 0: keelson.v1.Durability
+	(*File)(nil),                  // 1: keelson.v1.File
+	(*Span)(nil),                  // 2: keelson.v1.Span
+	(*PendingDelete)(nil),         // 3: keelson.v1.PendingDelete
+	(*Striping)(nil),              // 4: keelson.v1.Striping
+	(*Read)(nil),                  // 5: keelson.v1.Read
+	(*Refused)(nil),               // 6: keelson.v1.Refused
+	(*CommitRequest)(nil),         // 7: keelson.v1.CommitRequest
+	(*CommitResponse)(nil),        // 8: keelson.v1.CommitResponse
+	(*CommitBatchRequest)(nil),    // 9: keelson.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),   // 10: keelson.v1.CommitBatchResponse
+	(*CommitResult)(nil),          // 11: keelson.v1.CommitResult
+	(*ListFilesRequest)(nil),      // 12: keelson.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),     // 13: keelson.v1.ListFilesResponse
+	(*ListTablesRequest)(nil),     // 14: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 15: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 16: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 17: keelson.v1.WatchResponse
+	nil,                           // 18: keelson.v1.PendingDelete.TagsEntry
+	nil,                           // 19: keelson.v1.CommitRequest.OriginsEntry
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	19, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	19, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
-	2,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
-	1,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
-	3,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
-	19, // 5: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	19, // 6: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	19, // 7: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	19, // 8: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	17, // 9: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	3,  // 10: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
-	20, // 11: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	0,  // 12: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	0,  // 13: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	19, // 14: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
-	18, // 15: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
-	6,  // 16: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	10, // 17: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	5,  // 18: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	19, // 19: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	19, // 20: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	20, // 21: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	0,  // 22: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	4,  // 23: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	19, // 24: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	20, // 25: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
-	4,  // 26: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 27: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 28: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	2,  // 29: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	1,  // 30: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	6,  // 31: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	8,  // 32: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	11, // 33: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	13, // 34: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	15, // 35: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	7,  // 36: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	9,  // 37: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	12, // 38: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	14, // 39: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	16, // 40: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	36, // [36:41] is the sub-list for method output_type
-	31, // [31:36] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	20, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	3,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
+	4,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
+	20, // 5: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	20, // 6: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	20, // 7: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	20, // 8: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	18, // 9: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	4,  // 10: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
+	21, // 11: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	1,  // 12: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	1,  // 13: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	20, // 14: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	19, // 15: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	0,  // 16: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
+	7,  // 17: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	11, // 18: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	6,  // 19: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	20, // 20: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	20, // 21: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	21, // 22: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	1,  // 23: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	5,  // 24: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	20, // 25: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	21, // 26: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 27: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	1,  // 28: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	1,  // 29: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	3,  // 30: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 31: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	7,  // 32: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	9,  // 33: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	12, // 34: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	14, // 35: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	16, // 36: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	8,  // 37: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	10, // 38: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	13, // 39: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	15, // 40: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	17, // 41: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	37, // [37:42] is the sub-list for method output_type
+	32, // [32:37] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1452,13 +1526,14 @@ func file_keelson_v1_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_keelson_v1_catalog_proto_goTypes,
 		DependencyIndexes: file_keelson_v1_catalog_proto_depIdxs,
+		EnumInfos:         file_keelson_v1_catalog_proto_enumTypes,
 		MessageInfos:      file_keelson_v1_catalog_proto_msgTypes,
 	}.Build()
 	File_keelson_v1_catalog_proto = out.File

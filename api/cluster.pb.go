@@ -282,11 +282,13 @@ func (x *Report) GetEpochInDoubt() bool {
 
 // Settings say how long the cluster keeps what it could destroy.
 type Settings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DeleteGrace   *durationpb.Duration   `protobuf:"bytes,1,opt,name=delete_grace,json=deleteGrace,proto3" json:"delete_grace,omitempty"`
-	IdHorizon     *durationpb.Duration   `protobuf:"bytes,2,opt,name=id_horizon,json=idHorizon,proto3" json:"id_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DeleteGrace *durationpb.Duration   `protobuf:"bytes,1,opt,name=delete_grace,json=deleteGrace,proto3" json:"delete_grace,omitempty"`
+	IdHorizon   *durationpb.Duration   `protobuf:"bytes,2,opt,name=id_horizon,json=idHorizon,proto3" json:"id_horizon,omitempty"`
+	// Every commit is confirmed only once it is archived.
+	ArchiveCommits bool `protobuf:"varint,3,opt,name=archive_commits,json=archiveCommits,proto3" json:"archive_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -333,6 +335,77 @@ func (x *Settings) GetIdHorizon() *durationpb.Duration {
 	return nil
 }
 
+func (x *Settings) GetArchiveCommits() bool {
+	if x != nil {
+		return x.ArchiveCommits
+	}
+	return false
+}
+
+// Archive is what a writer knows of the copy of the log in the bucket.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index up to which a restore would replay. It is zero until the archive has begun.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The archive has every entry that the writer had applied this long ago.
+	Lag *durationpb.Duration `protobuf:"bytes,2,opt,name=lag,proto3" json:"lag,omitempty"`
+	// Why the writer cannot extend the archive, if it has tried and failed since the archive last grew.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Archive) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Archive) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+func (x *Archive) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // Build is the program that a member runs.
 type Build struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +419,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +431,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +444,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Build) GetVersion() string {
@@ -403,7 +476,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +488,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +501,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Health) GetCpu() float64 {
@@ -478,7 +551,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +563,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +576,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetKind() string {
@@ -537,7 +610,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +622,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +635,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Term) GetTerm() uint64 {
@@ -617,7 +690,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +702,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +715,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetSince() *timestamppb.Timestamp {
@@ -667,7 +740,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +752,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +765,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type GetStatusResponse struct {
@@ -736,6 +809,8 @@ type GetStatusResponse struct {
 	NewestLevel uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	// The cluster's: of each, the longest that a voter was started with. Absent below level 3.
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only a writer reports it, from level 5.
+	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The time that most voters' clocks had reached at applied_index.
 	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The store's last error, while it fails every read or every write that the answering node makes of one kind of object.
@@ -750,7 +825,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +837,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +850,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusResponse) GetName() string {
@@ -939,6 +1014,13 @@ func (x *GetStatusResponse) GetSettings() *Settings {
 	return nil
 }
 
+func (x *GetStatusResponse) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetClusterTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ClusterTime
@@ -978,7 +1060,7 @@ type LostMember struct {
 
 func (x *LostMember) Reset() {
 	*x = LostMember{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1072,7 @@ func (x *LostMember) String() string {
 func (*LostMember) ProtoMessage() {}
 
 func (x *LostMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1085,7 @@ func (x *LostMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostMember.ProtoReflect.Descriptor instead.
 func (*LostMember) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostMember) GetName() string {
@@ -1036,7 +1118,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1130,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1143,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -1081,7 +1163,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1175,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1188,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1136,7 +1218,7 @@ type SetPriorityRequest struct {
 
 func (x *SetPriorityRequest) Reset() {
 	*x = SetPriorityRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1230,7 @@ func (x *SetPriorityRequest) String() string {
 func (*SetPriorityRequest) ProtoMessage() {}
 
 func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1243,7 @@ func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPriorityRequest.ProtoReflect.Descriptor instead.
 func (*SetPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetPriorityRequest) GetId() string {
@@ -1194,7 +1276,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1288,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1301,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1238,7 +1320,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1332,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1345,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -1281,7 +1363,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1375,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1388,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type FinishUpgradeResponse struct {
@@ -1320,7 +1402,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1414,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1427,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1373,7 +1455,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1467,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1480,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1446,11 +1528,16 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12!\n" +
 	"\fledger_fails\x18\f \x01(\bR\vledgerFails\x12\x16\n" +
 	"\x06holdup\x18\r \x01(\tR\x06holdup\x12$\n" +
-	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\"\x82\x01\n" +
+	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\"\xab\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +
-	"id_horizon\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tidHorizon\"D\n" +
+	"id_horizon\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tidHorizon\x12'\n" +
+	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\"f\n" +
+	"\aArchive\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
+	"\x03lag\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"D\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\"n\n" +
@@ -1473,7 +1560,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\b\n" +
+	"\x10GetStatusRequest\"\xd5\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1498,7 +1585,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12!\n" +
 	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevel\x120\n" +
-	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12=\n" +
+	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12-\n" +
+	"\aarchive\x18( \x01(\v2\x13.keelson.v1.ArchiveR\aarchive\x12=\n" +
 	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTime\x12!\n" +
 	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12*\n" +
 	"\x04lost\x18\x19 \x03(\v2\x16.keelson.v1.LostMemberR\x04lost\x12C\n" +
@@ -1548,77 +1636,80 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
 	(*Settings)(nil),                   // 2: keelson.v1.Settings
-	(*Build)(nil),                      // 3: keelson.v1.Build
-	(*Health)(nil),                     // 4: keelson.v1.Health
-	(*Problem)(nil),                    // 5: keelson.v1.Problem
-	(*Term)(nil),                       // 6: keelson.v1.Term
-	(*Gap)(nil),                        // 7: keelson.v1.Gap
-	(*GetStatusRequest)(nil),           // 8: keelson.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 9: keelson.v1.GetStatusResponse
-	(*LostMember)(nil),                 // 10: keelson.v1.LostMember
-	(*TransferLeadershipRequest)(nil),  // 11: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 12: keelson.v1.TransferLeadershipResponse
-	(*SetPriorityRequest)(nil),         // 13: keelson.v1.SetPriorityRequest
-	(*RemoveMemberRequest)(nil),        // 14: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 15: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 16: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 17: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 18: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 19: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 20: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 21: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 22: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 23: keelson.v1.Run
-	(*OrderResponse)(nil),              // 24: keelson.v1.OrderResponse
+	(*Archive)(nil),                    // 3: keelson.v1.Archive
+	(*Build)(nil),                      // 4: keelson.v1.Build
+	(*Health)(nil),                     // 5: keelson.v1.Health
+	(*Problem)(nil),                    // 6: keelson.v1.Problem
+	(*Term)(nil),                       // 7: keelson.v1.Term
+	(*Gap)(nil),                        // 8: keelson.v1.Gap
+	(*GetStatusRequest)(nil),           // 9: keelson.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 10: keelson.v1.GetStatusResponse
+	(*LostMember)(nil),                 // 11: keelson.v1.LostMember
+	(*TransferLeadershipRequest)(nil),  // 12: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 13: keelson.v1.TransferLeadershipResponse
+	(*SetPriorityRequest)(nil),         // 14: keelson.v1.SetPriorityRequest
+	(*RemoveMemberRequest)(nil),        // 15: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 16: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 17: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 18: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 19: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 21: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 22: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 23: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 24: keelson.v1.Run
+	(*OrderResponse)(nil),              // 25: keelson.v1.OrderResponse
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	19, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	19, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
-	4,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
-	3,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
+	20, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	20, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	5,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
+	4,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	19, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	19, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	20, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	20, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
-	7,  // 10: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
-	20, // 11: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	20, // 12: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0,  // 13: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	6,  // 14: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	19, // 15: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	5,  // 16: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	21, // 17: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	22, // 18: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	23, // 19: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	20, // 20: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 21: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	20, // 22: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	10, // 23: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	20, // 24: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	20, // 25: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	0,  // 26: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	8,  // 27: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	11, // 28: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	14, // 29: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	13, // 30: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	16, // 31: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	9,  // 32: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	12, // 33: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	15, // 34: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	24, // 35: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	17, // 36: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	32, // [32:37] is the sub-list for method output_type
-	27, // [27:32] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	20, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	20, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
+	21, // 9: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	21, // 10: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	8,  // 11: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
+	21, // 12: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	21, // 13: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 14: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	7,  // 15: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	20, // 16: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	6,  // 17: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	22, // 18: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	23, // 19: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	24, // 20: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	21, // 21: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 22: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	3,  // 23: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
+	21, // 24: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	11, // 25: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	21, // 26: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	21, // 27: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	0,  // 28: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	9,  // 29: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	12, // 30: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	15, // 31: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	14, // 32: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	17, // 33: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	10, // 34: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	13, // 35: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	16, // 36: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	25, // 37: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	18, // 38: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	34, // [34:39] is the sub-list for method output_type
+	29, // [29:34] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1628,14 +1719,14 @@ func file_keelson_v1_cluster_proto_init() {
 	}
 	file_keelson_v1_maintenance_proto_init()
 	file_keelson_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{}
-	file_keelson_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_keelson_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -520,13 +520,14 @@ func (x *MemberEvent) GetWhat() string {
 	return ""
 }
 
-// Settings are durations in nanoseconds: a writer's own, or the cluster's.
+// Settings are a writer's own, or the cluster's. Durations are in nanoseconds.
 type Settings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Grace         int64                  `protobuf:"varint,2,opt,name=grace,proto3" json:"grace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Horizon        int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Grace          int64                  `protobuf:"varint,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	ArchiveCommits bool                   `protobuf:"varint,3,opt,name=archive_commits,json=archiveCommits,proto3" json:"archive_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -571,6 +572,13 @@ func (x *Settings) GetGrace() int64 {
 		return x.Grace
 	}
 	return 0
+}
+
+func (x *Settings) GetArchiveCommits() bool {
+	if x != nil {
+		return x.ArchiveCommits
+	}
+	return false
 }
 
 // Swap enters a joint configuration. Either id may be zero.
@@ -955,10 +963,11 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x12\n" +
-	"\x04what\x18\x05 \x01(\tR\x04what\":\n" +
+	"\x04what\x18\x05 \x01(\tR\x04what\"c\n" +
 	"\bSettings\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05grace\x18\x02 \x01(\x03R\x05grace\"8\n" +
+	"\x05grace\x18\x02 \x01(\x03R\x05grace\x12'\n" +
+	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +
