@@ -5,6 +5,9 @@
 // newer build decides and writes exactly as the older one does, so the two can run side by side and
 // either can replace the other.
 //
+// A build serves at two levels only: its own, and that of the release before it. Older data is converted once,
+// by "keelson serve --convert" or as a restore loads it.
+//
 // # Gating a change
 //
 // A change needs a gate if an older build would misread its bytes, or would reach another state
@@ -39,8 +42,11 @@ const (
 	// Five archives the log in the bucket, so that a restore is a replay.
 	Five Level = 5
 
-	// Oldest is the lowest level that this build supports.
+	// Oldest is the lowest level whose stored data this build reads.
 	Oldest = One
+	// Served is the lowest level at which it serves. Anything older is converted first, so only package state
+	// knows the rules below it.
+	Served = Four
 	// Newest is the highest, and that of a cluster which this build founds.
 	Newest = Five
 )
@@ -64,3 +70,6 @@ func (l Level) Check() error {
 	}
 	return nil
 }
+
+// NeedsConversion reports whether a level is known, and is too old to serve at.
+func (l Level) NeedsConversion() bool { return l != 0 && l < Served }
