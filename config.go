@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -51,6 +52,15 @@ type Config struct {
 	// longest that any voter was started with.
 	DeleteGrace, IDHorizon time.Duration
 
+	// Cores and Memory, in bytes, are what the whole process may use. The node sizes its work by them, and leaves
+	// room for whatever else the process holds. The defaults are the container's limits, or GOMAXPROCS and GOMEMLIMIT.
+	// With no limit on memory the node uses up to 6 GiB for work, since the machine may not be its own.
+	Cores  int
+	Memory int64
+	// OwnsRuntime lets the node set the process's GOMAXPROCS, GOMEMLIMIT and GOGC, so that consensus always finds
+	// a thread and garbage stays within Memory. Without it, work leaves one of GOMAXPROCS to consensus, if there are over two.
+	OwnsRuntime bool
+
 	// Load reports how busy the database is. At 1 or more a writer counts as sick, and hands the lead
 	// to a healthy one with at most half the load. It is called often and must not block.
 	Load func() float64
@@ -81,6 +91,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("refusing to listen on %s without credentials: listen on 127.0.0.1, or make credentials with `keelson init`", c.Listen)
 	case c.Dir == "":
 		return errors.New("no data directory is given")
+	case c.Cores < 0:
+		return errors.New("the number of cores cannot be negative")
+	case c.Memory != 0 && c.Memory < budget.LeastMemory:
+		return fmt.Errorf("a node needs at least %d MiB of memory, and is given %d bytes", budget.LeastMemory>>20, c.Memory)
 	case c.DeleteGrace < 0 || c.IDHorizon < 0:
 		return errors.New("the delete grace and the id horizon cannot be negative")
 	}
@@ -91,6 +105,19 @@ func (c Config) validate() error {
 	}
 	address := cmp.Or(c.Advertise, c.Listen)
 	return cmp.Or(roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: address}.Validate(), peer.CheckAddress(address))
+}
+
+// newBudget sizes the node's cores and memory.
+func (c Config) newBudget() (*budget.Budget, error) {
+	limits, err := budget.LimitsOf(c.Cores, c.Memory)
+	if err != nil {
+		return nil, err
+	}
+	if c.OwnsRuntime {
+		limits.Own()
+	}
+	c.Logger.Info("limits", "cores", limits.Cores, "memory_mib", limits.Memory>>20, "memory_is_shared", limits.Shared)
+	return budget.New(limits.Config(c.Role)), nil
 }
 
 // member describes the node on a real machine. Its address and network are known only once it listens.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
@@ -31,6 +32,7 @@ import (
 type Node struct {
 	config    Config
 	lines     *logs.Queue
+	budget    *budget.Budget
 	listener  net.Listener
 	store     *bucket.S3
 	files     *hedge.Files
@@ -60,6 +62,9 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, lines: lines, replica: replica.New(), files: hedge.NewFiles(machine.System())}
+	if n.budget, err = config.newBudget(); err != nil {
+		return nil, err
+	}
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
@@ -125,6 +130,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
 	})
 	go n.arrivals.Watch(member)
+	go n.budget.Follow(member, n.countFiles)
 	if n.config.Role == model.Writer {
 		group.Go(func() error {
 			discovery.KeepTryingLedger(member, machine.System(), n.store, n.config.Name, n.replica.Roster)
@@ -140,6 +146,13 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })
 	})
 	return group.Wait()
+}
+
+func (n *Node) countFiles() int {
+	if view := n.replica.View(); view != nil {
+		return view.Catalog().Len()
+	}
+	return 0
 }
 
 // Close releases the address and the data directory of a node that has not been run. After a call

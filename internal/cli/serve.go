@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"os"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/engine"
@@ -23,8 +28,10 @@ type serveCommand struct {
 	Advertise string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
 	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
 	place
-	Credentials   string `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
-	ExpectWriters int    `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
+	Credentials   string   `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
+	ExpectWriters int      `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
+	Cores         int      `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
+	Memory        byteSize `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes."`
 	lifetimes
 	logging
 }
@@ -35,15 +42,28 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 			return err
 		}
 	}
-	limitGarbage()
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon,
+		Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),
 	})
 	if err != nil {
 		return err
 	}
 	return node.Run(ctx, engine.Attach(node))
+}
+
+// byteSize is a flag's number of bytes, as people, Kubernetes and Go write it: 8GiB, 8Gi, 8 GB or 8589934592.
+type byteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler. An empty variable means the default.
+func (s *byteSize) UnmarshalText(text []byte) error {
+	bytes, err := humanize.ParseBytes(cmp.Or(strings.TrimSpace(string(text)), "0"))
+	if err != nil || bytes > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size, such as 8GiB or 512MiB", text)
+	}
+	*s = byteSize(bytes)
+	return nil
 }

@@ -1,24 +1,14 @@
-// Package cores limits how much of the machine the engine keeps busy.
+// Package cores has the ways in which the engine's tasks use the cores that the node hands out.
 package cores
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Pool limits one kind of work to a share of the machine, so that consensus always finds a core.
-type Pool chan struct{}
-
-// Quarter is for work that keeps its core until it is done.
-func Quarter() Pool { return make(Pool, max(2, runtime.GOMAXPROCS(0)/4)) }
-
-// Half is for work that gives up its core every few milliseconds.
-func Half() Pool { return make(Pool, max(2, runtime.GOMAXPROCS(0)/2)) }
-
-// Patience bounds a request's wait for a core. Refusing it then is better than doing the work after
+// Patience bounds a request's wait for a core or for memory. Refusing it then is better than doing the work after
 // its client has given up and sent it again.
 func Patience(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeoutCause(ctx, limit, errNoCore)
@@ -28,35 +18,60 @@ var errNoCore = model.Refuse(model.Overloaded, "this node is too busy to start o
 
 // Turn is one task's use of a core, which it may give up while it waits for something else.
 type Turn struct {
-	Cores Pool
-	Held  bool
+	Cores   model.Cores
+	release func()
 }
 
-// Begin waits for a core, unless ctx ends first.
-func (t *Turn) Begin(ctx context.Context) error {
-	select {
-	case t.Cores <- struct{}{}:
-		t.Held = true
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
+// Begin waits for a core, unless the task holds one or ctx ends first.
+func (t *Turn) Begin(ctx context.Context) (err error) {
+	if t.release == nil {
+		t.release, err = t.Cores.Acquire(ctx)
 	}
+	return err
 }
 
 // End gives up the core, if it is held.
 func (t *Turn) End() {
-	if t.Held {
-		t.Held = false
-		<-t.Cores
+	if t.release != nil {
+		t.release()
+		t.release = nil
 	}
 }
 
 // Do does the work in one turn.
-func Do[T any](ctx context.Context, c Pool, work func() (T, error)) (result T, err error) {
-	t := Turn{Cores: c}
-	if err := t.Begin(ctx); err != nil {
+func Do[T any](ctx context.Context, c model.Cores, work func() (T, error)) (result T, err error) {
+	release, err := c.Acquire(ctx)
+	if err != nil {
 		return result, err
 	}
-	defer t.End()
+	defer release()
 	return work()
+}
+
+// Serial lends a Turn to one goroutine after another. So a task whose steps run on several goroutines holds
+// one core at most, and each step can give it up.
+func Serial(t *Turn) model.Cores { return serial{t, make(chan struct{}, 1)} }
+
+type serial struct {
+	turn *Turn
+	lent chan struct{}
+}
+
+func (serial) Size() int { return 1 }
+
+func (s serial) Acquire(ctx context.Context) (release func(), err error) {
+	select {
+	case s.lent <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	release = func() {
+		s.turn.End()
+		<-s.lent
+	}
+	if err := s.turn.Begin(ctx); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -110,22 +109,6 @@ func (n *Node[I, Q, E]) WriteFlags(t *testing.T, devices int) {
 		fmt.Fprintf(&lines, "flags,device=%d %s 5\n", device, fields)
 	}
 	n.MustWrite(t, lines.String()+"few f=1 1")
-}
-
-// MustWaitForRoom checks, in fake time, that the work waits while the room is taken, and then gives back what it took.
-func MustWaitForRoom(t *testing.T, room *reading.Allowance, work func() error) {
-	taken := int64(0)
-	for room.TryAcquire(1 << 20) {
-		taken += 1 << 20
-	}
-	ended := make(chan error, 1)
-	go func() { ended <- work() }()
-	synctest.Wait()
-	early := len(ended)
-	room.Release(taken)
-	if err := <-ended; early > 0 || err != nil || !room.TryAcquire(taken) {
-		t.Errorf("%d ended with no room, or the room was kept: %v", early, err)
-	}
 }
 
 // WriteTimes writes one file, with a point of each series at each time that is wanted.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,6 +46,8 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Ingest   I
 	Queries  Q
 	Executor E
+
+	Budget *budget.Budget
 
 	Rules    model.Policy
 	Expired  sync.Map // tables that keep nothing
@@ -82,7 +86,8 @@ func New[I Ingest, Q api.QueryServiceHandler, E Executor](
 	ingest func(host.Catalog, host.Uploader) I, queries func(host.Catalog, model.Objects) Q, executor func(host.Catalog) E,
 ) *Node[I, Q, E] {
 	n := &Node[I, Q, E]{
-		Rules: model.Policy{Cutoff: math.MinInt64}, AtLevel: host.ExactLevel,
+		Budget: budget.New(budget.Config{Cores: runtime.GOMAXPROCS(0)}),
+		Rules:  model.Policy{Cutoff: math.MinInt64}, AtLevel: host.ExactLevel,
 		Origins: map[string]string{}, Grains: map[string]time.Duration{}, Objects: map[string][]byte{},
 	}
 	n.Ingest, n.Queries, n.Executor = ingest(n, n), queries(n, n), executor(n)
@@ -133,6 +138,9 @@ func (n *Node[I, Q, E]) DeletesAfter(_ context.Context, index uint64) (map[strin
 	defer n.Mu.Unlock()
 	return map[string][]model.Delete{"m": slices.DeleteFunc(slices.Clone(n.Finished), func(d model.Delete) bool { return d.Index <= index })}, n.Index, nil
 }
+
+// Resources implements host.Catalog.
+func (n *Node[I, Q, E]) Resources() model.Resources { return n.Budget }
 
 // Folder implements host.Catalog.
 func (n *Node[I, Q, E]) Folder() string { return "cluster/" }

@@ -44,11 +44,15 @@ type picker struct {
 	cutoff int64
 	// plain rules out stripes, and slots of over an hour.
 	plain bool
+	// mostBytes, if set, is the most that a merge has the memory to read.
+	mostBytes uint64
 }
+
+func (p picker) mergeBytes() uint64 { return min(cmp.Or(p.mostBytes, mergeBytes), mergeBytes) }
 
 func (p picker) pick() model.Merge {
 	files := slices.DeleteFunc(slices.Clone(p.Files), func(f model.File) bool {
-		return f.Bytes >= mergeBytes/4 || f.Rows >= mergeRows/4 || f.Span.Max < p.cutoff ||
+		return f.Bytes >= p.mergeBytes()/4 || f.Rows >= mergeRows/4 || f.Span.Max < p.cutoff ||
 			f.Shard == model.RollupShard && p.age(f) < revisionPeriod
 	})
 	widths := p.widths()
@@ -134,7 +138,7 @@ func (p picker) among(b block, files []model.File, width time.Duration) model.Me
 	if len(files) == 0 || !p.ripe(files, width) {
 		return model.Merge{}
 	}
-	merge := model.Merge{Inputs: worthMerging(files)}
+	merge := model.Merge{Inputs: p.worthMerging(files)}
 	// A file by itself must be well over the size at which parts are joined again.
 	if largest := slices.MaxFunc(files, bySize); len(merge.Inputs) == 0 && p.StripeTag != "" && b.count > 1 && largest.Bytes >= 4*partBytes {
 		merge.Inputs = []model.File{largest}
@@ -172,11 +176,11 @@ func (p picker) age(file model.File) time.Duration { return p.Now.Sub(file.ID.Ti
 
 // worthMerging returns the first files that fit one merge, less any that dwarf the rest, unless that leaves
 // no two. Otherwise a trickle of late data would rewrite a large file once for each arrival.
-func worthMerging(slot []model.File) []model.File {
+func (p picker) worthMerging(slot []model.File) []model.File {
 	for len(slot) > 1 {
 		var merge []model.File
 		var bytes, rows uint64
-		for ; len(slot) > 0 && len(merge) < mergeFiles && bytes+slot[0].Bytes <= mergeBytes && rows+slot[0].Rows <= mergeRows; slot = slot[1:] {
+		for ; len(slot) > 0 && len(merge) < mergeFiles && bytes+slot[0].Bytes <= p.mergeBytes() && rows+slot[0].Rows <= mergeRows; slot = slot[1:] {
 			merge, bytes, rows = append(merge, slot[0]), bytes+slot[0].Bytes, rows+slot[0].Rows
 		}
 		slices.SortStableFunc(merge, func(a, b model.File) int { return bySize(b, a) })

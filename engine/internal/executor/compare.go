@@ -14,23 +14,17 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// allComparisonsBytes leaves room for small ones beside two that fill their piles.
-	allComparisonsBytes = 2 << 30
-	leastPileBytes      = 16 << 20
-)
-
 // Compare merges the inputs again, but only as far as a digest, and takes the outputs' as they are stored. So
 // an output that kept an overwritten point differs too: a read takes a file to hold each point once.
 func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, outputs []model.File) error {
 	seed := maphash.MakeSeed()
 	merged, stored := &digest{seed: seed}, &digest{seed: seed}
 	r := e.newRewrite(objects, inputs, model.Budget{})
-	release, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
+	held, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer held.Release()
 	if err := r.copyTo(ctx, merged); err != nil {
 		return err
 	}
@@ -43,22 +37,16 @@ func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 	return nil
 }
 
-// reserveComparison goes by the footers, since neither a file's size nor its rows bound what it decodes to. Series
-// that are spelled out take more than those say, so it holds the rewrite's pile to what it has reserved.
-func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []model.File) (release func(), err error) {
-	var decoded float64
+// reserveComparison reads the footers of both sides, and keeps their tails.
+func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []model.File) (model.Reservation, error) {
+	var x extent
 	request := everyRowOf(files)
-	request.Wants = func(int, int) bool { return false }
-	request.Opened = func(footer *parquetfile.Reader) {
-		all, _ := footer.DecodedBytes()
-		decoded += all
-	}
+	request.Wants, request.Opened = func(int, int) bool { return false }, x.include
 	r.reader.Objects = newTails(r.reader.Objects, files)
 	if err := r.reader.Each(ctx, request, nil); err != nil {
 		return nil, err
 	}
-	r.memory = int(min(max(decoded, leastPileBytes), float64(r.memory)))
-	return e.comparing.reserve(ctx, files, int64(rowCopies*r.memory))
+	return r.reserve(ctx, e.resources.Memory(model.CheckMemory), x, bytesOf(files)/2)
 }
 
 func everyRowOf(files []model.File) reading.Request {

@@ -79,9 +79,10 @@ func TestAComparisonWaitsForRoomForWhatItsFilesDecodeTo(t *testing.T) {
 			defer cancel()
 			return n.Executor.Compare(ctx, n, inputs, n.Stored(table, output))
 		}
-		if err := compare("flags"); err != nil || !n.Executor.comparing.TryAcquire(allComparisonsBytes-free) {
+		if err := compare("flags"); err != nil || n.Held(model.CheckMemory) > 0 {
 			t.Fatalf("with room it fails, or keeps it: %v", err)
 		}
+		n.LeaveRoom(model.CheckMemory, free)
 		if ofFlags, ofFew := compare("flags"), compare("few"); !errors.Is(ofFlags, context.DeadlineExceeded) || ofFew != nil {
 			t.Errorf("with little room, a million flags: %v; one point: %v", ofFlags, ofFew)
 		}
@@ -100,13 +101,13 @@ func TestAComparisonOfLongSeriesKeepsToItsReservation(t *testing.T) {
 		n.MustWrite(t, lines.String())
 	}
 	r := n.Executor.newRewrite(n, n.Files, model.Budget{})
-	release, err := n.Executor.reserveComparison(t.Context(), r, n.Files)
+	held, err := n.Executor.reserveComparison(t.Context(), r, n.Files)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer release()
+	defer held.Release()
 	piles := &largestPile{}
-	if err := r.copyTo(t.Context(), piles); err != nil || piles.cells != 40_000+1 || n.Executor.comparing.TryAcquire(allComparisonsBytes-int64(piles.bytes)) {
+	if err := r.copyTo(t.Context(), piles); err != nil || piles.cells != 40_000+1 || held.Bytes() <= int64(piles.bytes) {
 		t.Errorf("a pile of %d bytes was not reserved, or %d points are too few: %v", piles.bytes, piles.cells, err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -42,7 +41,7 @@ func TestReleasedFilesOpenWhole(t *testing.T) {
 func contents(n *fakeNode, span model.Span, only string) (cells []string, err error) {
 	request := reading.Request{Selection: reading.Selection{Span: span}, Files: []*model.File{&n.Files[0]}}
 	request.Field = only
-	err = reading.Reader{Objects: n, Cores: make(cores.Pool, 1)}.Each(context.Background(), request, func(g *reading.Group) error {
+	err = reading.NewReader(n.Budget, model.QueryWork, n, 0).Each(context.Background(), request, func(g *reading.Group) error {
 		for _, c := range g.Columns {
 			for i := range c.Bits {
 				var value any = c.Bits[i]

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -30,26 +29,19 @@ const scanAheadBytes = 32 << 20
 
 // Executor does the engine's part of maintenance.
 type Executor struct {
-	catalog host.Catalog
-	// cores are for rewrites, and summing for rollups.
-	cores, summing cores.Pool
-	rewriteBytes   int64
-	// comparing is the memory of all comparisons, and copying that of the row groups which rewrites hold.
-	comparing, copying *sharedMemory
-	// summed is that of the row groups on the summing cores.
-	summed *reading.Allowance
+	catalog   host.Catalog
+	resources model.Resources
+	// pileBytes is the most that a rewrite decodes before it writes, unless its task says.
+	pileBytes int64
 }
 
 // New returns an executor for the tables of a catalog.
 func New(c host.Catalog) *Executor {
-	return &Executor{
-		catalog: c, cores: cores.Quarter(), summing: cores.Half(), rewriteBytes: rewriteBytes,
-		comparing: newSharedMemory(allComparisonsBytes), copying: newSharedMemory(allGroupsBytes), summed: reading.NewAllowance(summedGroupsBytes),
-	}
+	return &Executor{catalog: c, resources: c.Resources(), pileBytes: mostPileBytes}
 }
 
 func (e *Executor) summingReader(objects model.Objects, ahead int64) reading.Reader {
-	return reading.Reader{Objects: objects, Cores: e.summing, Ahead: ahead, Decoded: e.summed}
+	return reading.NewReader(e.resources, model.RollupWork, objects, ahead)
 }
 
 // Owns implements model.Executor.
@@ -76,6 +68,7 @@ func (e *Executor) pick(p picker) model.Merge {
 		return model.Merge{}
 	}
 	p.cutoff = e.catalog.Policy(p.Files[0].Table).Cutoff
+	p.mostBytes = uint64(e.resources.Memory(model.RewriteMemory).Size() / (2 * storedCopies))
 	return p.pick()
 }
 

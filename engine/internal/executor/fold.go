@@ -27,6 +27,7 @@ const allUsers = math.MaxInt64
 
 // BeginFold implements model.Folder.
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
+	task = e.withMemory(task)
 	task.Inputs = nil
 	f := &fold{executor: e, task: task, users: semaphore.NewWeighted(allUsers)}
 	f.summing.Store(newSumming(tallyConfig(task)))
@@ -73,6 +74,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 		return err
 	}
 	defer f.users.Release(allUsers)
+	task = f.executor.withMemory(task)
 	s, config := f.summing.Load(), tallyConfig(task)
 	if s == nil || s.tally.Span != config.Span || s.tally.Window != config.Window ||
 		!s.tally.Striping.Covers(config.Striping) || !config.Striping.Covers(s.tally.Striping) {

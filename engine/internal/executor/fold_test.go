@@ -12,7 +12,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -31,7 +30,7 @@ func TestAFoldAgreesWithAMapOfPointsWhateverItIsGiven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &folding{twin: twin{newFakeNode(), map[point]float64{}}}
 		w.Rules.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
-		w.Executor.rewriteBytes = rapid.SampledFrom([]int64{200, rewriteBytes}).Draw(t, "row groups")
+		w.Executor.pileBytes = rapid.SampledFrom([]int64{200, mostPileBytes}).Draw(t, "row groups")
 		w.task = model.RollupTask{Table: "raw", Into: "r", Window: 8, Span: model.Span{Min: -8, Max: 7}}
 		w.task.Budget.Memory = rapid.SampledFrom([]int64{0, 0, 0, 16_000}).Draw(t, "memory")
 		w.fold, w.Grains["r"] = w.Executor.BeginFold(w.task), w.task.Window
@@ -184,7 +183,7 @@ func TestARollupThatWaitsForTheBucketHoldsNoCore(t *testing.T) {
 		const roundTrip = 100 * time.Millisecond
 		n := newFakeNode()
 		n.LoadGateways(t)
-		n.Executor.summing = make(cores.Pool, 1)
+		n.LeaveCores(t, 1)
 		began := time.Now()
 		_, err := n.Executor.Rollup(t.Context(), enginetest.Delayed(n, roundTrip), model.RollupTask{Window: time.Minute, Span: model.AllTime(), Inputs: n.Files})
 		if err != nil || time.Since(began) != roundTrip {

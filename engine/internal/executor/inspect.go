@@ -47,7 +47,7 @@ func (e *Executor) Match(ctx context.Context, objects model.Objects, files []mod
 
 // Describe goes by the footer, a packed file's first row group, and a merge's versions.
 func (e *Executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
-	file, reader, err := describeFooter(ctx, objects, key, size)
+	file, reader, err := e.describeFooter(ctx, objects, key, size)
 	if err != nil {
 		return file, err
 	}
@@ -72,12 +72,12 @@ func (*Executor) IsMerge(file model.File) bool { return file.Index != 0 && file.
 // CommitsPromptly tells take-back that a flush is committed within flushTimeout, or never.
 func (*Executor) CommitsPromptly() bool { return true }
 
-func describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
+func (e *Executor) describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
 	id, err := model.KeyID(key)
 	if err != nil {
 		return model.File{}, nil, err
 	}
-	reader, flush, err := openUnlisted(ctx, objects, key, size)
+	reader, flush, err := e.openUnlisted(ctx, objects, key, size)
 	if err != nil {
 		return model.File{}, nil, err
 	}
@@ -93,8 +93,8 @@ func describeFooter(ctx context.Context, objects model.Objects, key string, size
 }
 
 // Confirm goes by the footer alone.
-func (*Executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
-	found, _, err := describeFooter(ctx, objects, file.Key, int64(file.Bytes))
+func (e *Executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
+	found, _, err := e.describeFooter(ctx, objects, file.Key, int64(file.Bytes))
 	switch {
 	case err != nil:
 		return err
@@ -105,15 +105,15 @@ func (*Executor) Confirm(ctx context.Context, objects model.Objects, file model.
 }
 
 // DescribeOrigin finds one in a flush whose writes named it.
-func (*Executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (string, error) {
-	_, flush, err := openUnlisted(ctx, objects, file.Key, int64(file.Bytes))
+func (e *Executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (string, error) {
+	_, flush, err := e.openUnlisted(ctx, objects, file.Key, int64(file.Bytes))
 	return flush.Origin, err
 }
 
 // openUnlisted returns a refusal if the fault is the object's.
-func openUnlisted(ctx context.Context, objects model.Objects, key string, size int64) (reader *parquetfile.Reader, flush parquetfile.Flush, err error) {
+func (e *Executor) openUnlisted(ctx context.Context, objects model.Objects, key string, size int64) (reader *parquetfile.Reader, flush parquetfile.Flush, err error) {
 	var unread error
-	reader, err = reading.OpenUnlisted(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
+	reader, err = reading.OpenUnlisted(ctx, e.resources.Memory(model.FooterMemory), func(ctx context.Context, offset, length int64) (data []byte, err error) {
 		data, unread = objects.GetRange(ctx, key, offset, length)
 		return data, unread
 	}, size)

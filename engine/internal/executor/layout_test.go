@@ -15,7 +15,7 @@ func TestAMergeHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
 	n.WriteSeries(t, 60, 100)
-	n.Executor.rewriteBytes = 20_000 // the rows take over 500,000
+	n.Executor.pileBytes = 20_000 // the rows take over 500,000
 	n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
 	file, err := reading.Open(t.Context(), n, &n.Files[0])
 	if err != nil || file.Rows() != 6000 {
@@ -32,7 +32,7 @@ func TestAMergeHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 func TestNarrowQueryFetchesLittleOfALargeFile(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
-	n.Rules.Window, n.Executor.rewriteBytes = 5000, 1<<20
+	n.Rules.Window, n.Executor.pileBytes = 5000, 1<<20
 	n.WriteSeries(t, 2, 100_000)
 	n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
 	n.Fetched = 0

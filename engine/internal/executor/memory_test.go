@@ -48,7 +48,7 @@ func TestTheFieldsOfOneSeriesAreRolledUpInShares(t *testing.T) {
 	}
 	n.MustRollUp(t, enginetest.Hourly("wind", "hourly", 8<<20))
 	check("hourly")
-	n.Executor.rewriteBytes = 1 << 20
+	n.Executor.pileBytes = 1 << 20
 	n.MustRewrite(t, n.FilesOf("hourly", model.AllTime()))
 	check("hourly")
 	n.MustRollUp(t, enginetest.Hourly("hourly", "top", 8<<20))
@@ -134,7 +134,7 @@ func TestAMergeHoldsLittleOfOneInstant(t *testing.T) {
 		n.MustWrite(t, lines.String())
 	}
 	n.MustWrite(t, "m,s=0 f=0 4\nm,s=0 f=0 6")
-	n.Executor.rewriteBytes = 20_000
+	n.Executor.pileBytes = 20_000
 	n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
 	n.EachGroup(t, "m", func(rows *points.Vectors) {
 		if len(rows.Times) > 80 {
@@ -181,9 +181,10 @@ func TestARewriteWaitsForRoomForItsLargestRowGroup(t *testing.T) {
 			_, err := n.Executor.Rewrite(ctx, n, n.FilesOf(table, model.AllTime()))
 			return err
 		}
-		if err := rewrite("flags"); err != nil || !n.Executor.copying.TryAcquire(allGroupsBytes-1<<20) {
+		if err := rewrite("flags"); err != nil || n.Held(model.RewriteMemory) > 0 {
 			t.Fatalf("with room it fails, or keeps it: %v", err)
 		}
+		n.LeaveRoom(model.RewriteMemory, 1<<20)
 		if ofFlags, ofFew := rewrite("flags"), rewrite("few"); !errors.Is(ofFlags, context.DeadlineExceeded) || ofFew != nil {
 			t.Errorf("with little room, 200,000 flags: %v; one point: %v", ofFlags, ofFew)
 		}
@@ -197,7 +198,7 @@ func TestARollupWaitsForRoomToDecodeARowGroup(t *testing.T) {
 		n.WriteLongSeries(t, func(int) int { return 1 })
 		task := enginetest.Hourly("m", "hourly", 0)
 		task.Inputs = n.FilesOf("m", model.AllTime())
-		enginetest.MustWaitForRoom(t, n.Executor.summed, func() error {
+		n.MustWaitForRoom(t, model.RowGroupMemory, func() error {
 			_, err := n.Executor.Rollup(t.Context(), n, task)
 			return err
 		})

@@ -53,7 +53,7 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 		w.Rules.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
 		w.Rules.StripeTag = rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "stripe tag")
 		// With little memory, every merge settles and narrows its passes.
-		w.Executor.rewriteBytes = rapid.SampledFrom([]int64{200, 1500, rewriteBytes}).Draw(t, "memory")
+		w.Executor.pileBytes = rapid.SampledFrom([]int64{200, 1500, mostPileBytes}).Draw(t, "memory")
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "expire": w.expire,
 			"rewrite": w.rewrite, "roll up": w.rollUp, "": w.check,

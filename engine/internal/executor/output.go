@@ -34,7 +34,7 @@ func (o *output) writeGroup(ctx context.Context, rows *points.Vectors) error {
 	if err := o.file.Write(rows); err != nil {
 		return err
 	}
-	if err := o.spill(); err != nil || o.turn.Held {
+	if err := o.spill(); err != nil {
 		return err
 	}
 	return o.turn.Begin(ctx)

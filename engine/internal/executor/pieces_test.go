@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -42,7 +41,7 @@ func TestARowGroupOfTooMuchTextIsDecodedInPieces(t *testing.T) {
 		n.Files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.Span{Max: deleted - 1}}}
 		check := func(when string) {
 			notes, request := 0, reading.Request{Selection: reading.Selection{Span: model.AllTime()}, Files: []*model.File{&n.Files[0]}}
-			err := reading.Reader{Objects: n, Cores: make(cores.Pool, 1)}.Each(t.Context(), request, func(g *reading.Group) error {
+			err := reading.NewReader(n.Budget, model.QueryWork, n, 0).Each(t.Context(), request, func(g *reading.Group) error {
 				for _, c := range g.Columns {
 					if held := len(strings.Join(c.Texts, "")); held > 32<<20 {
 						return fmt.Errorf("%d MiB are held", held>>20)
@@ -63,7 +62,7 @@ func TestARowGroupOfTooMuchTextIsDecodedInPieces(t *testing.T) {
 		}
 		check("as it was merged")
 		n.MustWrite(t, fmt.Sprint("m kw=5i ", corrected))
-		n.Executor.rewriteBytes = 16 << 20
+		n.Executor.pileBytes = 16 << 20
 		n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
 		check("merged again")
 		if total := n.Total(t, "m", "kw"); total.Count != rows-deleted || total.Sum != rows-deleted+4 {

@@ -15,15 +15,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// rewriteBytes is how much a rewrite decodes before it writes, unless its task says.
-	rewriteBytes = 256 << 20
-	// A row group is decoded whole, whatever the task says. So rewrites share allGroupsBytes for those.
-	allGroupsBytes = 1 << 30
-	// rowCopies are made: as they decode, in the pile, and sorted.
-	rowCopies = 3
-)
-
 // Rewrite is StreamRewrite into memory.
 func (e *Executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
 	var sink model.Outputs
@@ -47,32 +38,38 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if err != nil {
 		return account, err
 	}
-	if !schema.Packed() {
-		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
-	}
 	if r.reader.Objects, err = fetchIfSmall(ctx, r.reader.Objects, task.Inputs); err != nil {
 		return account, err
 	}
-	release, err := e.copying.reserve(ctx, task.Inputs, int64(min(rowCopies*found.largestGroup, allGroupsBytes)))
+	held, err := r.reserve(ctx, e.resources.Memory(model.RewriteMemory), found.extent, storedCopies*bytesOf(task.Inputs))
 	if err != nil {
 		return account, err
 	}
-	defer release()
+	defer held.Release()
+	if !schema.Packed() {
+		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
+	}
 	parts := newParts(task, schema, &r.turn, sink)
-	defer r.turn.End()
 	if err := r.copyTo(ctx, parts); err != nil {
 		return account, err
 	}
 	if account.Merged = r.merged; task.StripeTag == "" {
 		account.StripeTag = parts.tag
 	}
+	if err := r.turn.Begin(ctx); err != nil {
+		return account, err
+	}
+	defer r.turn.End()
 	return account, parts.finish()
 }
 
 func (e *Executor) newRewrite(objects model.Objects, inputs []model.File, budget model.Budget) *rewrite {
-	r := &rewrite{memory: int(cmp.Or(budget.Memory, e.rewriteBytes)), turn: cores.Turn{Cores: e.cores}}
-	// The reader has a core of its own. With the shared ones, it would hold them all while one group is written.
-	r.reader = reading.Reader{Objects: newTails(objects, inputs), Cores: make(cores.Pool, 1), Ahead: int64(r.memory / 2)}
+	r := &rewrite{memory: int(cmp.Or(budget.Memory, e.pileBytes)), turn: cores.Turn{Cores: e.resources.Cores(model.RewriteWork)}}
+	r.mostMemory = max(r.memory, mostPileBytes)
+	// A visit may wait for the bucket, so its row group is part of the rewrite's own memory.
+	r.reader = reading.Reader{
+		Objects: newTails(objects, inputs), Cores: cores.Serial(&r.turn), Ahead: min(int64(r.memory/2), leastPileBytes), Footers: e.resources.Memory(model.FooterMemory),
+	}
 	for i := range inputs {
 		r.files = append(r.files, &inputs[i])
 	}
@@ -103,10 +100,11 @@ const rowBytes = 8
 type rewrite struct {
 	reader reading.Reader
 	// files are in order of their first time.
-	files            []*model.File
-	memory, expected int
-	turn             cores.Turn
-	to               destination
+	files []*model.File
+	// memory is the size of its pile, and mostMemory that of one which cannot be divided.
+	memory, mostMemory, expected int
+	turn                         cores.Turn
+	to                           destination
 	// passes holds what is left to read, with the next at the end.
 	passes []pass
 	pile   *points.Pile
@@ -155,6 +153,7 @@ func (r *rewrite) makePass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer r.turn.End()
 	return r.write(ctx, model.AllTime())
 }
 
@@ -266,7 +265,7 @@ func (r *rewrite) narrow(p pass) error {
 		r.passes = append(r.passes, within(last+1, p.span.Max), within(p.span.Min, last))
 	case !r.pile.OneSeries():
 		r.passes = append(r.passes, pass{p.span, p.splits + 1, p.bits}, pass{p.span, p.splits + 1, p.bits | 1<<p.splits})
-	case size <= max(r.memory, rewriteBytes)*3/2:
+	case size <= r.mostMemory*3/2:
 		return nil
 	default:
 		return fmt.Errorf("the files cannot be merged: one series has over %d MiB of points at %s", size>>20, points.FormatTime(first))
@@ -274,12 +273,11 @@ func (r *rewrite) narrow(p pass) error {
 	return errNarrowed
 }
 
-// write empties the pile.
+// write empties the pile. It returns with the core, unless it fails.
 func (r *rewrite) write(ctx context.Context, within model.Span) error {
 	if err := r.turn.Begin(ctx); err != nil {
 		return err
 	}
-	defer r.turn.End()
 	sorted := r.pile.Sort(r.to.orderOf(r.pile, within))
 	r.pile, r.merged = r.newPile(), r.merged+uint64(sorted.Merged)
 	return r.to.write(ctx, sorted)

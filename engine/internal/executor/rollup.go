@@ -12,15 +12,11 @@ import (
 )
 
 const (
-	// rollupBytes is the memory for the sums of a task that names none. Two million series take half of it.
-	rollupBytes = 512 << 20
 	// A task with less than ampleBytes asks for more, rather than read its inputs many times. Its memory
 	// follows their stored size, which says little of how many points overlap.
 	ampleBytes = 64 << 20
 	// A rollup reads ahead by half as much as its sums may take, within these bounds.
 	leastAhead, mostAhead = 8 << 20, 128 << 20
-	// summedGroupsBytes is for the row groups that all rollups are decoding, however many cores there are.
-	summedGroupsBytes = 1 << 30
 )
 
 // Rollup is StreamRollup into memory.
@@ -33,6 +29,13 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	task = e.withMemory(task)
+	ahead := min(e.readerFor(objects, task).Ahead, int64(bytesOf(task.Inputs)))
+	held, err := e.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory+ahead)
+	if err != nil {
+		return err
+	}
+	defer held.Release()
 	return e.BeginFold(task).Finish(ctx, objects, task, sink)
 }
 
@@ -62,8 +65,14 @@ func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, ta
 	return out.finish()
 }
 
+// withMemory gives a task that names no memory as much as one should plan to use, less what it reads ahead.
+func (e *Executor) withMemory(task model.RollupTask) model.RollupTask {
+	task.Budget.Memory = cmp.Or(task.Budget.Memory, e.resources.Memory(model.RollupMemory).Size()*2/3)
+	return task
+}
+
 func tallyConfig(task model.RollupTask) tally.Config {
-	memory := cmp.Or(task.Budget.Memory, rollupBytes)
+	memory := task.Budget.Memory
 	return tally.Config{
 		Selection: reading.Selection{Span: task.Span, Striping: model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}},
 		Window:    task.Window, Memory: memory, Provisional: task.Budget.Splittable && memory < ampleBytes,

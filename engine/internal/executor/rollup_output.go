@@ -112,12 +112,13 @@ func (o *rollupOutput) shareOut(result *tally.Result) [][]uint32 {
 // writePart encodes a row group on each core at a time.
 func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tally.Result, slots []uint32) error {
 	rows := max(1, int(o.groupCells*uint64(len(result.Slots))/result.Cells))
-	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), cap(o.executor.summing)) {
+	summing := o.executor.resources.Cores(model.RollupWork)
+	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), summing.Size()) {
 		var encodings errgroup.Group
 		groups := make([][]parquetfile.Encoded, len(wave))
 		for i, slots := range wave {
 			encodings.Go(func() (err error) {
-				groups[i], err = cores.Do(ctx, o.executor.summing, func() ([]parquetfile.Encoded, error) { return encodeSlots(part.file, result, slots) })
+				groups[i], err = cores.Do(ctx, summing, func() ([]parquetfile.Encoded, error) { return encodeSlots(part.file, result, slots) })
 				return err
 			})
 		}

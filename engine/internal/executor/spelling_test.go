@@ -65,7 +65,7 @@ func TestLongSeriesInAFileOfManyTagsAreNotDecodedWhole(t *testing.T) {
 	n := newFakeNode()
 	n.WriteLongSeries(t, func(i int) int { return i })
 	writeOtherTags(t, n, 1e6)
-	n.Executor.rewriteBytes = 100 << 10 // The long series get a row group to themselves.
+	n.Executor.pileBytes = 100 << 10 // The long series get a row group to themselves.
 	n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
 	n.EachGroup(t, "m", func(rows *points.Vectors) {
 		if bytes := tagBytes(rows); bytes > 1<<20 {
@@ -81,7 +81,7 @@ func TestAMergeThatTurnsToWholeSeriesKeepsTheLastValueOfEachPoint(t *testing.T) 
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		n, last := newFakeNode(), map[string]int{}
-		n.Executor.rewriteBytes = rapid.Int64Range(1500, 8000).Draw(t, "memory")
+		n.Executor.pileBytes = rapid.Int64Range(1500, 8000).Draw(t, "memory")
 		for write := range rapid.IntRange(2, 6).Draw(t, "writes") {
 			var lines string
 			first := rapid.IntRange(0, 20).Draw(t, "first")

@@ -17,8 +17,7 @@ type survey struct {
 	schema      parquetfile.Schema
 	rows, cells uint64
 	account     model.Rewritten
-	// largestGroup is in bytes, as it decodes.
-	largestGroup float64
+	extent      extent
 }
 
 // surveyOf reads the footers, and the tags and times of the files in which something may be hidden.
@@ -35,8 +34,7 @@ func surveyOf(ctx context.Context, reader reading.Reader, files []model.File) (s
 	request.Opened = func(file *parquetfile.Reader) {
 		s.schema.Grow(func() { s.schema.Include(file) })
 		s.rows, s.cells = s.rows+file.Rows(), s.cells+file.Cells()
-		_, largest := file.DecodedBytes()
-		s.largestGroup = max(s.largestGroup, largest)
+		s.extent.include(file)
 	}
 	err := reader.Each(ctx, request, func(g *reading.Group) error {
 		s.countHidden(g, &files[g.File], hiders[g.File])

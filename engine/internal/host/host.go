@@ -36,6 +36,7 @@ type Catalog interface {
 	Now() time.Time
 	Wall() (time.Time, bool)
 	Folder() string
+	Resources() model.Resources
 }
 
 // Uploader adds data files to the bucket.

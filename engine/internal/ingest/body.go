@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,6 +20,8 @@ const (
 	maxBodyBytes = 32 << 20
 	// requestBytes is what a request is charged beyond its body, which bounds their number too.
 	requestBytes = 8 << 10
+	// memoryPerByte is for the text in a buffer that doubles, its points, and their sorted copy.
+	memoryPerByte = 4
 )
 
 var (
@@ -27,21 +29,12 @@ var (
 	errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
 )
 
-// charge is what one request holds of a writer's buffer.
-type charge struct {
-	budget *semaphore.Weighted
-	bytes  int64
-}
-
-func (c *charge) add(bytes int64) error {
-	if !c.budget.TryAcquire(bytes) {
+func charge(held model.Reservation, bytes int64) error {
+	if !held.Grow(bytes) {
 		return errBufferFull
 	}
-	c.bytes += bytes
 	return nil
 }
-
-func (c *charge) release() { c.budget.Release(c.bytes) }
 
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -55,62 +48,60 @@ func recycle(text *bytes.Buffer) {
 	}
 }
 
-// readBody decompresses a request into text, and charges for it as it arrives.
-func readBody(r *http.Request, text *bytes.Buffer, held *charge) (err error) {
+// readBody reads a request's text, and charges for it as it arrives. It decompresses only once the whole body is there
+// and the turn has begun. So a slow client holds no core, and a write that is refused for want of one has cost little.
+func readBody(r *http.Request, text *bytes.Buffer, held model.Reservation, turn *cores.Turn) error {
 	if r.ContentLength > maxBodyBytes {
 		return errTooLarge
 	}
-	if err := held.add(requestBytes); err != nil {
+	if err := charge(held, requestBytes); err != nil {
 		return err
 	}
-	sent := &sentBody{Reader: http.MaxBytesReader(nil, r.Body, maxBodyBytes)}
-	var body io.Reader = sent
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
+		return receive(r, chargedWriter{text, held})
 	case "gzip":
-		body, err = gzip.NewReader(body)
 	default:
 		return model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
 	}
+	var zipped bytes.Buffer
+	if err := receive(r, chargedWriter{&zipped, held}); err != nil {
+		return err
+	}
+	if err := awaitCore(r.Context(), turn); err != nil {
+		return err
+	}
+	plain, err := gzip.NewReader(&zipped)
 	if err == nil {
-		_, err = io.Copy(chargedWriter{text, held}, body)
+		_, err = io.Copy(chargedWriter{text, held}, plain)
 	}
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return errTooLarge
-	}
-	if sent.broken != nil { // no fault of the lines, so the client is to send them again
-		return fmt.Errorf("nothing was written: the body did not arrive whole within %v: %w", bodyTimeout, sent.broken)
-	}
-	if err == nil || errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) {
+	if err == nil || overLimit(err) {
 		return err
 	}
 	return model.Refuse(model.Invalid, "reading the body: %v", err)
 }
 
-// sentBody tells a failure of the connection from one of the gzip that it carries.
-type sentBody struct {
-	io.Reader
-	broken error
+// receive takes a broken connection for no fault of the lines, so that the client sends them again.
+func receive(r *http.Request, to chargedWriter) error {
+	_, err := io.Copy(to, r.Body)
+	if err == nil || overLimit(err) {
+		return err
+	}
+	return fmt.Errorf("nothing was written: the body did not arrive whole within %v: %w", bodyTimeout, err)
 }
 
-func (b *sentBody) Read(p []byte) (int, error) {
-	n, err := b.Reader.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
-		b.broken = err
-	}
-	return n, err
-}
+func overLimit(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) }
 
 type chargedWriter struct {
 	text *bytes.Buffer
-	held *charge
+	held model.Reservation
 }
 
 func (w chargedWriter) Write(p []byte) (int, error) {
 	if w.text.Len()+len(p) > maxBodyBytes {
 		return 0, errTooLarge
 	}
-	if err := w.held.add(int64(len(p))); err != nil {
+	if err := charge(w.held, int64(len(p))*memoryPerByte); err != nil {
 		return 0, err
 	}
 	return w.text.Write(p)

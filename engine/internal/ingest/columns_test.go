@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -22,24 +20,24 @@ func TestAWriteIsChargedForItsColumns(t *testing.T) {
 	}
 	const needs = 20*3 - freeColumns
 	for _, room := range []int64{needs - 1, needs} {
-		n.Ingest.columns = semaphore.NewWeighted(room)
+		release := n.LeaveRoom(model.IngestMemory, requestBytes+int64(wide.Len())*memoryPerByte+room*columnBytes)
 		if code := n.Post(wide.String()).Code; code != map[bool]int{false: http.StatusTooManyRequests, true: http.StatusNoContent}[room == needs] {
 			t.Errorf("with room for %d columns: %d", room, code)
 		}
 		if saved := len(n.Files) > 0; saved != (room == needs) {
 			t.Errorf("with room for %d columns, %d files were saved", room, len(n.Files))
 		}
-		if !n.Ingest.columns.TryAcquire(room) {
+		if release(); n.Held(model.IngestMemory) > 0 {
 			t.Fatal("the columns were not given back")
 		}
-		if room == needs {
-			n.MustWrite(t, "m,t=a f=1 1") // A narrow write needs no room.
-		}
 	}
+	const narrow = "m,t=a f=1 1"
+	n.LeaveRoom(model.IngestMemory, requestBytes+int64(len(narrow))*memoryPerByte)
+	n.MustWrite(t, narrow) // It needs no room for its columns.
 }
 
 func TestAWriteThatCouldNeverHaveRoomIsToBeSplit(t *testing.T) {
-	c := columnCharge{held: charge{budget: semaphore.NewWeighted(bufferColumns)}}
+	c := columnCharge{held: newFakeNode().Ingest.memory.Empty()}
 	if err := c.widen(requestColumns); err != nil {
 		t.Fatal(err)
 	}

@@ -33,13 +33,12 @@ const (
 type flusher struct {
 	catalog host.Catalog
 	objects host.Uploader
-	cores   cores.Pool
 	rounds  rounds
 	turns   uploadTurns
 }
 
-func newFlusher(c host.Catalog, objects host.Uploader, cores cores.Pool) *flusher {
-	return &flusher{catalog: c, objects: objects, cores: cores, turns: make(uploadTurns, keelson.UploadsAtOnce())}
+func newFlusher(c host.Catalog, objects host.Uploader) *flusher {
+	return &flusher{catalog: c, objects: objects, turns: make(uploadTurns, keelson.UploadsAtOnce())}
 }
 
 var (
@@ -139,7 +138,7 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 }
 
 func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
-	objects, err := cores.Do(ctx, f.cores, func() ([]tableObject, error) {
+	objects, err := cores.Do(ctx, f.catalog.Resources().Cores(model.FlushWork), func() ([]tableObject, error) {
 		return encode(ctx, tables, version, origins, f.rounds.files(), f.catalog.Policy)
 	})
 	if err != nil {

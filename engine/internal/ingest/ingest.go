@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -20,29 +18,27 @@ import (
 )
 
 const (
-	// bufferBytes bounds the line protocol that a writer has taken and not yet answered.
-	bufferBytes = 128 << 20
 	// bodyTimeout keeps a stalled client from holding on to the buffer.
-	bodyTimeout   = time.Minute
-	writePatience = time.Second
+	bodyTimeout = time.Minute
+	// writePatience bounds the wait for a core, so that a write which gets none is refused within a second.
+	writePatience = 700 * time.Millisecond
 )
 
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
 // the good lines of one are saved, together, before the others are named.
 type Service struct {
 	catalog host.Catalog
-	buffer  *semaphore.Weighted
-	columns *semaphore.Weighted
-	cores   cores.Pool
+	memory  model.Memory
+	cores   model.Cores
 	queue   *flushQueue
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
 func New(c host.Catalog, objects host.Uploader) *Service {
-	cores := cores.Quarter()
+	resources := c.Resources()
 	return &Service{
-		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores,
-		queue: newFlushQueue(newFlusher(c, objects, cores).flush),
+		catalog: c, memory: resources.Memory(model.IngestMemory), cores: resources.Cores(model.IngestWork),
+		queue: newFlushQueue(newFlusher(c, objects).flush),
 	}
 }
 
@@ -79,27 +75,28 @@ func (in *Service) write(r *http.Request, o options) error {
 	if in.catalog.Policy("").Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
 	}
-	held := charge{budget: in.buffer}
-	defer held.release()
+	held, turn := in.memory.Empty(), &cores.Turn{Cores: in.cores}
+	defer held.Release()
+	defer turn.End()
 	text := bodyBuffers.Get().(*bytes.Buffer)
 	defer recycle(text)
-	if err := readBody(r, text, &held); err != nil {
+	if err := readBody(r, text, held, turn); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), bytes: int(held.bytes), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
-	return in.saveLines(w, text.Bytes(), o)
+	w := write{client: r.Context(), bytes: requestBytes + text.Len(), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
+	return in.saveLines(w, turn, text.Bytes(), o)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
-func (in *Service) saveLines(w write, text []byte, o options) error {
+func (in *Service) saveLines(w write, turn *cores.Turn, text []byte, o options) error {
 	parser, read := points.Parser{Precision: o.precision}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
-	columns := &columnCharge{held: charge{budget: in.columns}}
+	columns := &columnCharge{held: in.memory.Empty()}
 	defer columns.reset()
 	var refusal error
 	for tried, current := -1, false; ; {
-		batch, err := in.parseStamped(w.client, &parser, columns, text, read)
+		batch, err := in.parseStamped(w.client, turn, &parser, columns, text, read)
 		if err != nil {
 			return err
 		}
@@ -143,26 +140,33 @@ func (in *Service) catchUp(client context.Context) error {
 }
 
 // parseStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
-func (in *Service) parseStamped(client context.Context, parser *points.Parser, columns *columnCharge, text []byte, read time.Time) (points.Batch, error) {
+func (in *Service) parseStamped(client context.Context, turn *cores.Turn, parser *points.Parser, columns *columnCharge, text []byte, read time.Time) (points.Batch, error) {
 	var known bool
 	parser.Now, known = stampOf(in.catalog, read)
-	batch, err := in.parse(client, parser, columns, text)
+	batch, err := parse(client, turn, parser, columns, text)
 	if err != nil || !batch.Untimed || known {
 		return batch, err
 	}
 	if parser.Now, err = awaitStamp(client, in.catalog, read); err != nil {
 		return batch, err
 	}
-	return in.parse(client, parser, columns, text)
+	return parse(client, turn, parser, columns, text)
 }
 
-func (in *Service) parse(client context.Context, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {
+// parse ends the turn.
+func parse(client context.Context, turn *cores.Turn, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {
+	if err := awaitCore(client, turn); err != nil {
+		return points.Batch{}, err
+	}
+	defer turn.End()
+	columns.reset() // An earlier batch is given up.
+	parser.Widened = columns.widen
+	batch := parser.Parse(text)
+	return batch, batch.Err
+}
+
+func awaitCore(client context.Context, turn *cores.Turn) error {
 	waiting, cancel := cores.Patience(client, writePatience)
 	defer cancel()
-	return cores.Do(waiting, in.cores, func() (points.Batch, error) {
-		columns.reset() // An earlier batch is given up.
-		parser.Widened = columns.widen
-		batch := parser.Parse(text)
-		return batch, batch.Err
-	})
+	return turn.Begin(waiting)
 }

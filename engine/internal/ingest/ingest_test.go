@@ -18,7 +18,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -251,7 +250,7 @@ func TestRequests(t *testing.T) {
 		if saved := n.Total(t, "m", "f").Time.AsTime().UnixNano(); reply.Code != c.status || saved != int64(c.saved) {
 			t.Errorf("%s: %d %s, saved at %d", name, reply.Code, reply.Body, saved)
 		}
-		if !n.Ingest.buffer.TryAcquire(bufferBytes) {
+		if n.Held(model.IngestMemory) > 0 {
 			t.Errorf("%s: the buffer was not given back", name)
 		}
 	}
@@ -283,8 +282,8 @@ func TestOverloadIsShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sick, full, busy := newFakeNode(), newFakeNode(), newFakeNode()
 		sick.Shedding = true
-		full.Ingest.buffer.TryAcquire(bufferBytes - requestBytes - 3)
-		busy.Ingest.cores = make(cores.Pool)
+		full.LeaveRoom(model.IngestMemory, requestBytes+3)
+		busy.LeaveCores(t, 0)
 		for _, n := range []*fakeNode{sick, full, busy} {
 			reply := n.Post("m f=1 1")
 			if reply.Code != http.StatusTooManyRequests || reply.Header().Get("Retry-After") != "1" || len(n.Objects) > 0 {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,7 +36,7 @@ func TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused(t *testing.T) {
 				n.OnUpload = func(store func()) error { store(); return errLost }
 			}
 			writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
-			newFlusher(n, &firstMarkLost{Uploader: n}, make(cores.Pool, 1)).flush(writes)
+			newFlusher(n, &firstMarkLost{Uploader: n}).flush(writes)
 			for _, w := range writes {
 				f := version2.failureOf(<-w.done)
 				if f.status != http.StatusServiceUnavailable || !strings.Contains(f.message, "may or may not") || strings.Contains(f.message, "nothing was written") {

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 )
 
@@ -40,7 +39,7 @@ func (s fewSlots) Upload(ctx context.Context, key string, body []byte) error {
 
 func withFewUploads(t *testing.T) *fakeNode {
 	n := newFakeNode()
-	f := newFlusher(n, fewSlots{n, make(chan struct{}, fewUploads)}, cores.Quarter())
+	f := newFlusher(n, fewSlots{n, make(chan struct{}, fewUploads)})
 	f.turns = make(uploadTurns, fewUploads)
 	n.Ingest.queue = newFlushQueue(f.flush)
 	n.MustWrite(t, "first f=1")

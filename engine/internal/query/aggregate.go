@@ -77,8 +77,8 @@ type answerRow struct {
 	next *answerRow
 }
 
-func newAggregate(s shape, r *room) *aggregate {
-	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}, answerSize: answerSize{room: r}}
+func newAggregate(s shape, held model.Reservation) *aggregate {
+	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}, answerSize: answerSize{held: held}}
 }
 
 // Add implements tally.Totals.

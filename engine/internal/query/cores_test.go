@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 )
 
@@ -39,7 +38,7 @@ func TestQueriesThatWaitForTheBucketHoldNoCore(t *testing.T) {
 		n := newFakeNode()
 		n.LoadGateways(t)
 		n.Queries = New(n, enginetest.Delayed(n, roundTrip))
-		n.Queries.cores = make(cores.Pool, 1)
+		n.LeaveCores(t, 1)
 		began := time.Now()
 		var all sync.WaitGroup
 		for range 100 {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
@@ -40,7 +41,7 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 			}
 		})
 		n.Queries = New(n, slow)
-		n.Queries.cache = reading.NewCache(slow, 0)
+		n.Queries.cache = reading.NewCache(slow, budget.New(budget.Config{Heap: 1}))
 		ctx, cancel := context.WithTimeout(t.Context(), deadline)
 		defer cancel()
 		var all sync.WaitGroup

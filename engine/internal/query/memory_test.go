@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -48,14 +46,15 @@ func TestALongAnswerNeedsRoom(t *testing.T) {
 			_, ofNames := n.Queries.ListTagValues(t.Context(), connect.NewRequest(&api.ListTagValuesRequest{Table: "fleet", Tag: "turbine"}))
 			return ofRows, ofNames
 		}
-		if err := errors.Join(ask()); err != nil || !n.Queries.memory.TryAcquire(allQueriesBytes) {
+		if err := errors.Join(ask()); err != nil || n.Held(model.QueryMemory) > 0 {
 			t.Fatalf("with room they fail, or keep it: %v", err)
 		}
-		n.Queries.memory = semaphore.NewWeighted(memory)
+		release := n.LeaveRoom(model.QueryMemory, memory)
 		if ofRows, ofNames := ask(); connect.CodeOf(ofRows) != connect.CodeResourceExhausted || connect.CodeOf(ofNames) != connect.CodeResourceExhausted {
 			t.Errorf("with no room: %v, and %v", ofRows, ofNames)
 		}
-		if n.Total(t, "wind", "kw").Count != rows || !n.Queries.memory.TryAcquire(memory) {
+		count := n.Total(t, "wind", "kw").Count
+		if release(); count != rows || n.Held(model.QueryMemory) > 0 {
 			t.Error("a short answer is wrong, or room was kept")
 		}
 	})
@@ -81,7 +80,7 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 		for _, file := range listed {
 			stored += int64(file.Bytes)
 		}
-		n.Queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + stored)
+		n.LeaveRoom(model.QueryMemory, smallQueryBytes*5/4+stored)
 		if _, err := n.Query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("with room for all but its files: %v", err)
 		}
@@ -126,7 +125,7 @@ func TestAQueryWaitsForRoomToDecodeARowGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
 		n.WriteLongSeries(t, func(int) int { return 1 })
-		enginetest.MustWaitForRoom(t, n.Queries.decoded, func() error {
+		n.MustWaitForRoom(t, model.RowGroupMemory, func() error {
 			_, err := n.Query(&api.QueryRequest{Table: "m", Field: "f"})
 			return err
 		})
@@ -144,7 +143,7 @@ func TestAQueryNeedsRoomForWhatItsFilesHide(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			n := newFakeNode()
 			n.WriteSeconds(t, 1)
-			n.Queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + int64(n.Files[0].Bytes) + 2*listedFileBytes)
+			n.LeaveRoom(model.QueryMemory, smallQueryBytes*5/4+int64(n.Files[0].Bytes)+2*listedFileBytes)
 			n.Total(t, "wind", "kw")
 			for i := range int64(100) {
 				hide(&n.Files[0], model.Span{Min: 2*i - 1000, Max: 2*i - 1000})

@@ -23,7 +23,7 @@ func (s *Service) ListFields(ctx context.Context, request *connect.Request[api.L
 	q.NoTexts = true
 	var fields, tags nameSet
 	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
-		size := namesSize{answerSize: answerSize{room: l.room}}
+		size := namesSize{answerSize: answerSize{held: l.held}}
 		fields, tags = nameSet{}, nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
 			eachField(g, size.adding(fields))
@@ -49,7 +49,7 @@ func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[ap
 	q.NoCells = true
 	var values nameSet
 	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
-		size := namesSize{answerSize: answerSize{room: l.room}}
+		size := namesSize{answerSize: answerSize{held: l.held}}
 		values = nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
 			if tag, present := g.Tag(request.Msg.Tag); present {

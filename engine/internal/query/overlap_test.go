@@ -24,7 +24,7 @@ func TestARepeatedBackfillIsCountedWithMoreMemoryAndNotInManyPasses(t *testing.T
 
 	n.Queries.small = 128 << 10
 	l := listed{grain: 1, memory: n.Queries.small, files: []*model.File{&n.Files[0], &n.Files[1]}}
-	l.selection.Span, l.reader = model.AllTime(), reading.Reader{Objects: n, Cores: n.Queries.cores, Ahead: queryAheadBytes, Decoded: n.Queries.decoded}
+	l.selection.Span, l.reader = model.AllTime(), reading.NewReader(n.Budget, model.QueryWork, n, queryAheadBytes)
 	if _, err := aggregateOf(t.Context(), l, shape{span: model.AllTime(), grain: 1}); !errors.Is(err, model.ErrTooLarge) {
 		t.Errorf("the small query got %v", err)
 	}

@@ -2,6 +2,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -30,19 +31,16 @@ const (
 
 // The memory of queries. Each is first tried as a small one, so that hundreds can wait for the bucket at once.
 const (
-	allQueriesBytes = 1 << 30
 	smallQueryBytes = 3 << 20 // which holds 25,000 series
-	largeQueryBytes = 192 << 20
+	// A large one has a fifth of the queries' memory, and on a small node up to half, to reach ampleQueryBytes.
+	ampleQueryBytes = 192 << 20
 	queryAheadBytes = 32 << 20
-	cacheBytes      = 256 << 20
-	// queriedGroupsBytes is for the row groups that all of them are decoding, however many cores there are.
-	queriedGroupsBytes = 256 << 20
 	// A file takes listedFileBytes in a query, and more for what it hides. One that has no reservation yet keeps only a few.
 	listedFileBytes    = 768
 	pendingDeleteBytes = 128
 	expiredSpanBytes   = 32
 	fewFiles           = 1024
-	maxListedBytes     = 640 << 20 // which leaves a large query the rest of its memory
+	maxListedBytes     = 640 << 20
 )
 
 // The reasons for which a query fails whole rather than give part of an answer.
@@ -59,19 +57,20 @@ type Service struct {
 	catalog  host.Catalog
 	objects  model.Objects
 	cache    *reading.Cache
-	cores    cores.Pool
+	cores    model.Cores
+	memory   model.Memory
 	admitted *semaphore.Weighted
-	memory   *semaphore.Weighted
-	decoded  *reading.Allowance
-	// small and large are the memory of one query.
+	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 }
 
 // New returns a service with an empty cache.
 func New(c host.Catalog, objects model.Objects) *Service {
+	resources := c.Resources()
 	return &Service{
-		catalog: c, objects: objects, cache: reading.NewCache(objects, cacheBytes), cores: cores.Half(), decoded: reading.NewAllowance(queriedGroupsBytes),
-		admitted: semaphore.NewWeighted(maxQueries), memory: semaphore.NewWeighted(allQueriesBytes), small: smallQueryBytes, large: largeQueryBytes,
+		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
+		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
+		admitted: semaphore.NewWeighted(maxQueries), small: smallQueryBytes,
 	}
 }
 
@@ -111,7 +110,8 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
-	room      *room
+	// held grows with the answer. It is nil for a large query, which has reserved what any answer takes.
+	held model.Reservation
 }
 
 // answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.
@@ -151,7 +151,8 @@ func (s *Service) attempt(ctx context.Context, q question, answer answerer) (mod
 		return label, err
 	}
 	if err = s.read(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
-		l.memory, l.large = s.large, true
+		size := s.memory.Size()
+		l.memory, l.large = cmp.Or(s.large, max(size/5, min(size/2, ampleQueryBytes))), true
 		err = s.read(ctx, l, found, answer)
 	}
 	if err != nil {
@@ -161,17 +162,17 @@ func (s *Service) attempt(ctx context.Context, q question, answer answerer) (mod
 }
 
 func (s *Service) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
-	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes, Decoded: s.decoded}
-	if found.stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
+	l.reader = reading.NewReader(s.catalog.Resources(), model.QueryWork, s.objects, min(queryAheadBytes, s.memory.Size()/4))
+	if found.stored <= s.cache.Size()/2 { // A larger one would push out all else, and its own start too.
 		l.reader.Objects = s.cache
 	}
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
-	memory := l.memory + l.memory/4 + min(found.stored, queryAheadBytes) + found.memory
-	if s.memory.Acquire(waiting, memory) != nil {
-		return context.Cause(waiting)
+	held, err := s.memory.Reserve(waiting, "", l.memory+l.memory/4+min(found.stored, l.reader.Ahead)+found.memory)
+	if err != nil {
+		return err
 	}
-	defer s.memory.Release(memory)
+	defer held.Release()
 	if len(found.files) < found.count {
 		if found, err = cores.Do(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, math.MaxInt64) }); err != nil {
 			return err
@@ -179,8 +180,8 @@ func (s *Service) read(ctx context.Context, l listed, found readable, answer ans
 	}
 	l.files = found.files
 	if !l.large {
-		l.room = &room{memory: s.memory}
-		defer l.room.release()
+		l.held = s.memory.Empty()
+		defer l.held.Release()
 	}
 	err = answer(ctx, l)
 	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {

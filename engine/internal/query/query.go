@@ -89,7 +89,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
 	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}, nil)
 	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
-		result, sources := newAggregate(s, l.room), make([]*tally.Source, len(l.files))
+		result, sources := newAggregate(s, l.held), make([]*tally.Source, len(l.files))
 		result.seriesOf = t.Series
 		for i, file := range l.files {
 			sources[i] = &tally.Source{File: *file}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
@@ -17,7 +16,7 @@ func TestATallyStopsWithinTheRowGroupWhoseSeriesFillIt(t *testing.T) {
 	n := newFakeNode()
 	n.WriteLongSeries(t, func(i int) int { return i })
 	counting := tally.New(tally.Config{Selection: reading.Selection{Span: model.AllTime()}, Memory: memory}, newAggregate(shape{span: model.AllTime()}, nil))
-	err := counting.Add(t.Context(), reading.Reader{Objects: n, Cores: make(cores.Pool, 1)}, []*tally.Source{{File: n.FilesOf("m", model.AllTime())[0]}})
+	err := counting.Add(t.Context(), reading.NewReader(n.Budget, model.QueryWork, n, 0), []*tally.Source{{File: n.FilesOf("m", model.AllTime())[0]}})
 	if _, halved := errors.AsType[*tally.TooLarge](err); !halved || counting.Size() > 2*memory {
 		t.Errorf("it holds %d bytes: %v", counting.Size(), err)
 	}

@@ -13,11 +13,11 @@ import (
 type Cache struct {
 	objects model.Objects
 
-	mu sync.Mutex
-	// room is what may still be kept, in bytes.
-	room   int64
-	byKey  map[string]map[byteRange]*list.Element
-	recent list.List // of *cached, the latest first
+	mu      sync.Mutex
+	account model.Cache
+	bytes   int64
+	byKey   map[string]map[byteRange]*list.Element
+	recent  list.List // of *cached, the latest first
 }
 
 type byteRange struct{ offset, length int64 }
@@ -33,9 +33,11 @@ func (c *cached) size() int64 {
 	return int64(cap(c.data) + len(c.key) + overhead)
 }
 
-// NewCache keeps up to so many bytes.
-func NewCache(objects model.Objects, bytes int64) *Cache {
-	return &Cache{objects: objects, room: bytes, byKey: map[string]map[byteRange]*list.Element{}}
+// NewCache keeps as much as no work needs.
+func NewCache(objects model.Objects, resources model.Resources) *Cache {
+	c := &Cache{objects: objects, byKey: map[string]map[byteRange]*list.Element{}}
+	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
+	return c
 }
 
 // GetRange returns bytes that must not be changed.
@@ -72,9 +74,25 @@ func (c *Cache) put(entry *cached) {
 		return
 	}
 	c.byKey[entry.key][entry.byteRange] = c.recent.PushFront(entry)
-	for c.room -= entry.size(); c.room < 0; {
-		c.remove(c.recent.Back())
+	c.bytes += entry.size()
+	c.trim()
+}
+
+// Size returns how many bytes it may keep at present.
+func (c *Cache) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trim()
+}
+
+// trim drops the oldest ranges until the budget allows the rest, and returns what that allows. It needs the lock.
+func (c *Cache) trim() (allowed int64) {
+	for allowed = c.account.Hold(c.bytes); c.bytes > allowed; allowed = c.account.Hold(c.bytes) {
+		for c.bytes > allowed {
+			c.remove(c.recent.Back())
+		}
 	}
+	return allowed
 }
 
 // Forget drops all that is kept of an object.
@@ -84,11 +102,12 @@ func (c *Cache) Forget(key string) {
 	for _, element := range c.byKey[key] {
 		c.remove(element)
 	}
+	c.trim()
 }
 
 func (c *Cache) remove(element *list.Element) {
 	entry := c.recent.Remove(element).(*cached)
-	c.room += entry.size()
+	c.bytes -= entry.size()
 	if delete(c.byKey[entry.key], entry.byteRange); len(c.byKey[entry.key]) == 0 {
 		delete(c.byKey, entry.key)
 	}

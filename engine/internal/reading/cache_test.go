@@ -3,6 +3,9 @@ package reading
 import (
 	"context"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 type countedObjects []string
@@ -14,7 +17,7 @@ func (c *countedObjects) GetRange(_ context.Context, key string, _, length int64
 
 func TestTheCacheKeepsTheLatestThatFit(t *testing.T) {
 	var fetched countedObjects
-	cache := NewCache(&fetched, 25_000)
+	cache := NewCache(&fetched, budget.New(budget.Config{Heap: 256_000})) // A writer caches a tenth.
 	for _, key := range "abacaba" {
 		if _, err := cache.GetRange(t.Context(), string(key), 0, 10_000); err != nil {
 			t.Fatal(err)
@@ -22,5 +25,21 @@ func TestTheCacheKeepsTheLatestThatFit(t *testing.T) {
 	}
 	if len(fetched) != 4 || fetched[3] != "b" || len(cache.byKey) != 2 {
 		t.Errorf("it fetched %v, and holds %d objects", fetched, len(cache.byKey))
+	}
+}
+
+func TestTheCacheGivesWayToWork(t *testing.T) {
+	var fetched countedObjects
+	const room = 64 << 20
+	resources := budget.New(budget.Config{Role: model.Reader, Heap: room})
+	cache := NewCache(&fetched, resources)
+	for offset := range int64(64) {
+		if _, err := cache.GetRange(t.Context(), "key", offset, 1<<20); err != nil {
+			t.Fatal(err)
+		}
+	}
+	idle, query := cache.bytes, resources.Memory(model.QueryMemory).Empty()
+	if !query.Grow(room*55/100) || idle < room*45/100 || cache.bytes+query.Bytes() > room || cache.bytes == 0 {
+		t.Errorf("it held %d bytes, and then %d beside a query of %d", idle, cache.bytes, query.Bytes())
 	}
 }

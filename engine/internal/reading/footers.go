@@ -9,15 +9,13 @@ import (
 )
 
 // A file of many or long names has a footer of up to a hundred megabytes, and only its end says so. Such files are not
-// opened ahead. They share longFooterBytes in the whole process, since hundreds of queries may each meet one.
+// opened ahead. They wait for memory, since hundreds of queries may each meet one.
 const (
-	shortFooterBytes = 4 * parquetfile.TailBytes
-	longFooterBytes  = 256 << 20
+	shortFooterBytes   = 4 * parquetfile.TailBytes
+	longestFooterBytes = 256 << 20
 	// memoryPerFooterByte is for the footer as it is fetched, joined to the tail, and parsed.
 	memoryPerFooterByte = 4
 )
-
-var longFooters = NewAllowance(longFooterBytes)
 
 // shortReads refuses to read a long footer, and notes the memory that it would take.
 type shortReads struct {
@@ -41,7 +39,7 @@ func (p *pipeline) openAhead(ctx context.Context, f *openFile) (err error) {
 	if f.reader, err = Open(ctx, reads, p.Files[f.position]); err != nil && reads.needed == 0 {
 		return err
 	}
-	f.footer, reads.open = reads.needed, true
+	f.footerBytes, reads.open = reads.needed, true
 	close(f.opened)
 	return nil
 }
@@ -51,31 +49,31 @@ func (p *pipeline) awaitOpen(ctx context.Context, f *openFile) (err error) {
 	if err := await(ctx, f.opened); err != nil || f.reader != nil {
 		return err
 	}
-	if f.footer, err = longFooters.take(ctx, f.footer); err != nil {
+	if f.footer, err = p.footers.Reserve(ctx, "", f.footerBytes); err != nil {
 		return err
 	}
-	p.footers.Add(f.footer)
+	p.longFooters = append(p.longFooters, f.footer)
 	f.reader, err = Open(ctx, p.objects, p.Files[f.position])
 	return err
 }
 
 func (p *pipeline) closeFile(f *openFile) {
-	p.tails.Release(f.held)
-	p.footers.Add(-f.footer)
-	longFooters.Release(f.footer)
+	if p.tails.Release(f.held); f.footer != nil {
+		f.footer.Release()
+	}
 }
 
 // OpenUnlisted is for a brief look at a file that no catalog vouches for. Anyone may have written it, so it is read within
 // the room for long footers, and is refused if its footer is longer than any that the engine writes.
-func OpenUnlisted(ctx context.Context, fetch parquetfile.Fetch, size int64) (*parquetfile.Reader, error) {
-	var held int64
-	defer func() { longFooters.Release(held) }()
+func OpenUnlisted(ctx context.Context, footers model.Memory, fetch parquetfile.Fetch, size int64) (*parquetfile.Reader, error) {
+	held := footers.Empty()
+	defer func() { held.Release() }()
 	return parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
 		if length > shortFooterBytes {
-			if held > 0 || length > longFooterBytes {
+			if held.Bytes() > 0 || length > longestFooterBytes {
 				return nil, errors.New("its footer is too long")
 			}
-			taken, err := longFooters.take(ctx, length*memoryPerFooterByte)
+			taken, err := footers.Reserve(ctx, "", length*memoryPerFooterByte)
 			if err != nil {
 				return nil, err
 			}

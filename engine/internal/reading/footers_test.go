@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -31,14 +32,14 @@ func TestLongFootersWaitForRoomAndGiveItBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	file := output.File(model.NewID(), "key", "wind")
-	reader := Reader{Objects: oneObject(output.Body), Ahead: 32 << 20}
 	request := Request{Selection: Selection{Span: model.AllTime()}, Files: []*model.File{&file, &file, &file}}
 	for _, outcome := range []error{nil, errors.New("the visit failed")} {
 		synctest.Test(t, func(t *testing.T) {
-			if !longFooters.TryAcquire(longFooterBytes) {
-				t.Fatal("room was kept")
-			}
-			reader.Cores = make(chan struct{}, 2)
+			resources := budget.New(budget.Config{})
+			reader, footers := NewReader(resources, model.QueryWork, oneObject(output.Body), 32<<20), resources.Part(model.FooterMemory)
+			_, limit := footers.Usage()
+			all := footers.Empty()
+			all.Grow(limit)
 			visited, ended := make(chan int, len(request.Files)), make(chan error)
 			go func() {
 				ended <- reader.Each(t.Context(), request, func(g *Group) error {
@@ -48,14 +49,13 @@ func TestLongFootersWaitForRoomAndGiveItBack(t *testing.T) {
 			}()
 			synctest.Wait()
 			early := len(visited)
-			longFooters.Release(longFooterBytes)
+			all.Release()
 			if err := <-ended; early > 0 || !errors.Is(err, outcome) || <-visited != len(rows.Columns) {
 				t.Errorf("%d files were read with no room: %v", early, err)
 			}
+			if held, _ := footers.Usage(); held > 0 {
+				t.Errorf("%d bytes were kept after %v", held, outcome)
+			}
 		})
 	}
-	if !longFooters.TryAcquire(longFooterBytes) {
-		t.Fatal("room was kept after an error")
-	}
-	longFooters.Release(longFooterBytes)
 }

@@ -25,7 +25,7 @@ type Group struct {
 
 	stored *parquetfile.Group
 	hider  *Hider
-	// When it is done, held is given back to the pipeline's allowance, and the file of which it is the last is closed.
+	// When it is done, held is given back to the pipeline's window, and the file of which it is the last is closed.
 	held          int64
 	last          *openFile
 	fetched, done chan struct{}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -23,18 +22,29 @@ const (
 	filesAhead       = 4 * parallelRequests
 	// footerBytes is about what an open file holds besides its tail.
 	footerBytes = 16 << 10
+	// MostGroupBytes caps the estimate of a row group's memory. Only long strings come to more, and those are decoded in pieces.
+	MostGroupBytes = 1 << 30
 )
 
 // Reader is the means to read with.
 type Reader struct {
 	Objects model.Objects
-	// Cores has room for as many row groups as may be decoded at once. Waiting for the bucket takes none.
-	Cores chan struct{}
+	// Cores decode the row groups. Waiting for the bucket takes none.
+	Cores model.Cores
 	// Ahead bounds the bytes that are fetched before they are needed.
 	Ahead int64
-	// Decoded, if set, bounds the memory of the row groups that are being visited, by all who share it. Their
-	// visits must wait for nothing but their turn.
-	Decoded *Allowance
+	// Footers is the memory for long footers.
+	Footers model.Memory
+	// RowGroups, if set, is the memory of those that are being visited. Their visits must then wait for nothing but their turn.
+	RowGroups model.Memory
+}
+
+// NewReader returns one that draws on a node's budget for a kind of work.
+func NewReader(resources model.Resources, work model.Work, objects model.Objects, ahead int64) Reader {
+	return Reader{
+		Objects: objects, Cores: resources.Cores(work), Ahead: ahead,
+		Footers: resources.Memory(model.FooterMemory), RowGroups: resources.Memory(model.RowGroupMemory),
+	}
 }
 
 // Selection picks points.
@@ -91,15 +101,19 @@ func Blame(file *model.File, err error) error {
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
 	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
-		Request: request, cores: r.Cores, decoded: r.Decoded, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
-		tails: NewAllowance(ahead), chunks: NewAllowance(ahead),
+		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
+		tails: newWindow(ahead), chunks: newWindow(ahead),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, parallelRequests),
 	}
 	p.tasks, ctx = errgroup.WithContext(ctx)
 	p.run(func() error { return p.open(ctx) })
 	p.run(func() error { return p.fetch(ctx) })
 	p.run(func() error { return p.decode(ctx, visit) })
-	defer func() { longFooters.Release(p.footers.Load()) }()
+	defer func() {
+		for _, footer := range p.longFooters {
+			footer.Release()
+		}
+	}()
 	return p.tasks.Wait()
 }
 
@@ -107,12 +121,13 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 // what it needs in that order too, so the oldest row group never waits for something that a later one holds.
 type pipeline struct {
 	Request
-	objects                model.Objects
-	cores                  chan struct{}
-	tails, chunks, decoded *Allowance
-	tasks                  *errgroup.Group
-	// footers is what it holds of longFooters.
-	footers atomic.Int64
+	objects            model.Objects
+	cores              model.Cores
+	footers, rowGroups model.Memory
+	tails, chunks      window
+	tasks              *errgroup.Group
+	// longFooters is all that it has reserved for them. An error leaves some files open.
+	longFooters []model.Reservation
 
 	files  chan *openFile
 	groups chan *Group
@@ -123,8 +138,9 @@ type openFile struct {
 	// opened is closed once reader is set, or the footer has proved long.
 	opened chan struct{}
 	reader *parquetfile.Reader
-	// held is of the pipeline's tails, and footer of longFooters.
-	held, footer int64
+	// held is of the pipeline's tails. A long footer needs footerBytes, which footer holds once the file is open.
+	held, footerBytes int64
+	footer            model.Reservation
 }
 
 // run keeps a panic on one file from ending the process.
@@ -257,36 +273,36 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 // admit waits for the memory to decode a group, and then for a core.
 func (p *pipeline) admit(ctx context.Context, g *Group) (leave func(), err error) {
 	release := func() {}
-	if p.decoded != nil {
+	if p.rowGroups != nil {
 		const copies = 2 // A page is held beside what it decodes to.
-		held, err := p.decoded.take(ctx, int64(min(copies*g.stored.DecodedBytes(), float64(p.decoded.all))))
+		held, err := p.rowGroups.Reserve(ctx, "", int64(min(copies*g.stored.DecodedBytes(), MostGroupBytes)))
 		if err != nil {
 			return nil, err
 		}
-		release = func() { p.decoded.Release(held) }
+		release = held.Release
 	}
-	if err := send(ctx, p.cores, struct{}{}); err != nil {
+	leaveCore, err := p.cores.Acquire(ctx)
+	if err != nil {
 		release()
 		return nil, err
 	}
 	return func() {
-		<-p.cores
+		leaveCore()
 		release()
 	}, nil
 }
 
-// Allowance is memory that lets through, by itself, what is larger than all of it.
-type Allowance struct {
+// window bounds how far one pipeline fetches ahead. It lets through, by itself, what is larger than all of it.
+type window struct {
 	*semaphore.Weighted
-	all int64
+	size int64
 }
 
-// NewAllowance returns one of so many bytes.
-func NewAllowance(bytes int64) *Allowance { return &Allowance{semaphore.NewWeighted(bytes), bytes} }
+func newWindow(bytes int64) window { return window{semaphore.NewWeighted(bytes), bytes} }
 
-func (a *Allowance) take(ctx context.Context, bytes int64) (int64, error) {
-	bytes = min(bytes, a.all)
-	return bytes, a.Acquire(ctx, bytes)
+func (w window) take(ctx context.Context, bytes int64) (int64, error) {
+	bytes = min(bytes, w.size)
+	return bytes, w.Acquire(ctx, bytes)
 }
 
 // fewAtOnce bounds the requests under way.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	builtin "github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -143,9 +144,8 @@ func (r *run) race(ctx context.Context, cluster *localCluster, feed turbines.Fee
 		return err
 	}
 	cores := min(leaderCores, runtime.GOMAXPROCS(0))
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * cores)) // An executor sums on half.
-	executor := builtin.AttachTo(idleHost{}, nil).(model.Streamer)
-	runtime.GOMAXPROCS(cores)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	executor := builtin.AttachTo(idleHost{budget: budget.New(budget.Config{Cores: cores})}, nil).(model.Streamer)
 	task := model.RollupTask{Table: feed.Table, Window: r.Window[0], Span: model.AllTime(), Inputs: files, Budget: model.Budget{Files: cores}}
 	duck := duckDB{dir, feed, cores}
 	_, missing := exec.LookPath("duckdb")
@@ -179,8 +179,12 @@ func (r *run) race(ctx context.Context, cluster *localCluster, feed turbines.Fee
 }
 
 // idleHost is enough of a node for the engine to roll files up.
-type idleHost struct{ builtin.Host }
+type idleHost struct {
+	builtin.Host
+	budget *budget.Budget
+}
 
+func (h idleHost) Resources() model.Resources             { return h.budget }
 func (idleHost) Role() model.Role                         { return model.Writer }
 func (idleHost) Level() int                               { return int(level.Newest) }
 func (idleHost) Handle(string, model.Right, http.Handler) {}

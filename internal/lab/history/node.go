@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node/service"
@@ -28,6 +29,7 @@ type node struct {
 	logger   *slog.Logger
 	// ingest carries the uploads of writes, and work all of maintenance.
 	ingest, work *link
+	budget       *budget.Budget
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -44,7 +46,7 @@ func startNode(c *cluster, logger *slog.Logger) *node {
 
 // newNode serves requests, and does no maintenance yet.
 func newNode(c *cluster, logger *slog.Logger) *node {
-	n := &node{cluster: c, logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
+	n := &node{cluster: c, budget: budget.New(budget.Config{}), logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objects{c.store}})
 	n.server = server.New(server.Config{Node: n.Service, Bucket: c.store, Logger: logger})
@@ -89,9 +91,10 @@ func (n *node) elect() {
 
 func (*node) Role() model.Role { return model.Writer }
 
-func (n *node) Wall() (time.Time, bool) { return n.Now(), true }
-func (*node) Overloaded() bool          { return false }
-func (n *node) Level() int              { return int(n.cluster.replica.Roster().Level) }
+func (n *node) Wall() (time.Time, bool)    { return n.Now(), true }
+func (n *node) Resources() model.Resources { return n.budget }
+func (*node) Overloaded() bool             { return false }
+func (n *node) Level() int                 { return int(n.cluster.replica.Roster().Level) }
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,7 +30,8 @@ func TestABacklogOfWideRewritesHoldsUpNoOtherTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 8
 		n := newFakeNode()
-		n.Executor.cores, n.Executor.copying = make(cores.Pool, backlog+1), newSharedMemory(32<<20)
+		n.Budget = budget.New(budget.Config{Heap: 1 << 30}) // Its rewrites have room for two or three.
+		n.Executor = New(n)
 		n.WriteFlags(t, 1000)
 		wide := model.RewriteTask{Inputs: n.FilesOf("flags", model.AllTime())}
 		for range backlog {
@@ -45,47 +46,6 @@ func TestABacklogOfWideRewritesHoldsUpNoOtherTable(t *testing.T) {
 	})
 }
 
-func TestNoBacklogTakesAllOfASharedMemory(t *testing.T) {
-	t.Parallel()
-	const size = 1024
-	for name, backlog := range map[string]struct {
-		tables []string
-		bytes  int64
-	}{
-		"small ones of one table":   {[]string{"a"}, size / 16},
-		"large ones of many tables": {[]string{"a", "b", "c"}, size / 3},
-		"larger than all":           {[]string{"a", "b"}, 2 * size},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			m := newSharedMemory(size)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			for i := range 32 {
-				go func() {
-					if release, err := m.reserve(ctx, []model.File{{Table: backlog.tables[i%len(backlog.tables)]}}, backlog.bytes); err == nil {
-						<-ctx.Done()
-						release()
-					}
-				}()
-			}
-			synctest.Wait()
-			if m.TryAcquire(size) {
-				t.Fatalf("%s: none of the backlog has begun", name)
-			}
-			release, err := m.reserve(ctx, []model.File{{Table: "other"}}, size/8)
-			if err != nil || ctx.Err() != nil {
-				t.Fatalf("%s: another table waited: %v", name, err)
-			}
-			release()
-			cancel()
-			synctest.Wait()
-			if !m.TryAcquire(size) || !m.large.TryAcquire(m.most) || len(m.tables) > 0 {
-				t.Errorf("%s: something is still held", name)
-			}
-		})
-	}
-}
-
 // slowObjects answers each read after a second.
 type slowObjects struct{ model.Objects }
 
@@ -98,7 +58,7 @@ func TestRewritesOfSmallFilesHoldNoRoomWhileTheyWaitForTheBucket(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
-		n.Executor.cores, n.Executor.copying = make(cores.Pool, 2), newSharedMemory(1<<20) // One has room at a time.
+		n.LeaveRoom(model.RewriteMemory, 2*rowCopies*leastPileBytes) // One has room at a time.
 		var lines strings.Builder
 		for i := range parquetfile.TailBytes / 4 {
 			fmt.Fprintf(&lines, "m f=%v %d\n", math.Sqrt(float64(i)), i)

@@ -1,0 +1,145 @@
+package budget
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// scheduler hands out the cores by weighted fair queueing: a free core goes to the waiting kind of work that
+// has had the least time for its weight. Within a kind, tasks are served in order of arrival.
+type scheduler struct {
+	size   int
+	queues []*queue
+
+	mu   sync.Mutex
+	busy int
+	// clock is the virtual time of the last kind that was served. One that was idle resumes from it, and so saves nothing up.
+	clock time.Duration
+	// quota is nil unless the process has one. retry is set while tasks wait for it alone.
+	quota *quota
+	retry *time.Timer
+}
+
+// queue implements model.Cores.
+type queue struct {
+	*scheduler
+	work   model.Work
+	weight int64
+	most   int
+
+	held    int
+	waiters []chan struct{}
+	// served is the virtual time that it has had, and used the real time.
+	served, used time.Duration
+}
+
+// entryFee is charged as a task begins, so that a kind cannot take every free core before any of its time is known.
+const entryFee = 100 * time.Microsecond
+
+func newScheduler(cfg Config) *scheduler {
+	s := &scheduler{size: max(cfg.Cores, 2)}
+	if cfg.Quota > 0 {
+		s.quota = newQuota(cfg.Quota, cfg.CPUTime)
+	}
+	for _, work := range slices.Sorted(maps.Keys(weights)) {
+		q := &queue{scheduler: s, work: work, weight: weights[work], most: s.size}
+		// A rewrite's sort holds its core for seconds, and nothing can take it away. So they leave half to those who cannot wait.
+		if work == model.RewriteWork && cfg.Role != model.Compactor {
+			q.most = s.size / 2
+		}
+		s.queues = append(s.queues, q)
+	}
+	return s
+}
+
+func (s *scheduler) queueOf(work model.Work) *queue {
+	i := slices.IndexFunc(s.queues, func(q *queue) bool { return q.work == work })
+	if i < 0 {
+		panic("budget: no kind of work is named " + work)
+	}
+	return s.queues[i]
+}
+
+func (q *queue) Size() int { return q.most }
+
+func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
+	granted := make(chan struct{})
+	q.mu.Lock()
+	if len(q.waiters) == 0 {
+		q.served = max(q.served, q.clock)
+	}
+	q.waiters = append(q.waiters, granted)
+	q.dispatch()
+	q.mu.Unlock()
+	select {
+	case <-granted:
+	case <-ctx.Done():
+		if q.withdraw(granted) {
+			return nil, context.Cause(ctx)
+		}
+	}
+	began := time.Now()
+	return func() { q.release(time.Since(began)) }, nil
+}
+
+// withdraw reports false if the waiter was granted first.
+func (q *queue) withdraw(waiter chan struct{}) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := slices.Index(q.waiters, waiter)
+	if i >= 0 {
+		q.waiters = slices.Delete(q.waiters, i, i+1)
+	}
+	return i >= 0
+}
+
+func (q *queue) release(took time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.held, q.busy = q.held-1, q.busy-1
+	q.used, q.served = q.used+took, q.served+took/time.Duration(q.weight)
+	q.dispatch()
+}
+
+func (s *scheduler) dispatch() {
+	for s.busy < s.size {
+		q := s.next()
+		if q == nil {
+			return
+		}
+		// One task always runs. Otherwise whatever else uses the quota up would stop all work.
+		if s.quota != nil && s.busy > 0 && s.quota.spent() {
+			s.retrySoon()
+			return
+		}
+		close(q.waiters[0])
+		q.waiters, q.held, s.busy = q.waiters[1:], q.held+1, s.busy+1
+		s.clock, q.served = max(s.clock, q.served), q.served+entryFee/time.Duration(q.weight)
+	}
+}
+
+// next returns nil if no kind may have another core.
+func (s *scheduler) next() (next *queue) {
+	for _, q := range s.queues {
+		if len(q.waiters) > 0 && q.held < q.most && (next == nil || q.served < next.served) {
+			next = q
+		}
+	}
+	return next
+}
+
+func (s *scheduler) retrySoon() {
+	if s.retry == nil {
+		s.retry = time.AfterFunc(quotaPoll, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.retry = nil
+			s.dispatch()
+		})
+	}
+}

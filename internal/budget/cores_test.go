@@ -1,0 +1,100 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// load keeps kinds of work busy in fake time, and counts the processor time as the kernel would.
+type load struct {
+	*Budget
+	tasks sync.WaitGroup
+	cpu   atomic.Int64
+}
+
+// run starts tasks that each compute in turns of a length, until ctx ends.
+func (l *load) run(ctx context.Context, work model.Work, tasks int, turn time.Duration) {
+	for range tasks {
+		l.tasks.Go(func() {
+			for ctx.Err() == nil {
+				release, err := l.Cores(work).Acquire(ctx)
+				if err != nil {
+					return
+				}
+				for range turn / time.Millisecond {
+					time.Sleep(time.Millisecond)
+					l.cpu.Add(int64(time.Millisecond))
+				}
+				release()
+			}
+		})
+	}
+}
+
+func TestEachKindOfWorkKeepsItsShareOfTheCores(t *testing.T) {
+	for _, cores := range []int{2, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			const length = 4 * time.Second
+			l := &load{Budget: New(Config{Cores: cores})}
+			ctx, cancel := context.WithTimeout(t.Context(), length)
+			defer cancel()
+			l.run(ctx, model.IngestWork, 500, 5*time.Millisecond)
+			l.run(ctx, model.QueryWork, 200, 20*time.Millisecond)
+			l.run(ctx, model.RollupWork, 2*cores, time.Millisecond)
+			l.run(ctx, model.RewriteWork, cores, 50*time.Millisecond)
+			l.tasks.Wait()
+			all := length * time.Duration(cores)
+			for _, work := range []model.Work{model.IngestWork, model.QueryWork, model.RollupWork, model.RewriteWork} {
+				if got, due := l.cores.queueOf(work).used, all*time.Duration(weights[work])/12; got < due*8/10 {
+					t.Errorf("of %d cores, %s had %v and not %v", cores, work, got, due)
+				}
+			}
+			if used := time.Duration(l.cpu.Load()); used > all*102/100 || used < all*98/100 || l.cores.busy != 0 {
+				t.Errorf("%d cores did %v of work in %v, and %d are still busy", cores, used, length, l.cores.busy)
+			}
+		})
+	}
+}
+
+func TestLongRewritesLeaveACoreToIngest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &load{Budget: New(Config{Cores: 2})}
+		ctx, cancel := context.WithCancel(t.Context())
+		l.run(ctx, model.RewriteWork, 4, 3*time.Second)
+		synctest.Wait()
+		began := time.Now()
+		if _, err := l.Cores(model.IngestWork).Acquire(ctx); err != nil || time.Since(began) > 0 {
+			t.Errorf("it waited %v: %v", time.Since(began), err)
+		}
+		cancel()
+		l.tasks.Wait()
+	})
+}
+
+func TestTheProcessNeverUsesUpItsQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores = 4
+		l := &load{}
+		l.Budget = New(Config{Cores: cores, Quota: cores, CPUTime: func() time.Duration { return time.Duration(l.cpu.Load()) }})
+		ctx, cancel := context.WithCancel(t.Context())
+		l.run(ctx, model.IngestWork, 100, 3*time.Millisecond)
+		for range 20 {
+			before := l.cpu.Load()
+			for range quotaPeriod / time.Millisecond { // TLS and the collector take one more core, and ask nobody.
+				time.Sleep(time.Millisecond)
+				l.cpu.Add(int64(time.Millisecond))
+			}
+			if used := time.Duration(l.cpu.Load() - before); used >= cores*quotaPeriod || used < cores*quotaPeriod*3/4 {
+				t.Errorf("it used %v in a period", used)
+			}
+		}
+		cancel()
+		l.tasks.Wait()
+	})
+}

@@ -1,0 +1,133 @@
+package budget
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// LeastMemory is the smallest limit under which a node can do its work.
+	LeastMemory = 256 << 20
+	// Go's runtime may have runtimePercent of the limit. The rest is the program's code and the kernel's buffers.
+	runtimePercent = 90
+	// The garbage collector needs garbagePercent on top of what is alive, and on a small heap is given garbageBytes.
+	garbagePercent = 20
+	garbageBytes   = 128 << 20
+	// baseBytes is what a node holds that has no files and no work.
+	baseBytes = 32 << 20
+	// fileBytes is about what the catalog takes for a file that has no meta.
+	fileBytes = 64
+	lookEvery = 100 * time.Millisecond
+)
+
+// Limits is what a process may use.
+type Limits struct {
+	Cores int
+	// Memory is what Go's runtime may hold, in bytes. If it is Shared, no limit was set, and it follows from the machine's.
+	Memory int64
+	Shared bool
+}
+
+// inherited is what the runtime had before Own changed it. It follows the container's CPU limit, GOMAXPROCS and GOMEMLIMIT.
+var inherited = sync.OnceValue(func() Limits { return Limits{Cores: runtime.GOMAXPROCS(0), Memory: debug.SetMemoryLimit(-1)} })
+
+// LimitsOf returns the process's limits. Cores and memory that are not zero take the place of the container's.
+func LimitsOf(cores int, memory int64) (Limits, error) {
+	l := Limits{Cores: min(cmp.Or(cores, inherited().Cores), runtime.NumCPU()), Memory: memory / 100 * runtimePercent}
+	if memory > 0 {
+		return l, nil
+	}
+	bytes, err := memlimit.FromCgroup()
+	if l.Shared = errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) || errors.Is(err, memlimit.ErrCgroupsNotSupported); l.Shared {
+		bytes, err = memlimit.FromSystem()
+	}
+	if err != nil {
+		return l, fmt.Errorf("cannot read this process's limit on memory, so set one: %w", err)
+	}
+	if l.Memory = int64(min(bytes, math.MaxInt64)) / 100 * runtimePercent; inherited().Memory < l.Memory {
+		l.Memory, l.Shared = inherited().Memory, false
+	}
+	return l, nil
+}
+
+// hasQuota reports whether the process could run on more cores than it may use.
+func (l Limits) hasQuota() bool { return l.Cores < runtime.NumCPU() }
+
+// Own sets Go's runtime up for the limits. It affects the whole process.
+//
+// Go has no priorities: when every thread is busy, it looks at the network only every 10 ms, and each goroutine
+// on a heartbeat's way waits its turn. The kernel, in contrast, soon runs a thread that has been asleep. So the
+// runtime gets more threads than work can keep busy. Under a quota it gets few more, since the garbage
+// collector runs on every idle one, and many would use the quota up in a moment.
+func (l Limits) Own() {
+	const spareThreads, spareUnderQuota = 12, 2
+	if inherited(); l.hasQuota() {
+		runtime.GOMAXPROCS(max(l.Cores, 2) + spareUnderQuota)
+	} else {
+		runtime.GOMAXPROCS(l.Cores + spareThreads)
+	}
+	debug.SetMemoryLimit(l.Memory)
+	if os.Getenv("GOGC") == "" {
+		tuneCollector(100)
+	}
+}
+
+// tuneCollector keeps a large catalog from taking twice its size, as Go's default would let it. The catalog
+// has almost no pointers, so collecting more often costs little. It runs again after each collection.
+func tuneCollector(percent int) {
+	live, _ := liveHeap()
+	// Each change stops the world for a moment, so there are few steps.
+	if wanted := int(min(100, max(garbagePercent, 100*garbageBytes/(live+1)))) / 5 * 5; wanted != percent {
+		percent = wanted
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(new([64]byte), tuneCollector, percent)
+}
+
+// liveHeap returns what the last collection found alive, and that collection's number.
+func liveHeap() (bytes int64, cycle uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()), samples[1].Value.Uint64()
+}
+
+// Config returns that of a node in this process. Work leaves at least one of the runtime's threads to consensus.
+func (l Limits) Config(role model.Role) Config {
+	cfg := Config{Role: role, Cores: min(l.Cores, runtime.GOMAXPROCS(0)-1), Heap: l.Memory / (100 + garbagePercent) * 100, Shared: l.Shared}
+	if l.hasQuota() {
+		cfg.Quota, cfg.CPUTime = l.Cores, machine.CPUTime
+	}
+	return cfg
+}
+
+// Follow keeps the room in step with the process until ctx ends. files counts those in the catalog.
+//
+// The heap shows all that is held without asking, but only while little is reserved: a task may not yet have
+// used what it reserved. The count of files holds under any load.
+func (b *Budget) Follow(ctx context.Context, files func() int) {
+	var unreserved, earlierPeak int64
+	for seen := uint64(0); ; {
+		if live, cycle := liveHeap(); cycle != seen {
+			peak := b.takePeak()
+			unreserved, earlierPeak, seen = live-max(peak, earlierPeak), peak, cycle
+		}
+		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))
+		if !machine.Sleep(ctx, lookEvery) {
+			return
+		}
+	}
+}
