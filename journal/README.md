@@ -59,6 +59,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 
 ## The engine
 
+- [A narrower face for an embedding database](embedding-face.md)
 - [The engine's files](file-layout.md)
 - [A point written twice](duplicates.md)
 - [Partial writes, and writes that come late](partial-writes.md)

@@ -1,6 +1,9 @@
 package model
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Reason is a stable word for why a request was refused.
 type Reason string
@@ -35,3 +38,11 @@ func Refuse(reason Reason, format string, args ...any) error {
 }
 
 func (r *Refusal) Error() string { return r.Message }
+
+// ReasonOf returns nothing unless the error is a refusal.
+func ReasonOf(err error) Reason {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Reason
+	}
+	return ""
+}

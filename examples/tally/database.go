@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 const (
@@ -48,33 +49,36 @@ func (db *database) serveAdd(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var e event
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxEventBytes)).Decode(&e); err != nil {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxEventBytes))
+	if err == nil {
+		err = json.Unmarshal(body, &e)
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	e.Time = cmp.Or(e.Time, time.Now().UnixNano())
-	if err := db.add(r.Context(), r.PathValue("table"), e); err != nil {
+	err = db.node.BeginWrite(r).Commit(func(ctx context.Context, draft txn.Draft) (model.Change, error) {
+		return db.upload(ctx, draft, r.PathValue("table"), e)
+	})
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
 }
 
-// add uploads a file and then commits it. If either fails it cleans nothing up, because the commit
-// may yet land. Keelson's sweep removes the object if it does not.
-func (db *database) add(ctx context.Context, table string, e event) error {
+// upload returns the change that adds an event. It cleans nothing up: Keelson's sweep removes an object that is
+// never committed.
+func (db *database) upload(ctx context.Context, draft txn.Draft, table string, e event) (model.Change, error) {
+	if draft.Hides(table, "", e.Time, e.tag) {
+		return model.Change{}, nil // A delete has overtaken the write.
+	}
 	output, err := encode([]event{e})
 	if err != nil {
-		return err
+		return model.Change{}, err
 	}
 	id := db.node.NewID()
 	file := output.File(id, executor{db.node}.Key(table, "", id), table)
-	if err := db.node.Objects().Upload(ctx, file.Key, output.Body); err != nil {
-		return err
-	}
-	_, err = db.node.Commit(ctx, model.Change{ID: db.node.NewID(), Add: []model.File{file}})
-	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused {
-		return errors.Join(errors.New("the event may or may not have been counted"), err)
-	}
-	return err
+	return model.Change{Add: []model.File{file}}, db.node.Objects().Upload(ctx, file.Key, output.Body)
 }
 
 // serveTotals answers from the node's own copy of the catalog, and says how stale that may be.

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // Ingest is what a Node uses of package ingest.
@@ -118,21 +119,23 @@ func (n *Node[I, Q, E]) Wall() (time.Time, bool) {
 	return n.Now(), known
 }
 
-// Arrived implements host.Catalog.
-func (n *Node[I, Q, E]) Arrived(*http.Request) time.Time { return n.Now() }
+// BeginWrite implements host.Catalog.
+func (n *Node[I, Q, E]) BeginWrite(r *http.Request) *txn.Write {
+	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Recheck: n.OnRecheck})
+}
 
-// Recheck implements host.Catalog.
-func (n *Node[I, Q, E]) Recheck(*http.Request) func(context.Context) error { return n.OnRecheck }
-
-// Reserve implements host.Catalog.
+// Reserve implements txn.Log. Below host.PlaceLevel it gives no version, so that files are as old releases wrote them.
 func (n *Node[I, Q, E]) Reserve(context.Context) (uint64, error) {
+	if n.AtLevel < host.PlaceLevel {
+		return 0, nil
+	}
 	n.Mu.Lock()
 	defer n.Mu.Unlock()
 	n.Index++
 	return n.Index, n.Unreservable
 }
 
-// DeletesAfter implements host.Catalog.
+// DeletesAfter implements txn.Log.
 func (n *Node[I, Q, E]) DeletesAfter(_ context.Context, index uint64) (map[string][]model.Delete, uint64, error) {
 	n.Mu.Lock()
 	defer n.Mu.Unlock()
@@ -151,7 +154,7 @@ func (n *Node[I, Q, E]) Overloaded() bool { return n.Shedding }
 // Level implements host.Catalog.
 func (n *Node[I, Q, E]) Level() int { return n.AtLevel }
 
-// Commit implements host.Catalog.
+// Commit implements txn.Log.
 func (n *Node[I, Q, E]) Commit(_ context.Context, change model.Change) (model.Position, error) {
 	if err := change.Validate(); err != nil {
 		return model.Position{}, err

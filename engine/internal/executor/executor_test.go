@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -116,7 +115,7 @@ func TestDescribeTellsWhatTheCatalogDid(t *testing.T) {
 	n.Land("old", model.Output{Body: enginetest.Released(t, "fresh")}, nil)
 	n.Land("foreign", model.Output{Body: []byte("not Parquet at all, but long enough")}, nil)
 	for _, file := range n.Files[1:] {
-		if _, err := n.Executor.Describe(t.Context(), n, file.Key, int64(file.Bytes)); host.ReasonOf(err) != model.Invalid {
+		if _, err := n.Executor.Describe(t.Context(), n, file.Key, int64(file.Bytes)); model.ReasonOf(err) != model.Invalid {
 			t.Errorf("%s: %v", file.Table, err)
 		}
 	}

@@ -69,7 +69,7 @@ func (e *Executor) Describe(ctx context.Context, objects model.Objects, key stri
 // IsMerge goes by the versions: a flush has none, or says as of which index it was made.
 func (*Executor) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
 
-// CommitsPromptly tells take-back that a flush is committed within flushTimeout, or never.
+// CommitsPromptly tells take-back that a flush is committed within txn.Timeout, or never.
 func (*Executor) CommitsPromptly() bool { return true }
 
 func (e *Executor) describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {

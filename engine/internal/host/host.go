@@ -3,7 +3,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"net/http"
 	"strings"
@@ -11,24 +10,20 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
-// The levels from which every node can read a file that is packed or has exact summaries, and a
-// change that has a lease or origins, or a place.
+// The levels from which every node can read a file that is packed or has exact summaries, and from which a change
+// has its place.
 const (
 	PackedLevel = 2
 	ExactLevel  = 3
-	LeaseLevel  = 3
 	PlaceLevel  = 4
 )
 
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
-	Commit(context.Context, model.Change) (model.Position, error)
-	Reserve(context.Context) (uint64, error)
-	DeletesAfter(ctx context.Context, index uint64) (map[string][]model.Delete, uint64, error)
-	Arrived(*http.Request) time.Time
-	Recheck(*http.Request) func(context.Context) error
+	BeginWrite(*http.Request) *txn.Write
 	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
 	Policy(table string) model.Policy
 	Overloaded() bool
@@ -57,12 +52,4 @@ func ObjectKey(c Catalog, table string, id model.ID) string {
 		return '_'
 	}, table)
 	return c.Folder() + "data/" + folder + "/" + id.String() + ".parquet"
-}
-
-// ReasonOf returns nothing unless the error is a refusal.
-func ReasonOf(err error) model.Reason {
-	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-		return refusal.Reason
-	}
-	return ""
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // flushPosts is what each of five writers gathers in a quarter of a second.
@@ -23,17 +24,18 @@ func eachFlush(b *testing.B, run func(b *testing.B, texts []string)) {
 	}
 }
 
-func parsedAll(b *testing.B, texts []string) (writes []write) {
+func parsedAll(b *testing.B, n *fakeNode, texts []string) (writes []write) {
 	for _, text := range texts {
-		writes = append(writes, parsed(b, text))
+		writes = append(writes, parsed(b, n, text))
 	}
 	return writes
 }
 
 func BenchmarkParse(b *testing.B) {
 	eachFlush(b, func(b *testing.B, texts []string) {
+		n := newFakeNode()
 		enginetest.TimePerPoint(b, flushPosts*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
-			parsedAll(b, texts)
+			parsedAll(b, n, texts)
 			return nil
 		})
 	})
@@ -46,7 +48,7 @@ func BenchmarkIngest(b *testing.B) {
 		n.Rules.StripeTag = turbines.TurbineTag
 		var objects []tableObject
 		enginetest.TimePerPoint(b, flushPosts*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
-			tables, _ := new(place).standing(parsedAll(b, texts))
+			tables, _ := standing(txn.Draft{}, parsedAll(b, n, texts))
 			objects, err = encode(b.Context(), tables, 1, nil, filesPerFlush, n.Policy)
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // minFilesPerTable is what each table of a flush may have, however many share it.
@@ -63,7 +64,7 @@ func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush 
 		rows, schema := sorted.Slice(part.Run), parquetfile.NewSchema()
 		schema.Add(rows)
 		if columns := len(schema) - 1; len(piles) > 1 && (columns > points.MaxColumns || columns*len(rows.Times) > points.MaxSlots) {
-			return nil, errNotTogether
+			return nil, txn.ErrNotTogether
 		}
 		output, err := flush.Encode(table, schema, rows)
 		if err != nil {

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // numberedLines is how many refused lines a message lists. Clients log only the message.
@@ -59,12 +59,12 @@ type failure struct {
 func (d *dialect) failureOf(err error) failure {
 	f := failure{status: http.StatusServiceUnavailable, message: err.Error()}
 	f.lines, _ = errors.AsType[*linesError](err)
-	switch reason := host.ReasonOf(err); {
+	switch reason := model.ReasonOf(err); {
 	case f.lines != nil && f.lines.Closed == f.lines.Refused:
 		f.status = d.closed
 	case errors.Is(err, errTooLarge), errors.Is(err, errTooManyColumns):
 		f.status = http.StatusRequestEntityTooLarge
-	case f.lines != nil, reason == model.Invalid && !errors.Is(err, errCommitRefused):
+	case f.lines != nil, reason == model.Invalid && !errors.Is(err, txn.ErrRefused):
 		f.status = http.StatusBadRequest
 	case reason == model.Overloaded:
 		f.status = d.busy

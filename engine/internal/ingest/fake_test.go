@@ -3,9 +3,14 @@ package ingest
 import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/executor"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 )
 
 type fakeNode = enginetest.Node[*Service, *query.Service, *executor.Executor]
 
-func newFakeNode() *fakeNode { return enginetest.New(New, query.New, executor.New) }
+func newFakeNode() *fakeNode {
+	n := enginetest.New(New, query.New, executor.New)
+	n.AtLevel = host.PlaceLevel
+	return n
+}

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,23 +12,17 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 const (
-	// A client that has left does not expect its points to appear. So the log takes a commit only within its
-	// lease, and a lease begins only while every client of the flush is there. Each is twice as long as the last.
-	firstLease = 2 * time.Second
-	// A hang-up may never be seen, so no lease ends later than flushTimeout after a write arrived. That
-	// is also before InfluxDB's clients give up on it, which is after 20 s.
-	flushTimeout = 15 * time.Second
-
 	// The pauses between uploads double, and together outlast a second in which the bucket throttles.
 	retryPause     = 50 * time.Millisecond
 	uploadAttempts = 6
 )
 
 // flusher saves writes: it uploads their points, then commits all of the files as one change.
-// It never deletes an object. One that was not committed is marked, and left to Keelson's orphan sweep.
+// It never deletes an object. One that was not committed is left to Keelson's orphan sweep.
 type flusher struct {
 	catalog host.Catalog
 	objects host.Uploader
@@ -41,100 +34,41 @@ func newFlusher(c host.Catalog, objects host.Uploader) *flusher {
 	return &flusher{catalog: c, objects: objects, turns: make(uploadTurns, keelson.UploadsAtOnce())}
 }
 
-var (
-	errAbandoned = errors.New("nothing was written: the client left")
-	errTooLate   = fmt.Errorf("nothing was written: the points could not be saved within %v", flushTimeout)
-	errInDoubt   = errors.New("the points may or may not have been saved, and writing them again is safe")
-	// errUnwanted says that one of some writes has been abandoned, or has waited too long.
-	errUnwanted = errors.New("a write is no longer to be saved")
-	// errNotTogether says that each of some writes could be saved, but not in one change.
-	errNotTogether = errors.New("the writes cannot share a change")
-	// errCommitRefused marks a refusal that is not the client's fault, whatever its reason: the cluster
-	// may be halted. InfluxDB's clients drop the points after a 400 or 422.
-	errCommitRefused = errors.New("nothing was written")
-)
-
+// flush gives each write its outcome.
 func (f *flusher) flush(writes []write) {
-	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	f.saveApart(ctx, writes)
-}
-
-// saveApart answers the writes. If a client leaves or has waited too long, it starts again without that one's
-// points. If the writes are refused for what they hold, it halves them until the ones at fault stand alone.
-func (f *flusher) saveApart(ctx context.Context, writes []write) {
-	var others sync.WaitGroup
-	defer others.Wait()
-	at, err := reserve(ctx, f.catalog)
-	if err == nil {
-		var left []write
-		if writes, left = recheck(ctx, writes); len(left) > 0 {
-			others.Go(func() { f.saveApart(ctx, left) })
-		}
-	}
-	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
-		if writes = dropUnwanted(writes, f.catalog.Now()); len(writes) == 0 {
-			return
-		}
-		err = f.save(ctx, at, writes)
-	}
-	if reason := host.ReasonOf(err); len(writes) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, errNotTogether)) {
-		others.Go(func() { f.saveApart(ctx, writes[:len(writes)/2]) })
-		f.saveApart(ctx, writes[len(writes)/2:])
-		return
-	}
+	var begun []*txn.Write
 	for _, w := range writes {
-		w.answer(err)
+		begun = append(begun, w.Write)
 	}
+	txn.CommitAll(begun, func(ctx context.Context, draft txn.Draft) (model.Change, error) {
+		var wanted []write
+		for _, i := range draft.Writes {
+			wanted = append(wanted, writes[i])
+		}
+		return f.build(ctx, draft, wanted)
+	})
 }
 
-func dropUnwanted(writes []write, now time.Time) (wanted []write) {
-	for _, w := range writes {
-		switch {
-		case w.abandoned():
-			w.answer(errAbandoned)
-		case now.Sub(w.arrived) > flushTimeout:
-			w.answer(errTooLate)
-		default:
-			wanted = append(wanted, w)
-		}
+// build uploads the points of some writes that no delete has taken, unless their last upload holds just those.
+func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (change model.Change, err error) {
+	if change.Origins, err = f.origins(writes); err != nil {
+		return change, err
 	}
-	return wanted
-}
-
-// save returns a *model.Refusal only if none of the points can ever appear. If a delete has overtaken
-// the writes and finished, it leaves out the points that the delete would have taken.
-func (f *flusher) save(ctx context.Context, at *place, writes []write) (err error) {
-	var change model.Change
-	if f.catalog.Level() >= host.LeaseLevel {
-		if change.Origins, err = f.origins(writes); err != nil {
-			return err
-		}
+	tables, rows := standing(draft, writes)
+	content := uploadContent{draft.Version, len(writes), rows}
+	if last := writes[0].uploads.last(); last != nil && last.content == content {
+		change.Add = last.files
+		return change, nil
 	}
 	var tried []model.File // An upload that has failed may have been stored all the same.
-	defer func() {
-		if err != nil && !errors.Is(err, errInDoubt) {
-			f.markRefused(ctx, tried, writes)
-		}
-	}()
-	for uploaded := 0; ; {
-		tables, rows := at.standing(writes)
-		if rows != uploaded {
-			f.markRefused(ctx, tried, writes)
-		}
-		if rows == 0 {
-			return nil
-		}
-		if rows != uploaded {
-			if change.Add, tried, err = f.store(ctx, tables, at.version, change.Origins); err != nil {
-				return err
-			}
-		}
-		change.AsOf, uploaded = at.asOf, rows
-		if err = f.commit(ctx, change, writes, at.took); change.AsOf == 0 || host.ReasonOf(err) != model.Conflict || !at.catchUp(ctx, f.catalog) {
-			return err
-		}
+	if rows > 0 {
+		change.Add, tried, err = f.store(ctx, tables, draft.Version, change.Origins)
 	}
+	made := &upload{content: content, files: change.Add, markRefused: sync.OnceValue(func() error { return f.markRefused(tried) })}
+	for _, w := range writes {
+		*w.uploads = append(*w.uploads, made)
+	}
+	return change, err
 }
 
 func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
@@ -160,12 +94,11 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 				break
 			}
 			named := w.origin
-			// Below placeLevel the log takes only the very origin that it has.
-			if first := origin(f.catalog.Policy(table).Origin); first != "" && first.agrees(named) && (len(named) < len(first) || f.catalog.Level() < host.PlaceLevel) {
+			if first := origin(f.catalog.Policy(table).Origin); first.agrees(named) && len(named) < len(first) {
 				named = first
 			}
 			if other := origins[table]; other != "" && other != string(named) {
-				return nil, errNotTogether
+				return nil, txn.ErrNotTogether
 			}
 			origins[table] = string(named)
 		}
@@ -204,40 +137,6 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (attempts []mo
 		}
 		if attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
 			return attempts, err
-		}
-	}
-}
-
-// commit relies on the node to repeat a change, with its id, while the outcome is in doubt. It makes
-// another only after a refusal, since one that is in doubt could overtake the next. It spends
-// no attempt on a lease that is too short for what the log usually takes.
-func (f *flusher) commit(ctx context.Context, change model.Change, writes []write, usual time.Duration) error {
-	latest := slices.MinFunc(writes, byArrival).arrived.Add(flushTimeout)
-	for lease := firstLease; ; lease *= 2 {
-		if lease < usual {
-			continue
-		}
-		now := f.catalog.Now()
-		switch {
-		case ctx.Err() != nil:
-			return errTooLate
-		case slices.ContainsFunc(writes, write.abandoned):
-			return errUnwanted
-		case now.After(latest):
-			return errUnwanted
-		}
-		if change.ID = model.NewIDAt(now); f.catalog.Level() >= host.LeaseLevel {
-			change.NotAfter = min(now.Add(lease).UnixNano(), latest.UnixNano())
-		}
-		err := commitWhileSaving(ctx, f.catalog, change, usual)
-		switch {
-		case err == nil:
-			return nil
-		case host.ReasonOf(err) == "":
-			return fmt.Errorf("%w: %w", errInDoubt, err)
-		case host.ReasonOf(err) != model.Precondition || change.NotAfter == 0 || change.NotAfter == latest.UnixNano():
-			// This node may lag, and so cannot tell by its own copy of the clock whether the lease was the reason.
-			return fmt.Errorf("%w: %w", errCommitRefused, err)
 		}
 	}
 }

@@ -20,18 +20,25 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 var errLost = errors.New("the reply was lost")
 
-func parsed(t enginetest.Failer, text string) write {
+func parsed(t enginetest.Failer, n *fakeNode, text string) write {
+	return sentBy(t, n, txn.Client{Context: context.Background(), Arrived: n.Now()}, text)
+}
+
+func sentBy(t enginetest.Failer, log txn.Log, client txn.Client, text string) write {
 	t.Helper()
 	parser := points.Parser{Precision: time.Nanosecond, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
 	batch := parser.Parse([]byte(text))
 	if batch.Refused > 0 {
 		t.Fatalf("%v", batch.Named)
 	}
-	return write{tables: batch.Tables, arrived: time.Now(), client: context.Background(), done: make(chan error, 1)}
+	w := newWrite(txn.Begin(log, client), 0)
+	w.tables = batch.Tables
+	return w
 }
 
 // postTogether sends the texts during the pause after another flush, and returns their statuses.
@@ -51,8 +58,8 @@ func TestWritesThatArriveTogetherShareOneChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
 		postTogether(t, n, "m f=1 1", "m f=2 2\nother f=1 1", "m f=4 3")
-		if sum := n.Total(t, "m", "f").Sum; n.Index != 2 || len(n.Files) != 3 || sum != 7 {
-			t.Fatalf("%d changes, %d files, sum %v", n.Index, len(n.Files), sum)
+		if sum := n.Total(t, "m", "f").Sum; n.Index != 4 || len(n.Files) != 3 || sum != 7 {
+			t.Fatalf("%d changes, %d files, sum %v", n.Index/2, len(n.Files), sum)
 		}
 	})
 }
@@ -128,7 +135,7 @@ func TestWritesThatAreOnlyTooWideTogetherAreSaved(t *testing.T) {
 // A second change after an unknown outcome could be overtaken by the first.
 func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 	for answer, want := range map[error]string{
-		errLost: "503 the points may or may not have been saved",
+		errLost: "503 the write may or may not have been saved",
 		model.Refuse(model.NoMajority, "no majority"): "503 nothing was written: no majority",
 		model.Refuse(model.Overloaded, "full"):        "429 nothing was written: full",
 	} {
@@ -137,11 +144,11 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 			commits++
 			return answer
 		}
-		writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
+		writes := []write{parsed(t, n, "m f=1 1"), parsed(t, n, "m f=1 2")}
 		n.Ingest.queue.flush(writes)
 		for _, w := range writes {
 			reply := httptest.NewRecorder()
-			version2.writeError(reply, <-w.done)
+			version2.writeError(reply, w.wait())
 			status, message, _ := strings.Cut(want, " ")
 			if strconv.Itoa(reply.Code) != status || !strings.Contains(reply.Body.String(), message) || commits != 1 || len(n.Objects) != 1 {
 				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.Objects))
@@ -187,17 +194,17 @@ func TestWriteWhoseClientHasLeftIsNotSaved(t *testing.T) {
 			n.OnCommit = func(change model.Change, _ func()) error {
 				leave()
 				n.OnCommit = nil
-				n.Skew.Add(int64(firstLease + time.Second))
+				n.Skew.Add(int64(3 * time.Second))
 				return n.Admit(change)
 			}
 		},
 	} {
-		n, stayed, left := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
-		var leave context.CancelFunc
-		left.client, leave = context.WithCancel(t.Context())
+		n := newFakeNode()
+		client, leave := context.WithCancel(t.Context())
+		stayed, left := parsed(t, n, "m f=1 1"), sentBy(t, n, txn.Client{Context: client, Arrived: n.Now()}, "m f=2 2")
 		arrange(n, leave)
 		n.Ingest.queue.flush([]write{left, stayed})
-		if sum := n.Total(t, "m", "f").Sum; sum != 1 || <-left.done == nil || <-stayed.done != nil {
+		if sum := n.Total(t, "m", "f").Sum; sum != 1 || left.wait() == nil || stayed.wait() != nil {
 			t.Errorf("%s: the sum is %v, or an answer was wrong", when, sum)
 		}
 	}
@@ -298,14 +305,22 @@ func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {
 	for rate, want := range map[float64][2]int{20: {4, 8}, 100: {4, 5}, 0: {15, 50}} {
 		synctest.Test(t, func(t *testing.T) {
 			var flushes atomic.Int64
+			var answers sync.Map
 			q, random := newFlushQueue(func(writes []write) {
 				flushes.Add(1)
 				time.Sleep(5 * time.Millisecond)
 				for _, w := range writes {
-					w.done <- nil
+					done, _ := answers.LoadAndDelete(w.uploads)
+					close(done.(chan struct{}))
 				}
 			}), rand.New(rand.NewPCG(1, 2))
-			save := func() { _ = q.save(write{tables: map[string]*points.Pile{"m": nil}, bytes: requestBytes}) }
+			save := func() {
+				w, done := newWrite(nil, requestBytes), make(chan struct{})
+				w.tables = map[string]*points.Pile{"m": nil}
+				answers.Store(w.uploads, done)
+				q.add(w)
+				<-done
+			}
 			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {
 				if rate == 0 {
 					save()

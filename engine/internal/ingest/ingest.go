@@ -83,20 +83,19 @@ func (in *Service) write(r *http.Request, o options) error {
 	if err := readBody(r, text, held, turn); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), bytes: requestBytes + text.Len(), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
-	return in.saveLines(w, turn, text.Bytes(), o)
+	return in.saveLines(r.Context(), newWrite(in.catalog.BeginWrite(r), requestBytes+text.Len()), turn, text.Bytes(), o)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
-func (in *Service) saveLines(w write, turn *cores.Turn, text []byte, o options) error {
+func (in *Service) saveLines(client context.Context, w write, turn *cores.Turn, text []byte, o options) error {
 	parser, read := points.Parser{Precision: o.precision}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	columns := &columnCharge{held: in.memory.Empty()}
 	defer columns.reset()
 	var refusal error
 	for tried, current := -1, false; ; {
-		batch, err := in.parseStamped(w.client, turn, &parser, columns, text, read)
+		batch, err := in.parseStamped(client, turn, &parser, columns, text, read)
 		if err != nil {
 			return err
 		}
@@ -106,7 +105,7 @@ func (in *Service) saveLines(w write, turn *cores.Turn, text []byte, o options) 
 		case again:
 			continue
 		case batch.Closed > 0 && !current:
-			if err := in.catchUp(w.client); err != nil {
+			if err := in.catchUp(client); err != nil {
 				return err
 			}
 			current = true
@@ -119,11 +118,12 @@ func (in *Service) saveLines(w write, turn *cores.Turn, text []byte, o options) 
 			return refusal
 		}
 		w.tables, w.origin, tried = batch.Tables, o.origin, batch.Refused
-		refusal = in.queue.save(w)
+		in.queue.add(w)
+		refusal = w.wait()
 		if refusal == nil && batch.Refused > 0 {
 			return &linesError{batch, batch.Taken}
 		}
-		if host.ReasonOf(refusal) != model.Precondition {
+		if model.ReasonOf(refusal) != model.Precondition {
 			return refusal
 		}
 	}

@@ -1,8 +1,8 @@
 package ingest
 
 import (
-	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -18,12 +18,14 @@ func (in *Service) Load(texts ...string) error {
 		if batch.Refused > 0 {
 			return &linesError{Batch: batch}
 		}
-		writes = append(writes, write{tables: batch.Tables, arrived: in.catalog.Now(), client: context.Background(), done: make(chan error, 1)})
+		w := newWrite(in.catalog.BeginWrite(new(http.Request)), len(text))
+		w.tables = batch.Tables
+		writes = append(writes, w)
 	}
 	in.queue.flush(writes)
 	var failures []error
 	for _, w := range writes {
-		failures = append(failures, <-w.done)
+		failures = append(failures, w.wait())
 	}
 	return errors.Join(failures...)
 }

@@ -5,20 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // overtakenBy returns a node on which something happens between the first write's upload and its commit.
 func overtakenBy(event func(*fakeNode)) *fakeNode {
 	n := newFakeNode()
-	n.AtLevel = host.PlaceLevel
 	n.OnCommit = func(change model.Change, _ func()) error {
 		n.OnCommit = nil
 		event(n)
@@ -60,26 +60,23 @@ func TestAWriteThatLandsLateBringsBackNoDeletedPoint(t *testing.T) {
 }
 
 func TestAFlushsFileNamesItsIndexAndOrigin(t *testing.T) {
-	for level, want := range map[int]parquetfile.Flush{host.LeaseLevel: {}, host.PlaceLevel: {Index: 1, Origin: "bucket=prod"}} {
-		n := newFakeNode()
-		n.AtLevel = level
-		n.PostTo("/write?db=prod", "m f=1 1")
-		file := n.Files[0]
-		reader, err := parquetfile.Open(t.Context(), func(ctx context.Context, offset, length int64) ([]byte, error) {
-			return n.GetRange(ctx, file.Key, offset, length)
-		}, int64(file.Bytes))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got, err := reader.Flush(); got != want || err != nil {
-			t.Errorf("at level %d: %+v, %v", level, got, err)
-		}
+	n := newFakeNode()
+	n.PostTo("/write?db=prod", "m f=1 1")
+	file := n.Files[0]
+	reader, err := parquetfile.Open(t.Context(), func(ctx context.Context, offset, length int64) ([]byte, error) {
+		return n.GetRange(ctx, file.Key, offset, length)
+	}, int64(file.Bytes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := reader.Flush(); got != (parquetfile.Flush{Index: 1, Origin: "bucket=prod"}) || err != nil {
+		t.Errorf("%+v, %v", got, err)
 	}
 }
 
 func TestNothingIsUploadedWhileNothingCanBeSaved(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel, n.Unreservable = host.PlaceLevel, model.Refuse(model.NoMajority, "no majority")
+	n.Unreservable = model.Refuse(model.NoMajority, "no majority")
 	if reply := n.Post("m f=1 1"); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "nothing was written: no majority") || len(n.Objects) > 0 {
 		t.Errorf("%d %s, with %d objects", reply.Code, reply.Body, len(n.Objects))
 	}
@@ -98,27 +95,26 @@ func (s silent) Commit(ctx context.Context, _ model.Change) (model.Position, err
 
 func TestAWriteInDoubtIsAnsweredOnceThereIsNoMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, w, began := newFakeNode(), parsed(t, "m f=1 1"), time.Now()
-		n.AtLevel = host.PlaceLevel
-		New(silent{n}, n).queue.flush([]write{w})
-		if err := <-w.done; !errors.Is(err, errInDoubt) || time.Since(began) > time.Second {
+		n, began := newFakeNode(), time.Now()
+		w := sentBy(t, silent{n}, txn.Client{Context: t.Context(), Arrived: began}, "m f=1 1")
+		n.Ingest.queue.flush([]write{w})
+		if err := w.wait(); !errors.Is(err, txn.ErrInDoubt) || time.Since(began) > time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }
 
 func TestAWriteThatArrivedLongAgoFailsAlone(t *testing.T) {
-	n, old, fresh := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
-	old.arrived = old.arrived.Add(-time.Minute)
+	n := newFakeNode()
+	old, fresh := sentBy(t, n, txn.Client{Context: t.Context(), Arrived: n.Now().Add(-time.Minute)}, "m f=1 1"), parsed(t, n, "m f=2 2")
 	n.Ingest.queue.flush([]write{old, fresh})
-	if sum := n.Total(t, "m", "f").Sum; sum != 2 || <-old.done == nil || <-fresh.done != nil {
+	if sum := n.Total(t, "m", "f").Sum; sum != 2 || old.wait() == nil || fresh.wait() != nil {
 		t.Errorf("the sum is %v, or an answer was wrong", sum)
 	}
 }
 
 func TestATableTakesTheFirstOrganisationThatIsNamed(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel = host.PlaceLevel
 	var statuses []int
 	for _, target := range []string{"/write?db=prod", "/api/v2/write?bucket=prod&orgID=a", "/api/v2/write?bucket=prod&orgID=b", "/api/v2/write?bucket=prod&org=b", "/write?db=prod"} {
 		statuses = append(statuses, n.PostTo(target, "m f=1 1").Code)
@@ -129,11 +125,23 @@ func TestATableTakesTheFirstOrganisationThatIsNamed(t *testing.T) {
 }
 
 func TestAWriteInFlightAtADropOverwritesNoOtherBucket(t *testing.T) {
-	for _, level := range []int{host.LeaseLevel, host.PlaceLevel} {
-		n := overtakenBy(func(n *fakeNode) { n.Origins["m"] = "bucket=prod" })
-		n.AtLevel, n.Origins["m"] = level, "bucket=test"
-		if reply := n.PostTo("/api/v2/write?bucket=test", "m f=1 1"); reply.Code != http.StatusUnprocessableEntity || len(n.Files) > 0 {
-			t.Errorf("at level %d: %d %s", level, reply.Code, reply.Body)
+	n := overtakenBy(func(n *fakeNode) { n.Origins["m"] = "bucket=prod" })
+	n.Origins["m"] = "bucket=test"
+	if reply := n.PostTo("/api/v2/write?bucket=test", "m f=1 1"); reply.Code != http.StatusUnprocessableEntity || len(n.Files) > 0 {
+		t.Errorf("%d %s", reply.Code, reply.Body)
+	}
+}
+
+func TestAWriteThatADropHasTakenGivesItsTableNoBucket(t *testing.T) {
+	n := overtakenBy(func(n *fakeNode) { finishDelete(n, model.Delete{Span: model.AllTime()}) })
+	reply := n.PostTo("/api/v2/write?bucket=test", "m f=1 1\nother f=1 1")
+	if reply.Code != http.StatusNoContent || n.Origins["m"] != "" || n.Origins["other"] != "bucket=test" {
+		t.Errorf("%d %s, with the origins %v", reply.Code, reply.Body, n.Origins)
+	}
+	for key := range n.Objects {
+		live := slices.ContainsFunc(n.Files, func(f model.File) bool { return f.Key == key })
+		if _, marked := n.Refused.Load(key); marked == live {
+			t.Errorf("%s is live: %v, and marked as refused: %v", key, live, marked)
 		}
 	}
 }

@@ -35,10 +35,10 @@ func TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused(t *testing.T) {
 			if reason == failedUpload {
 				n.OnUpload = func(store func()) error { store(); return errLost }
 			}
-			writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
+			writes := []write{parsed(t, n, "m f=1 1"), parsed(t, n, "m f=1 2")}
 			newFlusher(n, &firstMarkLost{Uploader: n}).flush(writes)
 			for _, w := range writes {
-				f := version2.failureOf(<-w.done)
+				f := version2.failureOf(w.wait())
 				if f.status != http.StatusServiceUnavailable || !strings.Contains(f.message, "may or may not") || strings.Contains(f.message, "nothing was written") {
 					t.Errorf("after %q the answer is %+v", reason, f)
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 const stampPoll = 10 * time.Millisecond
@@ -24,7 +25,7 @@ func awaitStamp(ctx context.Context, c host.Catalog, read time.Time) (time.Time,
 		if stamp, known := stampOf(c, read); known {
 			return stamp, nil
 		}
-		if time.Since(read) > flushTimeout || !pause(ctx, stampPoll) {
+		if time.Since(read) > txn.Timeout || !pause(ctx, stampPoll) {
 			return time.Time{}, errNoTime
 		}
 	}

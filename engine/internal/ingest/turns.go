@@ -7,10 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // uploadPatience bounds a flush's wait for its first turn, and leaves it time to upload and commit.
-const uploadPatience = flushTimeout / 3
+const uploadPatience = txn.Timeout / 3
 
 var errNoUploads = model.Refuse(model.Overloaded, "this writer has as many uploads under way as its limit on open files allows")
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // node is all that runs on a cluster: a server with the engine, leaders and a compactor. It stands in
@@ -98,9 +99,9 @@ func (n *node) Level() int                 { return int(n.cluster.replica.Roster
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 
-func (*node) Recheck(*http.Request) func(context.Context) error { return nil }
-
-func (n *node) Arrived(*http.Request) time.Time { return n.Now() } // It is never paused.
+func (n *node) BeginWrite(r *http.Request) *txn.Write {
+	return txn.Begin(logAtLevel{n}, txn.Client{Context: r.Context(), Arrived: n.Now()}) // It is never paused.
+}
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {
 	n.server.Handle(pattern, right, handler)

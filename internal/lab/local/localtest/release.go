@@ -56,20 +56,35 @@ func buildRelease(commit, path string) error {
 		return err
 	}
 	defer os.RemoveAll(source)
-	root, err := output("", "git", "rev-parse", "--show-toplevel")
-	if err != nil {
+	if err := extract(commit, source); err != nil {
 		return err
 	}
-	for _, argv := range [][]string{
-		{"git", "-C", root, "archive", "--output", filepath.Join(source, "source.tar"), commit},
-		{"tar", "-xf", "source.tar"},
-		{"go", "build", "-trimpath", "-buildvcs=false", "-o", "keelson", "./cmd/keelson"},
-	} {
-		if _, err := output(source, argv...); err != nil {
-			return err
-		}
+	if _, err := output(source, "go", "build", "-trimpath", "-buildvcs=false", "-o", "keelson", "./cmd/keelson"); err != nil {
+		return err
 	}
 	return os.Rename(filepath.Join(source, "keelson"), path)
+}
+
+// Source returns a directory with the release's files, for the length of the test. It skips the test if the
+// git history lacks them.
+func (r Release) Source(t testing.TB) string {
+	t.Helper()
+	dir := t.TempDir()
+	if err := extract(r.Commit, dir); err != nil {
+		need.Missing(t, fmt.Sprintf("the git history back to %s (%v)", r.Commit, err))
+	}
+	return dir
+}
+
+func extract(commit, dir string) error {
+	root, err := output("", "git", "rev-parse", "--show-toplevel")
+	if err == nil {
+		_, err = output(root, "git", "archive", "--output", filepath.Join(dir, "source.tar"), commit)
+	}
+	if err == nil {
+		_, err = output(dir, "tar", "-xf", "source.tar")
+	}
+	return err
 }
 
 func output(dir string, argv ...string) (string, error) {

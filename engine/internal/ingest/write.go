@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/txn"
+)
+
+// write is one request's points.
+type write struct {
+	*txn.Write
+	tables map[string]*points.Pile
+	origin origin
+	bytes  int
+	// uploads is the flusher's until the write has its outcome.
+	uploads *uploads
+}
+
+func newWrite(begun *txn.Write, bytes int) write {
+	return write{Write: begun, bytes: bytes, uploads: new(uploads)}
+}
+
+// wait returns the write's outcome. It waits for that even after the client has left, because the points take
+// memory until then.
+func (w write) wait() error {
+	err := w.Wait()
+	mayBeSaved := err == nil || errors.Is(err, txn.ErrInDoubt)
+	if !w.uploads.markRefused(mayBeSaved) && !mayBeSaved {
+		// An object with no mark looks like a saved write's to a restore, so its points are not called refused.
+		err = fmt.Errorf("%w: %s", txn.ErrInDoubt, strings.TrimPrefix(err.Error(), txn.ErrRefused.Error()+": "))
+	}
+	if errors.Is(err, txn.ErrInDoubt) {
+		return fmt.Errorf("%w; writing its points again is safe", err)
+	}
+	return err
+}
+
+// standing returns, by table, the rows of some writes that no delete has taken, and how many they are.
+func standing(draft txn.Draft, writes []write) (tables map[string][]*points.Pile, rows int) {
+	tables = map[string][]*points.Pile{}
+	for _, w := range writes {
+		for table, pile := range w.tables {
+			if pile = withoutDeleted(draft, table, pile); len(pile.Times) > 0 {
+				tables[table], rows = append(tables[table], pile), rows+len(pile.Times)
+			}
+		}
+	}
+	return tables, rows
+}
+
+func withoutDeleted(draft txn.Draft, table string, pile *points.Pile) *points.Pile {
+	if len(draft.Deletes[table]) == 0 {
+		return pile
+	}
+	const shard = "" // A flush's files are in the shard with no name.
+	var kept []points.Run
+	for row := range uint32(len(pile.Times)) {
+		if !draft.Hides(table, shard, pile.Times[row], func(name string) string { return pile.TagOf(row, name) }) {
+			kept = points.AppendRun(kept, points.Run{From: row, To: row + 1})
+		}
+	}
+	rest := new(points.Pile)
+	rest.Add(&pile.Vectors, kept, 0)
+	return rest
+}

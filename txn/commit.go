@@ -1,0 +1,177 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// The log takes a commit only within its lease, and a lease begins only while every client of the change is
+	// there. Each is twice as long as the last, and none outlasts the Timeout.
+	firstLease = 2 * time.Second
+	// lateCommit is when a commit that should have been answered is looked into.
+	lateCommit = 300 * time.Millisecond
+)
+
+// errUnwanted says that one of some writes has been abandoned, or has waited too long.
+var errUnwanted = errors.New("a write is no longer to be saved")
+
+// CommitAll saves writes of one node, in one change if it can, and returns once each has its outcome for [Write.Wait].
+// A write that fails by itself costs the others only time. If a client leaves, it builds again without that
+// one. If the writes are refused as Invalid or for a Precondition, it halves them until those at fault stand alone.
+// So build may be called concurrently, for different writes.
+func CommitAll(writes []*Write, build Build) {
+	if len(writes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	members := make([]member, len(writes))
+	for i, w := range writes {
+		members[i] = member{w, i}
+	}
+	batch{writes[0].log, build}.save(ctx, members)
+}
+
+// batch is one call of CommitAll.
+type batch struct {
+	log   Log
+	build Build
+}
+
+// member is a write with its position in a batch.
+type member struct {
+	*Write
+	position int
+}
+
+func (b batch) save(ctx context.Context, members []member) {
+	var others sync.WaitGroup
+	defer others.Wait()
+	at, err := reserve(ctx, b.log)
+	if err == nil {
+		var left []member
+		if members, left = recheck(ctx, members); len(left) > 0 {
+			others.Go(func() { b.save(ctx, left) })
+		}
+	}
+	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
+		if members = dropUnwanted(members, b.log.Now()); len(members) == 0 {
+			return
+		}
+		err = b.saveTogether(ctx, at, members)
+	}
+	if reason := model.ReasonOf(err); len(members) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, ErrNotTogether)) {
+		others.Go(func() { b.save(ctx, members[:len(members)/2]) })
+		b.save(ctx, members[len(members)/2:])
+		return
+	}
+	for _, m := range members {
+		m.outcome <- err
+	}
+}
+
+func dropUnwanted(members []member, now time.Time) (wanted []member) {
+	for _, m := range members {
+		if err := m.unwanted(now); err != nil {
+			m.outcome <- err
+		} else {
+			wanted = append(wanted, m)
+		}
+	}
+	return wanted
+}
+
+// saveTogether builds again whenever a delete has overtaken the writes and finished.
+func (b batch) saveTogether(ctx context.Context, at *place, members []member) error {
+	var positions []int
+	for _, m := range members {
+		positions = append(positions, m.position)
+	}
+	for {
+		change, err := b.build(ctx, Draft{Version: at.version, Writes: positions, Deletes: at.deletes})
+		if err != nil || len(change.Add) == 0 {
+			return err
+		}
+		change.AsOf, change.Origins = at.asOf, originsOf(change)
+		if err = b.commit(ctx, change, members, at.took); model.ReasonOf(err) != model.Conflict {
+			return err
+		}
+		later, overtaken := at.later(ctx, b.log)
+		if !overtaken {
+			return err
+		}
+		// Rows are left out only for deletes that stand before a refusal of this very change. So the log shows
+		// each delete that has cost a write its rows, which a restore needs in order to undo one.
+		if err = b.commit(ctx, change, members, at.took); model.ReasonOf(err) != model.Conflict {
+			return err
+		}
+		*at = later
+	}
+}
+
+// originsOf keeps those of the tables that the change adds to. A table that has lost all of its rows to a drop
+// must be free for another origin.
+func originsOf(change model.Change) map[string]string {
+	if len(change.Origins) == 0 {
+		return nil
+	}
+	added := map[string]bool{}
+	for i := range change.Add {
+		added[change.Add[i].Table] = true
+	}
+	origins := maps.Clone(change.Origins)
+	maps.DeleteFunc(origins, func(table, _ string) bool { return !added[table] })
+	return origins
+}
+
+// commit relies on the log to repeat a change, with its id, while the outcome is in doubt. It makes
+// another only after a refusal, since one that is in doubt could overtake the next. It spends
+// no attempt on a lease that is too short for what the log usually takes.
+func (b batch) commit(ctx context.Context, change model.Change, members []member, usual time.Duration) error {
+	oldest := slices.MinFunc(members, func(a, b member) int { return a.client.Arrived.Compare(b.client.Arrived) })
+	latest := oldest.client.Arrived.Add(Timeout)
+	for lease := firstLease; ; lease *= 2 {
+		if lease < usual {
+			continue
+		}
+		now := b.log.Now()
+		switch {
+		case ctx.Err() != nil:
+			return ErrTooLate
+		case slices.ContainsFunc(members, func(m member) bool { return m.unwanted(now) != nil }):
+			return errUnwanted
+		}
+		change.ID, change.NotAfter = model.NewIDAt(now), min(now.Add(lease).UnixNano(), latest.UnixNano())
+		switch err := b.commitWhileSaving(ctx, change, usual); {
+		case err == nil:
+			return nil
+		case model.ReasonOf(err) == "":
+			return fmt.Errorf("%w: %w", ErrInDoubt, err)
+		case model.ReasonOf(err) != model.Precondition || change.NotAfter == latest.UnixNano():
+			// This node may lag, and so cannot tell by its own copy of the clock whether the lease was the reason.
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+	}
+}
+
+// commitWhileSaving leaves a change in doubt as soon as the cluster is found to have no majority. That is safe
+// since the change has its place, and so undoes nothing if it lands after all.
+func (b batch) commitWhileSaving(ctx context.Context, change model.Change, usual time.Duration) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer time.AfterFunc(lateCommit+2*usual, func() {
+		if _, err := b.log.Reserve(ctx); model.ReasonOf(err) == model.NoMajority {
+			giveUp()
+		}
+	}).Stop()
+	_, err := b.log.Commit(ctx, change)
+	return err
+}

@@ -1,0 +1,129 @@
+package txn_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
+)
+
+// register is a log of one value, which the write with the highest version holds. Each call takes an index.
+type register struct {
+	// before is called ahead of each reservation and commit.
+	before func(call string)
+
+	mu             sync.Mutex
+	index, version uint64
+	value          string
+	deletes        []model.Delete
+	refusals       []uint64
+}
+
+func (*register) Now() time.Time { return time.Now() }
+
+func (r *register) Reserve(context.Context) (uint64, error) {
+	r.before("reserve")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index++
+	return r.index, nil
+}
+
+func (r *register) Commit(_ context.Context, change model.Change) (model.Position, error) {
+	r.before("commit")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index++
+	switch {
+	case change.NotAfter != 0 && time.Now().UnixNano() > change.NotAfter:
+		return model.Position{}, model.Refuse(model.Precondition, "late")
+	case slices.ContainsFunc(r.deletes, func(d model.Delete) bool { return d.Index > change.AsOf }):
+		r.refusals = append(r.refusals, r.index)
+		return model.Position{}, model.Refuse(model.Conflict, "overtaken")
+	case change.Add[0].Rows > r.version:
+		r.version, r.value = change.Add[0].Rows, change.Add[0].Key
+	}
+	return model.Position{Index: r.index}, nil
+}
+
+func (r *register) DeletesAfter(_ context.Context, index uint64) (map[string][]model.Delete, uint64, error) {
+	r.before("deletes")
+	return map[string][]model.Delete{"t": slices.DeleteFunc(slices.Clone(r.deletes), func(d model.Delete) bool { return d.Index <= index })}, r.index, nil
+}
+
+func (r *register) delete(span model.Span) {
+	r.index++
+	r.deletes = append(r.deletes, model.Delete{Index: r.index, Span: span})
+}
+
+// setting builds a file whose key is the value, and whose rows are its version.
+func setting(value string) txn.Build {
+	return func(_ context.Context, draft txn.Draft) (model.Change, error) {
+		return model.Change{Add: []model.File{{Table: "t", Key: value, Rows: draft.Version}}}, nil
+	}
+}
+
+// A proxy hides the hang-up, so the first write has no answer and is concurrent with the correction. It may win
+// only within its Timeout, wherever it was held up.
+func TestAWriteWhoseHangUpIsHiddenLandsWithinItsTimeoutOrNever(t *testing.T) {
+	for _, heldAt := range []string{"reserve", "commit"} {
+		for _, held := range []time.Duration{time.Second, 14 * time.Second, 15*time.Second + 1, time.Hour} {
+			t.Run(fmt.Sprint(heldAt, " for ", held), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					log := &register{}
+					begin := func() *txn.Write { return txn.Begin(log, txn.Client{Context: t.Context(), Arrived: time.Now()}) }
+					var once sync.Once
+					log.before = func(call string) {
+						hold := false
+						if call == heldAt {
+							once.Do(func() { hold = true })
+						}
+						if hold {
+							time.Sleep(held)
+							if err := begin().Commit(setting("correction")); err != nil {
+								t.Error(err)
+							}
+						}
+					}
+					err := begin().Commit(setting("first"))
+					want := "correction"
+					if heldAt == "reserve" && held <= 15*time.Second {
+						want = "first"
+					}
+					if log.value != want || (err == nil) != (held <= 15*time.Second) || errors.Is(err, txn.ErrInDoubt) {
+						t.Errorf("the value is the %s, and the first write ended with %v", log.value, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestADraftNamesOnlyDeletesThatStandBeforeARefusalOfItsWrite(t *testing.T) {
+	log, calls := &register{}, 0
+	log.before = func(call string) {
+		if calls++; call != "reserve" && calls < 8 {
+			log.delete(model.Span{Min: int64(calls), Max: int64(calls)})
+		}
+	}
+	var last txn.Draft
+	err := txn.Begin(log, txn.Client{Context: t.Context(), Arrived: time.Now()}).Commit(func(ctx context.Context, draft txn.Draft) (model.Change, error) {
+		for _, d := range draft.Deletes["t"] {
+			if !slices.ContainsFunc(log.refusals, func(refusal uint64) bool { return refusal > d.Index }) {
+				t.Errorf("the delete at %d is named after the refusals at %v", d.Index, log.refusals)
+			}
+		}
+		last = draft
+		return setting("value")(ctx, draft)
+	})
+	if err != nil || len(last.Deletes["t"]) != len(log.deletes) || !last.Hides("t", "", 2, nil) || last.Hides("t", "", 1, nil) || last.Hides("other", "", 2, nil) {
+		t.Errorf("the last draft has %v of %v, and the write ended with %v", last.Deletes, log.deletes, err)
+	}
+}
