@@ -127,7 +127,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
+		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite})
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)

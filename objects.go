@@ -14,24 +14,36 @@ import (
 // overwrite nor delete: only the fenced path removes an object. A request that is slow or lost is sent again
 // beside the first.
 type Objects struct {
-	store        bucket.Store
-	files        *hedge.Files
-	confirmEpoch func(context.Context) error
+	store         bucket.Store
+	files         *hedge.Files
+	confirmEpoch  func(context.Context) error
+	suspectBucket func()
 }
 
 // Objects returns the node's access to the bucket.
-func (n *Node) Objects() Objects { return Objects{n.store, n.files, n.consensus.ConfirmEpoch} }
+func (n *Node) Objects() Objects {
+	return Objects{n.store, n.files, n.consensus.ConfirmEpoch, n.consensus.SuspectBucket}
+}
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
 	body, _, err := o.files.Get(bucket.ForDatabase(ctx), o.store, key)
-	return body, nameMissing(key, err)
+	return body, o.noted(nameMissing(key, err))
 }
 
 // GetRange reads part of an object, and less if the object ends first. The error wraps
 // model.ErrNoObject if it has gone.
 func (o Objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	return o.files.GetRange(bucket.ForDatabase(ctx), unhedged{o.store}, key, offset, length)
+	body, err := o.files.GetRange(bucket.ForDatabase(ctx), unhedged{o.store}, key, offset, length)
+	return body, o.noted(err)
+}
+
+// noted passes on the error of a read. One that its caller gave up counts too, since a bucket that hangs shows no other way.
+func (o Objects) noted(err error) error {
+	if err != nil && !errors.Is(err, model.ErrNoObject) {
+		o.suspectBucket()
+	}
+	return err
 }
 
 // Upload writes the object of a file that is yet to be committed. After an error

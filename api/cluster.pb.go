@@ -147,7 +147,12 @@ type Report struct {
 	// From a leader: what has held up all of its maintenance for 30 s.
 	Holdup string `protobuf:"bytes,13,opt,name=holdup,proto3" json:"holdup,omitempty"`
 	// The writer has restarted, moved or stood still, and has yet to learn that no restore has ended the cluster.
-	EpochInDoubt  bool `protobuf:"varint,14,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
+	EpochInDoubt bool `protobuf:"varint,14,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
+	// A reader or compactor cannot read the bucket.
+	ReadsFail bool `protobuf:"varint,30,opt,name=reads_fail,json=readsFail,proto3" json:"reads_fail,omitempty"`
+	// From a compactor: the files that it would merge now and has not begun on, and whether they have grown in number for minutes.
+	BacklogFiles  uint64 `protobuf:"varint,31,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
+	BacklogGrows  bool   `protobuf:"varint,32,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +281,27 @@ func (x *Report) GetHoldup() string {
 func (x *Report) GetEpochInDoubt() bool {
 	if x != nil {
 		return x.EpochInDoubt
+	}
+	return false
+}
+
+func (x *Report) GetReadsFail() bool {
+	if x != nil {
+		return x.ReadsFail
+	}
+	return false
+}
+
+func (x *Report) GetBacklogFiles() uint64 {
+	if x != nil {
+		return x.BacklogFiles
+	}
+	return 0
+}
+
+func (x *Report) GetBacklogGrows() bool {
+	if x != nil {
+		return x.BacklogGrows
 	}
 	return false
 }
@@ -1512,7 +1538,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
-	"\t_priority\"\x80\x04\n" +
+	"\t_priority\"\xe9\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1528,7 +1554,11 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12!\n" +
 	"\fledger_fails\x18\f \x01(\bR\vledgerFails\x12\x16\n" +
 	"\x06holdup\x18\r \x01(\tR\x06holdup\x12$\n" +
-	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\"\xab\x01\n" +
+	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\x12\x1d\n" +
+	"\n" +
+	"reads_fail\x18\x1e \x01(\bR\treadsFail\x12#\n" +
+	"\rbacklog_files\x18\x1f \x01(\x04R\fbacklogFiles\x12#\n" +
+	"\rbacklog_grows\x18  \x01(\bR\fbacklogGrows\"\xab\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +

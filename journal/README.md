@@ -57,6 +57,11 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Holding a backup's objects](holds.md)
 - [Restoring a cluster](restore.md)
 
+## Overload
+
+- [Load follows health](load-follows-health.md)
+- [Tables take turns at a compactor](merge-turns.md)
+
 ## The engine
 
 - [A narrower face for an embedding database](embedding-face.md)

@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is cut off from a cluster that has a leader."
 
+      - alert: KeelsonMergesBehind
+        expr: max by (job) (keelson_problems{kind="merges_behind"} and on (job, instance) instance:keelson_witness) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Small files come faster than the compactors merge them. Add compactors.
+
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -23,14 +22,8 @@ import (
 const (
 	// maxMerges bounds the claims that one compactor holds.
 	maxMerges = 4
-	// A period starts up to mergesPerLook at a time. After longestRound, fresh files come first again.
-	mergesPerLook = 2 * maxMerges
-	longestRound  = 5 * time.Second
-	// A period is looked at when a file is added to it, and then less and less often, as the executor may
-	// wait for time to pass. It is forgotten once it has been quiet for watchLife, or has no two files.
-	minLook   = 500 * time.Millisecond
-	maxLook   = time.Minute
-	watchLife = 2 * time.Hour
+	// After longestRound, the files that have come meanwhile join the turns.
+	longestRound = 5 * time.Second
 )
 
 // compactor merges files under claims. It passes no gate, since it has no term: the log refuses its
@@ -41,19 +34,8 @@ type compactor struct {
 	member uint64
 	tasks  machine.Group
 	merges machine.Semaphore
-	// watched holds the periods that may have files to merge. None is due before the wall time next.
-	watched map[period]watch
-	next    int64
-	// backlog is the sum of the watches'.
-	backlog int
-	pace    mergePace
-}
-
-// watch has the times, by Clock.Wall, of a period's last activity and of the next look at it.
-type watch struct {
-	active, next int64
-	// backlog counts the files that were ready at the last look, and are not yet claimed.
-	backlog int
+	queue  mergeQueue
+	pace   mergePace
 }
 
 // Compact merges files until ctx ends, for the member of an id.
@@ -63,11 +45,11 @@ func (w *Runner) Compact(ctx context.Context, log Log, member uint64) error {
 	}
 	deps := w.deps
 	c := &compactor{
-		worker:  newWorker(deps, log, w.calls),
-		member:  member,
-		tasks:   deps.Runtime.NewGroup(),
-		merges:  deps.Runtime.NewSemaphore(maxMerges),
-		watched: make(map[period]watch),
+		worker: newWorker(deps, log, w.calls),
+		member: member,
+		tasks:  deps.Runtime.NewGroup(),
+		merges: deps.Runtime.NewSemaphore(maxMerges),
+		queue:  mergeQueue{watched: map[period]*watch{}, report: deps.Backlog},
 	}
 	c.resent = true
 	if view, err := awaitStart(ctx, deps.Replica); err == nil && ctx.Err() == nil && deps.Executor != nil {
@@ -81,9 +63,8 @@ func (c *compactor) run(ctx context.Context, view *state.View) {
 	for seen := uint64(0); ; view = c.Replica.View() {
 		c.settleStrays(ctx, view)
 		c.watchAdded(view, seen)
-		c.lookAtDue(ctx, view.Clock().Wall)
 		seen = view.Position().Index
-		if c.Runtime.Sleep(ctx, minLook) != nil {
+		if ended := c.round(ctx, view.Clock().Wall); ended && c.Runtime.Sleep(ctx, minLook) != nil || ctx.Err() != nil {
 			return
 		}
 	}
@@ -121,57 +102,61 @@ func (c *compactor) watchAdded(view *state.View, seen uint64) {
 	}
 	for file := range view.Catalog().AddedAfter(seen) {
 		for i := 0; i < len(widths) && c.owns(file); i++ {
-			p := period{file.Table, file.Shard, spans.Window(file.Span.Min, int64(widths[i]))}
-			w := c.watched[p]
-			if w.next = 0; p.wide() {
-				w.next = p.span.Max
-			}
-			w.active = max(w.active, file.ID.Timestamp().UnixNano(), w.next)
-			c.watched[p], c.next = w, min(c.next, w.next)
+			c.queue.add(period{file.Table, file.Shard, spans.Window(file.Span.Min, int64(widths[i]))}, file.ID.Timestamp().UnixNano())
 		}
 	}
 }
 
-func (c *compactor) lookAtDue(ctx context.Context, wall int64) {
-	if wall < c.next {
-		return
-	}
-	var due []period
-	c.next = math.MaxInt64
-	for p, w := range c.watched {
-		if w.next <= wall {
-			due = append(due, p)
-		} else {
-			c.next = min(c.next, w.next)
-		}
-	}
-	slices.SortFunc(due, lookOrder)
+// round gives the lanes that are due their turns, and reports whether they ran out of work before longestRound.
+func (c *compactor) round(ctx context.Context, wall int64) (ended bool) {
 	began := c.Runtime.Now()
-	for _, p := range due {
+	for lanes := c.queue.due(wall); len(lanes) > 0; lanes = lanes[1:] {
 		if c.Runtime.Now().Sub(began) > longestRound {
-			c.next = wall
-			return
+			return false
 		}
-		w := c.watched[p]
-		o := offersOf(c.Replica.View(), p, c.owns)
-		if c.setBacklog(&w, c.ready(o)); w.backlog > 0 || o.obstructed {
-			w.active = wall
+		periods := lanes[0]
+		if more := c.takeTurn(ctx, periods[0], wall); !more {
+			periods = periods[1:]
 		}
-		c.startMerges(ctx, p, &w)
-		if quiet := time.Duration(wall - w.active); quiet > watchLife || o.files < 2 {
-			c.setBacklog(&w, 0)
-			delete(c.watched, p)
-		} else {
-			w.next = wall + int64(min(max(quiet/8, minLook), maxLook))
-			c.watched[p], c.next = w, min(c.next, w.next)
+		if len(periods) > 0 {
+			lanes = append(lanes, periods)
 		}
 	}
+	return true
 }
 
-func (c *compactor) setBacklog(w *watch, files int) {
-	if c.backlog, w.backlog = c.backlog+files-w.backlog, files; c.Backlog != nil {
-		c.Backlog(c.backlog)
+// takeTurn starts one merge in a period, if it has any, and reports whether it has more.
+func (c *compactor) takeTurn(ctx context.Context, p period, wall int64) (more bool) {
+	w := c.queue.turn(p)
+	if w.counted != wall {
+		o := offersOf(c.Replica.View(), p, c.owns)
+		c.queue.count(w, wall, o.files, c.ready(o), o.obstructed)
 	}
+	if w.backlog > 0 {
+		taken := c.startMerge(ctx, p)
+		c.queue.setBacklog(w, max(w.backlog-taken, 0))
+		more = taken > 0 && w.backlog > 0
+	}
+	if !more {
+		c.queue.rest(p, wall)
+	}
+	return more
+}
+
+// startMerge returns the number of files that it has claimed. It picks them only once there is room for the merge,
+// since another compactor may have come first.
+func (c *compactor) startMerge(ctx context.Context, p period) (files int) {
+	if c.merges.Acquire(ctx) != nil {
+		return 0
+	}
+	view := c.Replica.View()
+	o := offersOf(view, p, c.owns)
+	merge := c.pick(view, o)
+	if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
+		c.merges.Release()
+		return 0
+	}
+	return len(merge.Inputs)
 }
 
 // ready counts the files that the executor would merge, as far as a merge for each stripe goes.
@@ -185,20 +170,6 @@ func (c *compactor) ready(o offers) (files int) {
 		o.remove(merge.Inputs)
 	}
 	return files
-}
-
-// startMerges picks each merge only once there is room for it, since another compactor may have come first.
-func (c *compactor) startMerges(ctx context.Context, p period, w *watch) {
-	for i := 0; i < mergesPerLook && w.backlog > 0 && c.merges.Acquire(ctx) == nil; i++ {
-		view := c.Replica.View()
-		o := offersOf(view, p, c.owns)
-		merge := c.pick(view, o)
-		if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
-			c.merges.Release()
-			return
-		}
-		c.setBacklog(w, max(w.backlog-len(merge.Inputs), 0))
-	}
 }
 
 // pick asks the executor for files to merge.

@@ -21,11 +21,6 @@ type period struct {
 
 func (p period) wide() bool { return p.span.Max-p.span.Min >= int64(time.Hour) }
 
-// lookOrder puts fresh files first, and sparse history's month before its days, so that it is merged once.
-func lookOrder(a, b period) int {
-	return cmp.Or(cmp.Compare(b.span.Max, a.span.Max), cmp.Compare(a.span.Min, b.span.Min), cmp.Compare(a.table, b.table), cmp.Compare(a.shard, b.shard))
-}
-
 // offers is what can be merged in a period.
 type offers struct {
 	// Each of sets holds files that may be merged with each other, in order of time.

@@ -24,8 +24,6 @@ type Database struct {
 	Objects  model.Objects
 	// Fenced, unless it is nil, is told of each write that is refused because its job or term has ended.
 	Fenced func()
-	// Backlog, unless it is nil, is told how many files wait for a compactor.
-	Backlog func(files int)
 }
 
 // maintainer runs the role's share of maintenance.
@@ -41,7 +39,8 @@ type maintainer struct {
 func newMaintainer(n *Node, database Database) *maintainer {
 	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
 		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
-		Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced, Backlog: database.Backlog,
+		Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
+		Backlog: func(files int) { n.backlog.Store(int64(files)) },
 	})}
 	m.unfit, m.fail = context.WithCancelCause(context.Background())
 	return m

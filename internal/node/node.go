@@ -55,7 +55,9 @@ type Node struct {
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]
 
-	maintainer   *maintainer
+	maintainer *maintainer
+	// backlog counts the files that wait for this compactor.
+	backlog      atomic.Int64
 	status       atomic.Pointer[roster.Status]
 	resigning    atomic.Bool
 	lastRejected atomic.Pointer[time.Time]

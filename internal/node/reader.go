@@ -19,8 +19,10 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -106,6 +108,7 @@ func (r *reader) tickAll(ctx context.Context) (err error) {
 	for {
 		now := r.cfg.Runtime.Now()
 		r.with(func(c *learner.Core) {
+			c.NoteBacklog(int(r.node.backlog.Load()))
 			err = c.Tick(r.cfg.Runtime.Now())
 			r.node.status.Store(new(c.Status()))
 			r.cfg.Observer.Ticked(c)
@@ -170,6 +173,39 @@ type checkpointStore struct {
 
 func (s checkpointStore) Get(ctx context.Context, key string) ([]byte, string, error) {
 	return s.files.Get(ctx, s.Store.Store, key)
+}
+
+// TestBucket implements learner.World.
+func (r *reader) TestBucket() {
+	r.group.Go(func() {
+		ctx, cancel := r.cfg.Runtime.WithTimeout(r.ctx, learner.TestTimeout)
+		defer cancel()
+		_, err := r.cfg.Bucket.GetRange(ctx, testedKey(r.cfg.Replica.View()), 0, 1)
+		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) || errors.Is(err, bucket.ErrThrottled) {
+			err = nil // The store answers this node as it would any other.
+		}
+		r.with(func(c *learner.Core) { c.BucketTested(err) })
+	})
+}
+
+// testedKey is the same on all learners, so that a fault of one object or table is one that they share.
+// It is a data file's if there is any, since a policy may deny those alone.
+func testedKey(view *state.View) string {
+	if view != nil {
+		for table := range view.Tables() {
+			for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+				return file.Key
+			}
+		}
+	}
+	return layout.ClaimKey
+}
+
+// SuspectBucket says that a read of the database has failed. A learner then finds out whether it can read the bucket at all.
+func (n *Node) SuspectBucket() {
+	if r := n.reader.Load(); r != nil {
+		r.with((*learner.Core).SuspectBucket)
+	}
 }
 
 // LoadSnapshot implements learner.World.

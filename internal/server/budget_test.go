@@ -34,7 +34,7 @@ func TestAPageIsBoundedByBytesAndAListingSharesItsDeletes(t *testing.T) {
 	r.deleteTurbines("wind", deletes)
 	page, err := r.catalog().ListFiles(t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: "wind"}))
 	r.check(err)
-	if size := proto.Size(page.Msg); size > maxPageBytes || size < maxPageBytes/2 || page.Msg.NextPageToken == "" {
+	if size := proto.Size(page.Msg); size > maxMessageBytes || size < maxMessageBytes/2 || page.Msg.NextPageToken == "" {
 		t.Errorf("a page of %d files has %d bytes", len(page.Msg.Files), size)
 	}
 	listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})

@@ -2,45 +2,32 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/base64"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
+	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	defaultPageSize = 1000
 	maxPageSize     = 10_000
-	// maxPageBytes is within the 4 MiB that gRPC clients take by default.
-	maxPageBytes = 4_000_000
-
-	// A view shares all but what has changed since, so an open listing costs little, briefly.
-	maxListings     = 1024
-	listingLifetime = time.Minute // from its latest page
+	// maxMessageBytes is within the 4 MiB that gRPC clients take by default.
+	maxMessageBytes = 4_000_000
 )
-
-// listing is the state that all pages of one listing are read from.
-type listing struct {
-	id        string // empty until it outlasts its first page
-	selection model.Selection
-	view      *state.View
-	read      model.Read
-	readAt    time.Time // no later than when read was true
-}
 
 // fitLevel leaves out what the third release's API lacks, while a member may be of it. Files are removed as they
 // were listed, through any node, and that release refuses unknown JSON.
@@ -53,6 +40,9 @@ func (s *Server) fitLevel(files []*api.File) {
 }
 
 func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
+	if holder, elsewhere := c.s.holderElsewhere(req); elsewhere {
+		return c.s.fetchPage(ctx, holder, req.Msg)
+	}
 	l, after, err := c.s.findListing(ctx, req.Msg)
 	if err != nil {
 		return nil, err
@@ -73,10 +63,39 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	}
 	if more {
 		next := catalog.CursorAt(files[len(files)-1])
-		page.NextPageToken = c.s.listings.keep(l) + "." + base64.RawURLEncoding.EncodeToString(next[:])
+		page.NextPageToken = c.s.listings.keep(l, c.s.node.Status().Self.ID) + "." + base64.RawURLEncoding.EncodeToString(next[:])
 	} else {
 		c.s.listings.finish(l.id)
 	}
+	return connect.NewResponse(page), nil
+}
+
+// holderElsewhere returns the other member that began a listing. A request is passed on once at most.
+func (s *Server) holderElsewhere(req *connect.Request[api.ListFilesRequest]) (roster.Member, bool) {
+	if req.Msg.PageToken == "" || req.Header().Get(rpc.FromHeader) != "" {
+		return roster.Member{}, false
+	}
+	holder, found := s.node.Replica().Roster().Member(holderOf(req.Msg.PageToken))
+	return holder, found && holder.ID != s.node.Status().Self.ID
+}
+
+// fetchPage gets a later page from the member that holds the listing's view, since a balancer may send each
+// request to another node.
+func (s *Server) fetchPage(ctx context.Context, holder roster.Member, req *api.ListFilesRequest) (*connect.Response[api.ListFilesResponse], error) {
+	out := admit.ReplyTo(ctx)
+	if !out.HasRoom(maxMessageBytes) {
+		return nil, admit.ErrNoRoomToReply
+	}
+	asked := time.Now()
+	page, err := peers.Ask[api.ListFilesResponse](ctx, s.members, holder, api.CatalogServiceListFilesProcedure, req)
+	out.Release() // The page is counted again, at its true size, as it is sent.
+	if refusal := api.RefusalIn(err); refusal != nil && slices.Contains([]model.Reason{model.Invalid, model.Overloaded}, refusal.Reason) {
+		return nil, refusal
+	}
+	if err != nil {
+		return nil, model.Refuse(model.OutOfRange, "the listing is held by %s, which cannot go on with it; start it again without pageToken: %.300v", holder.Name, err)
+	}
+	page.Read = api.ReadOf(replica.Aged(page.Read.Model(), asked, time.Now()))
 	return connect.NewResponse(page), nil
 }
 
@@ -85,7 +104,7 @@ func fillPage(files iter.Seq[model.File], size int, out *admit.Reply) (page []mo
 	total := 0
 	for file := range files {
 		bytes := api.SizeOf(&file)
-		if total += bytes; len(page) == size || total > maxPageBytes && len(page) > 0 || !out.HasRoom(bytes) {
+		if total += bytes; len(page) == size || total > maxMessageBytes && len(page) > 0 || !out.HasRoom(bytes) {
 			return page, true
 		}
 		page = append(page, file)
@@ -117,7 +136,7 @@ func (s *Server) findListing(ctx context.Context, req *api.ListFilesRequest) (l 
 	l, ok := s.listings.find(id)
 	switch {
 	case !ok:
-		return l, after, model.Refuse(model.OutOfRange, "the listing has expired or is another node's; start it again without pageToken")
+		return l, after, model.Refuse(model.OutOfRange, "the listing has expired, or its node has gone; start it again without pageToken")
 	case !continues(selection, l.selection):
 		return l, after, model.Refuse(model.Invalid, "pageToken belongs to a listing of another table, shard or time range")
 	}
@@ -141,60 +160,4 @@ func (c catalogService) ListTables(ctx context.Context, req *connect.Request[api
 		res.Tables, res.Read = slices.Collect(view.Tables()), api.ReadOf(read)
 	})
 	return connect.NewResponse(&res), err
-}
-
-// listings holds the listings that have further pages. When it is full, a finished one goes first,
-// and then the one that has been idle longest.
-type listings struct {
-	mu   sync.Mutex
-	open map[string]*openListing
-}
-
-type openListing struct {
-	listing
-	used   time.Time // zero once finished; it stays in case the last page is asked for again
-	expiry *time.Timer
-}
-
-// keep holds l for another lifetime, and returns its id.
-func (c *listings) keep(l listing) string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l.id == "" {
-		l.id = rand.Text()
-	}
-	c.drop(l.id)
-	if len(c.open) >= maxListings {
-		c.drop(slices.MinFunc(slices.Collect(maps.Values(c.open)), func(a, b *openListing) int { return a.used.Compare(b.used) }).id)
-	}
-	c.open[l.id] = &openListing{l, time.Now(), time.AfterFunc(listingLifetime, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.drop(l.id)
-	})}
-	return l.id
-}
-
-func (c *listings) drop(id string) {
-	if l := c.open[id]; l != nil {
-		l.expiry.Stop()
-		delete(c.open, id)
-	}
-}
-
-func (c *listings) find(id string) (listing, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l := c.open[id]; l != nil {
-		return l.listing, true
-	}
-	return listing{}, false
-}
-
-func (c *listings) finish(id string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l := c.open[id]; l != nil {
-		l.used = time.Time{}
-	}
 }

@@ -177,13 +177,13 @@ func TestOpenListingsAreBounded(t *testing.T) {
 	r.expectRefusal(err, model.Invalid)
 
 	for range maxListings {
-		r.listings.finish(r.listings.keep(listing{}))
+		r.listings.finish(r.listings.keep(listing{}, servertest.Founder.ID))
 	}
 	if _, err = r.page("wind", first.NextPageToken); err != nil {
 		t.Errorf("finished listings pushed an open one out: %v", err)
 	}
 	for range maxListings {
-		r.listings.keep(listing{})
+		r.listings.keep(listing{}, servertest.Founder.ID)
 	}
 	_, err = r.page("wind", first.NextPageToken)
 	r.expectRefusal(err, model.OutOfRange)

@@ -27,6 +27,7 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := s.gate.NewServer(s.guard.AgainstBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux)))))
+	httpServer.ConnContext = withLifetime(httpServer.ConnContext)
 	httpServer.ErrorLog = log.New(httpLog{s.logger}, "", 0)
 	httpServer.Protocols.SetUnencryptedHTTP2(s.credentials == nil)
 	l = s.gate.Listener(l)
@@ -84,14 +85,4 @@ func (s *Server) drain(httpServer *http.Server) {
 		}
 	}
 	s.logger.Warn("stopping with requests unanswered", "requests", s.gate.InFlight.Load())
-}
-
-// closeWhileStopping ends each connection after its next answer, once the node has begun to stop.
-func (s *Server) closeWhileStopping(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.node.Stopping() {
-			w.Header().Set("Connection", "close")
-		}
-		next.ServeHTTP(w, r)
-	})
 }

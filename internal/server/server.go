@@ -48,6 +48,7 @@ type Server struct {
 	gate    *admit.Gate
 	guard   access.Guard
 	monitor *health.Monitor
+	members peers.Members
 
 	mux      *http.ServeMux
 	services []string // for reflection
@@ -60,7 +61,7 @@ func New(cfg Config) *Server {
 	writers := peers.NewWriters(cfg.Node, cfg.Credentials)
 	s := &Server{
 		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger,
-		gate: admit.New(), guard: access.NewGuard(cfg.Credentials),
+		gate: admit.New(), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
 		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
 		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),
 	}
@@ -71,7 +72,7 @@ func New(cfg Config) *Server {
 
 	options := admit.HandlerOptions()
 	if s.credentials != nil {
-		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(peers.NewMembers(s.node, s.credentials).Intercept)))
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.members.Intercept)))
 	}
 	if s.relay != nil {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
@@ -119,5 +120,5 @@ func (s *Server) handleService(path string, handler http.Handler) {
 
 // authorize admits a request once its sender is known to have the right.
 func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
-	return s.guard.Authorize(right, s.closeWhileStopping(s.gate.Track(right, next)))
+	return s.guard.Authorize(right, s.renewConnections(s.gate.Track(right, next)))
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -29,10 +31,22 @@ func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.Watc
 			message := api.WatchResponseOf(event)
 			c.s.fitLevel(message.Add)
 			c.s.fitLevel(message.Remove)
+			if err := checkReceivable(req.Peer().Protocol, message); err != nil {
+				return err
+			}
 			if err := stream.Send(message); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// checkReceivable ends a watch at an event that a gRPC client would refuse, and would meet again each time that it
+// resumed. The event is not split: a client that resumed between its parts would miss the rest.
+func checkReceivable(protocol string, event *api.WatchResponse) error {
+	if protocol != connect.ProtocolGRPC || proto.Size(event) <= maxMessageBytes {
+		return nil
+	}
+	return model.Refuse(model.OutOfRange, "the change at index %d is too large for one message of gRPC; list the table again, and watch from the listing's index", event.Index)
 }

@@ -141,11 +141,12 @@ func (f *Feed) sendEntries() error {
 	return f.conn.Send(batch)
 }
 
-// News answers a learner. The label must have been read after its Ask arrived.
-func News(ask *peerpb.Ask, label model.Read, status roster.Status) *peerpb.News {
+// News answers a learner of a role. The label must have been read after its Ask arrived.
+func News(ask *peerpb.Ask, role model.Role, label model.Read, status roster.Status) *peerpb.News {
 	news := &peerpb.News{
 		Seq: ask.GetSeq(), Index: label.Index, IndexTerm: label.Term, Staleness: int64(label.Staleness),
 		Term: status.Term, Leader: status.Leader, Tolerance: int32(status.Tolerance),
+		ReadingBucket: status.Census[role].Reading, LackingBucket: status.Census[role].Lacking,
 	}
 	for _, id := range slices.Sorted(maps.Keys(status.Near)) {
 		news.Writers = append(news.Writers, peerpb.NewReport(id, status.Near[id]))

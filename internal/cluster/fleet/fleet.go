@@ -32,8 +32,9 @@ type Fleet struct {
 	changed bool
 	// nextAttendance is when the full report is due.
 	nextAttendance time.Duration
-	// reports is replaced, never changed, since Status hands it out.
+	// reports and census are replaced, never changed, since Status hands them out.
 	reports map[uint64]roster.Report
+	census  map[model.Role]roster.Census
 	// lost stands in for the roster's record of the same, which is kept only from level 3.
 	lost []roster.Event
 }
@@ -45,6 +46,7 @@ type learner struct {
 	applied   uint64
 	staleness time.Duration
 	build     roster.Build
+	condition roster.Condition
 	heard     time.Duration
 	// fed is set if its last word came straight from it.
 	fed bool
@@ -62,6 +64,9 @@ func (f *Fleet) Reports() map[uint64]roster.Report { return f.reports }
 // Lost returns the learners that were dropped for their silence, where the roster does not record that.
 func (f *Fleet) Lost() []roster.Event { return f.lost }
 
+// Census sums the Reports up by role. The map must not be changed.
+func (f *Fleet) Census() map[model.Role]roster.Census { return f.census }
+
 // Attends reports whether a learner is running.
 func (f *Fleet) Attends(id uint64) bool { return f.attending(f.byID[id]) }
 
@@ -73,6 +78,7 @@ func (f *Fleet) Attend(members roster.Roster, m roster.Member, host string, ask 
 	l := f.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
 	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, *f.now, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
+	l.condition = ask.GetCondition().Model()
 	if _, member := members.Member(m.ID); member == l.leaving && f.byID[m.ID] != nil {
 		f.changed = true
 	}
@@ -119,11 +125,15 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 		f.forgetSilent()
 	}
 	attendance := &peerpb.Attendance{}
-	f.reports = make(map[uint64]roster.Report, len(f.byID))
+	f.reports, f.census = make(map[uint64]roster.Report, len(f.byID)), map[model.Role]roster.Census{}
 	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
 		l := f.byID[id]
-		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build}
-		switch _, member := members.Member(id); {
+		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition}
+		m, member := members.Member(id)
+		if member && f.attending(l) {
+			f.census[m.Role] = f.census[m.Role].With(l.condition.Bucket)
+		}
+		switch {
 		case !l.fed || now-l.heard > attendanceInterval:
 		case l.leaving:
 			attendance.Leaving = append(attendance.Leaving, id)
@@ -147,6 +157,7 @@ func (f *Fleet) Receive(m *peerpb.Attendance) {
 		l, report := f.learnerFrom(p.GetId(), originAt(m.GetReportOrigins(), i)), p.Model()
 		if heard := *f.now - report.Silence; heard >= l.heard {
 			l.fed, l.heard, l.applied, l.staleness, l.build = false, heard, report.Applied, report.Staleness, report.Build
+			l.condition = report.Condition
 		}
 	}
 	for i, p := range m.GetJoining() {

@@ -38,6 +38,8 @@ type World interface {
 	// Each is answered by Loaded.
 	LoadCheckpoint()
 	LoadSnapshot(from roster.Member)
+	// TestBucket makes a small read, and is answered by BucketTested.
+	TestBucket()
 }
 
 // Feed is an open connection to a writer. It delivers in order until it is lost. No method blocks.
@@ -63,6 +65,8 @@ type Core struct {
 
 	sources  sources
 	loading  loading
+	reach    reach
+	backlog  backlog
 	requests requests.Queue
 	// sent numbers the requests that are passed to a writer.
 	sent uint64
@@ -94,6 +98,7 @@ func (c *Core) Tick(now time.Time) error {
 	c.checkRoster()
 	c.steer()
 	c.load()
+	c.testBucket()
 	c.ask()
 	c.expireRequests()
 	return c.stopped

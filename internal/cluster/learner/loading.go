@@ -47,6 +47,7 @@ func (c *Core) Loaded(s *state.State, err error) {
 	l.busy, l.held = false, err == nil
 	if err != nil {
 		c.Logger.Info("could not load the catalog", "error", err)
+		c.SuspectBucket()
 		l.retryAt = c.awake
 		if l.bucketsTurn() {
 			l.retryAt += timers.Reload

@@ -1,6 +1,7 @@
 package learner
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ func (c *Core) ask() {
 	}
 	c.seq++
 	c.asks = append(c.asks[max(0, len(c.asks)+1-maxAsks):], ask{c.seq, c.now})
-	m := &peerpb.Ask{Seq: c.seq, Staleness: int64(model.UnknownStaleness), Build: peerpb.NewBuild(c.Build)}
+	m := &peerpb.Ask{Seq: c.seq, Staleness: int64(model.UnknownStaleness), Build: peerpb.NewBuild(c.Build), Condition: peerpb.NewCondition(c.condition())}
 	if c.loading.held {
 		_, read := c.Replica.Read(c.now)
 		m.Applied, m.Staleness = read.Index, int64(read.Staleness)
@@ -78,7 +79,7 @@ func (c *Core) Status() roster.Status {
 		Self: c.Self, Term: max(c.news.GetTerm(), read.Term), Waiting: c.waiting(read), Tolerance: -1,
 		Near: map[uint64]roster.Report{},
 	}
-	current := c.news != nil && c.awake-c.newsAt < timers.News
+	current := c.hasNews()
 	if current {
 		s.Leader, s.Tolerance = c.news.GetLeader(), int(c.news.GetTolerance())
 	}
@@ -92,11 +93,17 @@ func (c *Core) Status() roster.Status {
 		report.Live, report.Silence = report.Live && current, report.Silence+c.awake-c.newsAt
 		s.Near[id] = report
 	}
-	s.Near[c.Self.ID] = roster.Report{Live: true, Applied: read.Index, Staleness: read.Staleness, Build: c.Build}
+	s.Near[c.Self.ID] = roster.Report{Live: true, Applied: read.Index, Staleness: read.Staleness, Build: c.Build, Condition: c.condition()}
 	return s
 }
 
-// waiting never turns a ready learner unready: staleness is labeled, and stops no listing.
+func (c *Core) hasNews() bool { return c.news != nil && c.awake-c.newsAt < timers.News }
+
+func (c *Core) condition() roster.Condition {
+	return roster.Condition{Bucket: c.reach.verdict(c.awake), Backlog: c.backlog.files, BacklogGrows: c.backlog.grows()}
+}
+
+// waiting turns a ready learner unready only for a fault that a peer does not share. Staleness is none: it is labeled.
 func (c *Core) waiting(read model.Read) string {
 	_, member := c.Replica.Roster().Member(c.Self.ID)
 	switch {
@@ -109,6 +116,8 @@ func (c *Core) waiting(read model.Read) string {
 	case read.Staleness > timers.CaughtUp:
 		return "catching up"
 	}
-	c.ready = true
+	if c.ready = true; c.reach.verdict(c.awake) == roster.Lacking && c.peers().Reading > 0 {
+		return fmt.Sprintf("it cannot read the bucket, and other %ss can", c.Self.Role)
+	}
 	return ""
 }

@@ -50,7 +50,7 @@ func NewReport(id uint64, r roster.Report) *Report {
 	if r.Health != (roster.Health{}) {
 		report.Health = NewHealth(r.Health)
 	}
-	report.Settings = r.Settings.Proto()
+	report.Settings, report.Condition = r.Settings.Proto(), NewCondition(r.Condition)
 	return report
 }
 
@@ -59,8 +59,21 @@ func (r *Report) Model() roster.Report {
 	return roster.Report{
 		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
 		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(), Build: r.GetBuild().Model(),
-		Settings: roster.SettingsFromProto(r.GetSettings()),
+		Settings: roster.SettingsFromProto(r.GetSettings()), Condition: r.GetCondition().Model(),
 	}
+}
+
+// NewCondition returns the wire form of a learner's condition, which is nil for the usual one.
+func NewCondition(c roster.Condition) *Condition {
+	if c == (roster.Condition{}) {
+		return nil
+	}
+	return &Condition{Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows}
+}
+
+// Model is the inverse of NewCondition.
+func (c *Condition) Model() roster.Condition {
+	return roster.Condition{Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows()}
 }
 
 // NewHealth returns the wire form of a writer's health.

@@ -181,9 +181,10 @@ type Ask struct {
 	Seq     uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Nanoseconds.
-	Staleness     int64  `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	Leaving       bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Build         *Build `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	Staleness     int64      `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	Leaving       bool       `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Build         *Build     `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	Condition     *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,25 +254,96 @@ func (x *Ask) GetBuild() *Build {
 	return nil
 }
 
+func (x *Ask) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+// Condition is a roster.Condition.
+type Condition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Backlog       uint64                 `protobuf:"varint,2,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	BacklogGrows  bool                   `protobuf:"varint,3,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Condition) GetBucket() uint32 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
+func (x *Condition) GetBacklog() uint64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *Condition) GetBacklogGrows() bool {
+	if x != nil {
+		return x.BacklogGrows
+	}
+	return false
+}
+
 // News answers an Ask, and was read after it arrived.
 type News struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The writer's applied index, that entry's term, and its bound in nanoseconds.
-	Index         uint64    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	IndexTerm     uint64    `protobuf:"varint,8,opt,name=index_term,json=indexTerm,proto3" json:"index_term,omitempty"`
-	Staleness     int64     `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	Term          uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Leader        string    `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
-	Tolerance     int32     `protobuf:"zigzag32,6,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
-	Writers       []*Report `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
+	Index     uint64    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IndexTerm uint64    `protobuf:"varint,8,opt,name=index_term,json=indexTerm,proto3" json:"index_term,omitempty"`
+	Staleness int64     `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	Term      uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Leader    string    `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Tolerance int32     `protobuf:"zigzag32,6,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	Writers   []*Report `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The roster.Census of the learner's role.
+	ReadingBucket uint32 `protobuf:"varint,9,opt,name=reading_bucket,json=readingBucket,proto3" json:"reading_bucket,omitempty"`
+	LackingBucket uint32 `protobuf:"varint,10,opt,name=lacking_bucket,json=lackingBucket,proto3" json:"lacking_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +355,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +368,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *News) GetSeq() uint64 {
@@ -355,6 +427,20 @@ func (x *News) GetWriters() []*Report {
 	return nil
 }
 
+func (x *News) GetReadingBucket() uint32 {
+	if x != nil {
+		return x.ReadingBucket
+	}
+	return 0
+}
+
+func (x *News) GetLackingBucket() uint32 {
+	if x != nil {
+		return x.LackingBucket
+	}
+	return 0
+}
+
 // Report is a roster.Report.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -366,13 +452,14 @@ type Report struct {
 	Health        *Health                `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
 	Build         *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	Settings      *logpb.Settings        `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	Condition     *Condition             `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +471,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +484,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetId() uint64 {
@@ -456,6 +543,13 @@ func (x *Report) GetSettings() *logpb.Settings {
 	return nil
 }
 
+func (x *Report) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 // Attendance is what a writer tells the other writers of the learners that it feeds.
 type Attendance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +566,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +578,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +591,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attendance) GetReports() []*Report {
@@ -547,13 +641,18 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x03(\fR\x04data\x12\"\n" +
 	"\freconfigures\x18\x04 \x01(\bR\freconfigures\"\x05\n" +
-	"\x03Gap\"\x97\x01\n" +
+	"\x03Gap\"\xd1\x01\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x03 \x01(\x03R\tstaleness\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
-	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\xe8\x01\n" +
+	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x128\n" +
+	"\tcondition\x18\x06 \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\"b\n" +
+	"\tCondition\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x18\n" +
+	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12#\n" +
+	"\rbacklog_grows\x18\x03 \x01(\bR\fbacklogGrows\"\xb6\x02\n" +
 	"\x04News\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
@@ -563,7 +662,10 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\ttolerance\x18\x06 \x01(\x11R\ttolerance\x121\n" +
-	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\"\x93\x02\n" +
+	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\x12%\n" +
+	"\x0ereading_bucket\x18\t \x01(\rR\rreadingBucket\x12%\n" +
+	"\x0elacking_bucket\x18\n" +
+	" \x01(\rR\rlackingBucket\"\xcd\x02\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
@@ -573,7 +675,8 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x06health\x18\x06 \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12,\n" +
 	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\xdb\x01\n" +
+	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x128\n" +
+	"\tcondition\x18\v \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\"\xdb\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +
@@ -594,35 +697,38 @@ func file_keelson_peer_v1_feed_proto_rawDescGZIP() []byte {
 	return file_keelson_peer_v1_feed_proto_rawDescData
 }
 
-var file_keelson_peer_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_peer_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_peer_v1_feed_proto_goTypes = []any{
 	(*Subscribe)(nil),      // 0: keelson.peer.v1.Subscribe
 	(*Entries)(nil),        // 1: keelson.peer.v1.Entries
 	(*Gap)(nil),            // 2: keelson.peer.v1.Gap
 	(*Ask)(nil),            // 3: keelson.peer.v1.Ask
-	(*News)(nil),           // 4: keelson.peer.v1.News
-	(*Report)(nil),         // 5: keelson.peer.v1.Report
-	(*Attendance)(nil),     // 6: keelson.peer.v1.Attendance
-	(*Position)(nil),       // 7: keelson.peer.v1.Position
-	(*Build)(nil),          // 8: keelson.peer.v1.Build
-	(*Health)(nil),         // 9: keelson.peer.v1.Health
-	(*logpb.Settings)(nil), // 10: keelson.log.v1.Settings
-	(*logpb.Member)(nil),   // 11: keelson.log.v1.Member
+	(*Condition)(nil),      // 4: keelson.peer.v1.Condition
+	(*News)(nil),           // 5: keelson.peer.v1.News
+	(*Report)(nil),         // 6: keelson.peer.v1.Report
+	(*Attendance)(nil),     // 7: keelson.peer.v1.Attendance
+	(*Position)(nil),       // 8: keelson.peer.v1.Position
+	(*Build)(nil),          // 9: keelson.peer.v1.Build
+	(*Health)(nil),         // 10: keelson.peer.v1.Health
+	(*logpb.Settings)(nil), // 11: keelson.log.v1.Settings
+	(*logpb.Member)(nil),   // 12: keelson.log.v1.Member
 }
 var file_keelson_peer_v1_feed_proto_depIdxs = []int32{
-	7,  // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
-	8,  // 1: keelson.peer.v1.Ask.build:type_name -> keelson.peer.v1.Build
-	5,  // 2: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
-	9,  // 3: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
-	8,  // 4: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
-	10, // 5: keelson.peer.v1.Report.settings:type_name -> keelson.log.v1.Settings
-	5,  // 6: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
-	11, // 7: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
+	9,  // 1: keelson.peer.v1.Ask.build:type_name -> keelson.peer.v1.Build
+	4,  // 2: keelson.peer.v1.Ask.condition:type_name -> keelson.peer.v1.Condition
+	6,  // 3: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
+	10, // 4: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
+	9,  // 5: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
+	11, // 6: keelson.peer.v1.Report.settings:type_name -> keelson.log.v1.Settings
+	4,  // 7: keelson.peer.v1.Report.condition:type_name -> keelson.peer.v1.Condition
+	6,  // 8: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
+	12, // 9: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_feed_proto_init() }
@@ -637,7 +743,7 @@ func file_keelson_peer_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_peer_v1_feed_proto_rawDesc), len(file_keelson_peer_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

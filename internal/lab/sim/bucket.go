@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -75,6 +76,9 @@ func (b bucketClient) request(ctx context.Context, serve serving) error {
 			c.note(n.Name, "bucket: "+m.name)
 		}
 		there, back := c.around(n.BucketLatency/2), c.around(n.BucketLatency/2)
+		if m != (mishap{}) || there+back >= learner.TestTimeout {
+			n.mishapAt = c.now
+		}
 		switch {
 		case m.answer != nil && m.dropped && c.Manners.QuickErrors:
 			p.after(min(there+back, quickError), func() { done(m.answer) })

@@ -49,13 +49,18 @@ func (c *Cluster) checkAnswered() {
 	}
 }
 
-// checkServing demands that a learner that has been ready stays so, whatever becomes of the writers.
+// givingWay is how soon after its last failed request a learner must be ready again: the limits of that request and of the next.
+const givingWay = 7 * time.Second
+
+// checkServing demands that a learner that has been ready stays so, whatever becomes of the writers. It may
+// only leave the balancer to another of its role, while the bucket fails its own requests, and must keep its catalog even then.
 func (c *Cluster) checkServing(l *reader) {
 	waiting := l.core.Status().Waiting
-	if l.ready && (waiting != "" || l.node.replica.View() == nil) {
+	givesWay := l.node.mishapAt != 0 && c.now-l.node.mishapAt < givingWay && len(c.Select(func(n *Node) bool { return n.Role == l.node.Role })) > 1
+	if l.ready && (waiting != "" && !givesWay || l.node.replica.View() == nil) {
 		c.violate(Lead, "%s has stopped serving: %s", l.node.Name, waiting)
 	}
-	l.ready = waiting == ""
+	l.ready = l.ready || waiting == ""
 }
 
 // repeat counts the copies of one append since a time.

@@ -29,3 +29,6 @@ func (n *Node) StampError() (_ time.Duration, known bool) {
 // ExceedPromises ends every check but that for panics. It is for a test of what follows a loss
 // against which nothing is promised, and which would otherwise end the run.
 func (s *Script) ExceedPromises() { s.unchecked = true }
+
+// SuspectBucket tells a learner that a query's read has failed.
+func (n *Node) SuspectBucket() { n.learner.core.SuspectBucket() }

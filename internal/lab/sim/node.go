@@ -61,6 +61,8 @@ type Node struct {
 	dropsData bool
 	// denied, if set, begins the keys that it may not write.
 	denied string
+	// mishapAt is when it last made a request to the bucket that failed, or took seconds.
+	mishapAt time.Duration
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
 	// detain, if set, is given each of its writes of the ledger as that is about to arrive.

@@ -14,7 +14,6 @@ type metrics struct {
 	saveSeconds  prometheus.Histogram
 	failures     *prometheus.CounterVec
 	fencedWrites prometheus.Counter
-	backlog      prometheus.Gauge
 }
 
 func newMetrics() metrics {
@@ -26,9 +25,6 @@ func newMetrics() metrics {
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_unsaved_changes_total", Help: `Changes through this node that were refused, by reason, or whose outcome is "unknown".`,
 		}, []string{"reason"}),
-		backlog: prometheus.NewGauge(prometheus.GaugeOpts{
-			Name: "keelson_compaction_backlog_files", Help: "Files that this compactor would merge now, and has not begun on. Zero on other roles.",
-		}),
 		fencedWrites: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "keelson_fenced_writes_total", Help: "Maintenance writes of this node that the bucket or the log turned away because their term had ended.",
 		}),
@@ -37,7 +33,7 @@ func newMetrics() metrics {
 
 // Collectors returns the service's metrics.
 func (s *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites, s.metrics.backlog}
+	return []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites}
 }
 
 func (m metrics) countChange(began time.Time, err error) {
@@ -52,6 +48,3 @@ func (m metrics) countChange(began time.Time, err error) {
 
 // CountFencedWrite records that the fence stopped one of this node's writes.
 func (s *Service) CountFencedWrite() { s.metrics.fencedWrites.Inc() }
-
-// SetCompactionBacklog records how many files wait for this compactor.
-func (s *Service) SetCompactionBacklog(files int) { s.metrics.backlog.Set(float64(files)) }

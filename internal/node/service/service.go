@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -89,25 +88,6 @@ func (s *Service) Status() roster.Status {
 		status.Waiting = unableToServe(status)
 	}
 	return status
-}
-
-// unableToServe says why a writer can take no write, provided that another can. A fault that all share
-// leaves them ready: a load balancer with no target would turn their clear refusals into none.
-func unableToServe(status roster.Status) string {
-	own := status.Near[status.Self.ID].Health
-	if max(lead.DiskWait(own), lead.BucketWait(own)) < lead.OutOfOrder {
-		return ""
-	}
-	for _, other := range status.Near {
-		switch {
-		case !other.Live || max(lead.DiskWait(other.Health), lead.BucketWait(other.Health)) > lead.OutOfOrder/2:
-		case lead.DiskWait(own) >= lead.OutOfOrder:
-			return "its disk does not finish a write"
-		default:
-			return "it cannot use the bucket, and other writers can"
-		}
-	}
-	return ""
 }
 
 // Waiting says why the node is not ready, or nothing. A missing leader is no reason: a reader still

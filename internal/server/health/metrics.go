@@ -93,6 +93,7 @@ func (e exporter) members(status *api.GetStatusResponse) {
 			own = m.Report
 		}
 	}
+	e.gauge("compaction_backlog_files", "Files that this compactor would merge now, and has not begun on. Zero on other roles.", float64(own.GetBacklogFiles()))
 	e.gauge("voters", "Writers that vote.", voters)
 	for _, role := range roleOrder {
 		e.gauge("members", "Members, by role.", count[string(role)], "role", string(role))

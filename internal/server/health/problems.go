@@ -37,6 +37,7 @@ const (
 	bucketFails      = "bucket_fails"
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
+	mergesBehind     = "merges_behind"
 	halted           = "halted"
 	maintenanceStuck = "maintenance_stuck"
 	policyLate       = "policy_late"
@@ -53,7 +54,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost, mergesBehind,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -78,6 +79,7 @@ func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
 	found.inQuorum(status.Members)
 	found.inWriters(status)
 	found.inLearners(status)
+	found.inLearnersWork(status)
 	found.inMaintenance(status)
 	found.inCheckpoints(status)
 	found.inClock(status)

@@ -160,6 +160,29 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 	}
 }
 
+// inLearnersWork finds the readers and compactors that follow the log, and yet cannot do their work.
+func (p *problems) inLearnersWork(status *api.GetStatusResponse) {
+	var lacking []string
+	var behind *api.Member
+	for _, m := range status.Members {
+		// A node's own failure is named with the store's error.
+		if m.Report.GetLive() && m.Report.ReadsFail && (m.Name != status.Name || status.BucketError == "") {
+			lacking = append(lacking, m.Name)
+		}
+		if m.Report.GetLive() && m.Report.BacklogGrows {
+			behind = m
+		}
+	}
+	if len(lacking) > 0 {
+		p.add(bucketFails, "Readers or compactors that cannot read the bucket: %d, such as %s. Check their keys, their network and the bucket's policy; their logs have the error.",
+			len(lacking), strings.Join(lacking[:min(len(lacking), 3)], ", "))
+	}
+	if behind != nil {
+		p.add(mergesBehind, "Small files come faster than they are merged, which slows queries: %d wait on %s, and more each minute. Add compactors, or give them more cores.",
+			behind.Report.BacklogFiles, behind.Name)
+	}
+}
+
 func lostOf(events []roster.Event, now time.Time) (lost []*api.LostMember) {
 	for _, e := range events {
 		if now.Sub(e.At) < lostNotice {

@@ -107,6 +107,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 		Live: r.Live, Silence: durationpb.New(r.Silence),
 		AppliedIndex: r.Applied, Lag: furthest - r.Applied, Staleness: api.StalenessOf(r.Staleness),
 	}
+	report.ReadsFail, report.BacklogFiles, report.BacklogGrows = r.Condition.Bucket == roster.Lacking, r.Condition.Backlog, r.Condition.BacklogGrows
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
 		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt

@@ -128,6 +128,9 @@ func TestProblems(t *testing.T) {
 		{readersLost, func(s *api.GetStatusResponse) { s.Members[3].Report.Silence = hours }},
 		{readersLost, func(s *api.GetStatusResponse) { s.Members[3].Report.Staleness = hours }},
 		{compactorsLost, func(s *api.GetStatusResponse) { s.Lost = []*api.LostMember{{Role: "compactor"}} }},
+		{bucketFails, func(s *api.GetStatusResponse) { s.Members[3].Report.ReadsFail = true }},
+		{"", func(s *api.GetStatusResponse) { s.Members[3].Report.BacklogFiles = 1e6 }},
+		{mergesBehind, func(s *api.GetStatusResponse) { s.Members[3].Report.BacklogGrows = true }},
 		{policyLate, func(s *api.GetStatusResponse) {
 			s.Policies = []*api.Policy{{Idle: minute}, {Idle: minute, Paused: true}, {Late: minute}}
 		}},

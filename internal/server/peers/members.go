@@ -10,22 +10,37 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/rpc"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxMemberAnswerBytes is far above any status, and bounds what a member can make this node hold.
-const maxMemberAnswerBytes = 8 << 20
+// maxAnswerBytes is far above any status or page, and bounds what a member can make this node hold.
+const maxAnswerBytes = 32 << 20
 
 // Members asks another member on a caller's behalf. A node that is shown a token can use it, so a caller
 // that has one does not call readers and compactors itself.
 type Members struct {
 	node   *service.Service
 	client *http.Client
+	scheme string
 }
 
-// NewMembers is for a node that has credentials.
+// NewMembers takes nil credentials on loopback without TLS.
 func NewMembers(node *service.Service, credentials *identity.Credentials) Members {
-	return Members{node, &http.Client{Transport: rpc.NewTransport(credentials.ClientTLS())}}
+	if credentials == nil {
+		return Members{node, &http.Client{Transport: rpc.NewTransport(nil)}, "http://"}
+	}
+	return Members{node, &http.Client{Transport: rpc.NewTransport(credentials.ClientTLS())}, "https://"}
+}
+
+// Ask makes one call to a member, in this node's name.
+func Ask[Response, Request any](ctx context.Context, m Members, member roster.Member, procedure string, message *Request) (*Response, error) {
+	client := connect.NewClient[Request, Response](m.client, m.scheme+member.Address+procedure, connect.WithReadMaxBytes(maxAnswerBytes))
+	res, err := client.CallUnary(ctx, RequestFrom(m.node.Status().Self.Name, message))
+	if err != nil {
+		return nil, err
+	}
+	return res.Msg, nil
 }
 
 // Intercept passes on the calls that name another member.
@@ -51,13 +66,12 @@ func askMember[Response, Request any](ctx context.Context, m Members, name, proc
 	if !known {
 		return nil, model.Refuse(model.NotFound, "no member is named %.128q", name)
 	}
-	client := connect.NewClient[Request, Response](m.client, "https://"+member.Address+procedure, connect.WithReadMaxBytes(maxMemberAnswerBytes))
-	res, err := client.CallUnary(ctx, RequestFrom(m.node.Status().Self.Name, message))
+	answer, err := Ask[Response](ctx, m, member, procedure, message)
 	if refusal := api.RefusalIn(err); refusal != nil {
 		err = refusal
 	}
 	if err != nil {
 		return nil, model.Refuse(model.Precondition, "%.300v", err)
 	}
-	return connect.NewResponse(res.Msg), nil
+	return connect.NewResponse(answer), nil
 }

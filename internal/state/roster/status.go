@@ -3,6 +3,8 @@ package roster
 import (
 	"maps"
 	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Status is what one node knows of the cluster at this moment, beyond the replicated roster.
@@ -20,6 +22,8 @@ type Status struct {
 	// Near holds what is known of each writer and of this node, by id. Fleet, on a writer, holds the
 	// same of the readers and compactors. Neither may be changed.
 	Near, Fleet map[uint64]Report
+	// Census, on a writer, sums Fleet up by role. It may not be changed either.
+	Census map[model.Role]Census
 	// Lost holds the learners that this writer saw fall silent below level 3, where the roster keeps none.
 	Lost []Event
 }
@@ -45,6 +49,8 @@ type Report struct {
 	Health   Health
 	Settings Settings
 	Build    Build
+	// Condition is known of readers and compactors only.
+	Condition Condition
 
 	// The rest is known of writers only. Leaving is set once it has been told to stop.
 	Leaving bool

@@ -1,0 +1,69 @@
+package learner_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+func unready(n *sim.Node) bool { return n.Status().Waiting != "" }
+
+func TestAReaderWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
+	t.Parallel()
+	s := sim.Start(t, sim.Config{Writers: 3, Readers: 3})
+	readers := s.Nodes[3:]
+	broken := readers[0]
+	broken.BucketDown = true
+	broken.SuspectBucket()
+	s.Await("it is unready", 10*time.Second, func() bool { return unready(broken) })
+	s.Hold("only it is", time.Minute, func() bool { return unready(broken) && !slices.ContainsFunc(readers[1:], unready) })
+	if got := s.Leader().Status().Fleet[broken.ID()].Condition.Bucket; got != roster.Lacking {
+		t.Errorf("the leader has the report %v", got)
+	}
+
+	for _, r := range readers {
+		r.BucketDown = true
+	}
+	s.Run(10 * time.Second)
+	s.Hold("a fault that all share leaves them ready", time.Minute, func() bool { return !slices.ContainsFunc(readers, unready) })
+
+	readers[1].BucketDown = false
+	s.Await("the one that recovers gets the load", 10*time.Second, func() bool { return unready(broken) && !unready(readers[1]) && unready(readers[2]) })
+	broken.BucketDown, readers[2].BucketDown = false, false
+	s.Await("all are ready, though nobody asks them anything", 5*time.Second, func() bool { return !slices.ContainsFunc(readers, unready) })
+}
+
+func TestAnOutageOfTheBucketTakesNoReaderOut(t *testing.T) {
+	t.Parallel()
+	s := sim.Start(t, sim.Config{Writers: 3, Readers: 3})
+	s.Run(10 * time.Second)
+	readers := s.Nodes[3:]
+	for _, r := range readers {
+		r.BucketDown = true
+	}
+	readers[0].SuspectBucket() // The others are idle, and must not pass for sound.
+	s.Hold("all are ready", time.Minute, func() bool { return !slices.ContainsFunc(readers, unready) })
+}
+
+func TestAnIdleReaderMakesNoTests(t *testing.T) {
+	t.Parallel()
+	s := sim.Start(t, sim.Config{Writers: 3, Readers: 2})
+	s.Run(10 * time.Second)
+	reader := s.Nodes[3]
+	reader.SuspectBucket()
+	s.Await("a test passes", 2*time.Second, func() bool { return reader.Status().Near[reader.ID()].Condition.Bucket == roster.Reading })
+	s.Run(10 * time.Second)
+	s.Hold("none follows", time.Minute, func() bool {
+		return !slices.ContainsFunc(s.Nodes[3:], func(r *sim.Node) bool { return r.Status().Near[r.ID()].Condition.Bucket != roster.Untested })
+	})
+}
+
+func TestACompactorWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
+	t.Parallel()
+	s := sim.Start(t, sim.Config{Writers: 3, Compactors: 2})
+	s.Nodes[3].BucketDown = true
+	s.Await("it is unready", 15*time.Second, func() bool { return unready(s.Nodes[3]) && !unready(s.Nodes[4]) })
+}

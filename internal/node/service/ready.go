@@ -1,0 +1,24 @@
+package service
+
+import (
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+// unableToServe says why a writer can take no write, provided that another can. A fault that all share
+// leaves them ready: a load balancer with no target would turn their clear refusals into none.
+func unableToServe(status roster.Status) string {
+	own := status.Near[status.Self.ID]
+	for _, other := range status.Near {
+		switch {
+		case !other.Live || max(lead.DiskWait(other.Health), lead.BucketWait(other.Health)) > lead.OutOfOrder/2:
+		case lead.DiskWait(own.Health) >= lead.OutOfOrder:
+			return "its disk does not finish a write"
+		case lead.BucketWait(own.Health) >= lead.OutOfOrder:
+			return "it cannot use the bucket, and other writers can"
+		case own.Faults.Uploads && !other.Faults.Uploads:
+			return "it cannot upload data to the bucket, and other writers can"
+		}
+	}
+	return ""
+}
