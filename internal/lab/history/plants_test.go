@@ -62,7 +62,7 @@ var plants = []plant{
 		{rules + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},
 	}},
 	{"a delete is called erased within the grace", "said to be erased", []edit{
-		{"internal/server/erasures.go", `out.State = "removed"`, `out.State = "erased"`},
+		{"internal/server/health/deletes.go", `out.State = "removed"`, `out.State = "erased"`},
 	}},
 	{"one bad line loses its batch", "which it could count", []edit{
 		{"engine/internal/ingest/dialect.go", `query.Get("accept_partial"), "true")`, `query.Get("accept_partial"), "false")`},
@@ -163,10 +163,10 @@ var plants = []plant{
 		{rules + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
 	}},
 	{"a tier above a kept window is called erased", "said to be erased", []edit{
-		{"internal/server/erasures.go", "keep(above.Into)", "_ = above"},
+		{"internal/server/health/deletes.go", "keep(above.Into)", "_ = above"},
 	}},
 	{"a guard rounds its cutoff down to a window", "the guard of", []edit{
-		{"internal/server/impact.go", "	impact, err := s.measure(ctx, view, order.Table,",
+		{"internal/server/admin/impact.go", "	impact, err := s.measure(ctx, view, order.Table,",
 			"for r := range view.Jobs().RollupsOf(order.Table) {\npast.Max = spans.Window(past.Max+1, r.Window).Min - 1\n}\nimpact, err := s.measure(ctx, view, order.Table,"},
 	}},
 	{"a reopen is taken under a tier that drops the load", "would drop what is loaded", []edit{

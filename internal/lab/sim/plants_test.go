@@ -42,7 +42,7 @@ var basicPlants = []plant{
 		{"cluster/voter/core.go", "raft.ReadOnlySafe", "raft.ReadOnlyLeaseBased"},
 	}},
 	{"a gate that ignores the head", Once, nil, []edit{
-		{"maintenance/fence.go", "head.check(f.term.Term(), view)", "error(nil)"},
+		{"maintenance/fence.go", "checkHead(head, f.term.Term(), view)", "error(nil)"},
 	}},
 	{"deleting within the grace", Once, nil, []edit{
 		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
