@@ -88,7 +88,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if c.Advertise, err = c.address(n.listener.Addr().(*net.TCPAddr).Port); err != nil {
 		return err
 	}
-	var network peer.TCP
+	network := peer.TCP{Budget: n.budget}
 	if credentials != nil {
 		network.Credentials = credentials
 	}
@@ -96,7 +96,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
-	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus, Objects: n.Objects()})
+	n.service = service.New(service.Config{Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Objects: n.Objects()})
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}

@@ -39,6 +39,18 @@ func (p *Part) Usage() (held, limit int64) {
 	return p.held, p.limit()
 }
 
+// Held is the first result of Usage.
+func (p *Part) Held() int64 {
+	held, _ := p.Usage()
+	return held
+}
+
+// Limit is the second result of Usage.
+func (p *Part) Limit() int64 {
+	_, limit := p.Usage()
+	return limit
+}
+
 // reach is what the part could hold if it had all of the commons.
 func (p *Part) reach() int64 { return p.keeps + max(p.budget.commons-p.budget.standing, 0) }
 
@@ -207,13 +219,22 @@ func (r *Reservation) Grow(bytes int64) bool {
 	p := r.Part
 	p.budget.mu.Lock()
 	defer p.budget.unlockAndEvict()
-	alone := p.kind == work && p.held-r.bytes <= p.limit()/8 && r.bytes > p.limit()/2
+	alone := p.kind == work && p.held-r.bytes <= p.limit()/8 && r.bytes+bytes > p.limit()/2
 	if p.awaited || !p.commonsHas(bytes) || p.held-p.excess+bytes > p.limit() && !alone {
 		p.refused++
 		return false
 	}
 	r.bytes += bytes
 	p.add(bytes)
+	return true
+}
+
+// GrowSmall is Grow, but always lets the reservation reach a small size, so that a node that is full can still be asked why.
+func (r *Reservation) GrowSmall(bytes, small int64) bool {
+	if r.bytes+bytes > small {
+		return r.Grow(bytes)
+	}
+	r.Force(bytes)
 	return true
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/model"
@@ -51,7 +52,7 @@ func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) 
 	r.add("wind", 300)
 	r.add("heavy", 1)
 	r.deleteTurbines("heavy", 300)
-	r.gate.Replies.Add(r.gate.Replies.Limit())
+	adder(r.gate.Replies)(r.gate.Replies.Limit())
 
 	listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})
 	if err != nil || len(listing.Files) != 300 {
@@ -69,7 +70,7 @@ func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) 
 	r.check(err)
 
 	// A watch waits for room, and skips nothing.
-	time.AfterFunc(100*time.Millisecond, func() { r.gate.Replies.Add(-r.gate.Replies.Limit()) })
+	time.AfterFunc(100*time.Millisecond, func() { adder(r.gate.Replies)(-r.gate.Replies.Limit()) })
 	for event, err := range r.client(client.Config{}).Watch(t.Context(), "wind", 0) {
 		if err != nil || len(event.Add) != 300 || r.gate.Replies.Held() > r.gate.Replies.Limit()/2 {
 			t.Errorf("an event of %d files, with %d bytes held: %v", len(event.Add), r.gate.Replies.Held(), err)
@@ -83,7 +84,7 @@ func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
 	t.Parallel()
 	r := start(t)
 	r.add("wind", 5000)
-	r.gate.Replies.Add(r.gate.Replies.Limit() / 2)
+	adder(r.gate.Replies)(r.gate.Replies.Limit() / 2)
 	quiet, err := r.catalog().Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))
 	r.check(err)
 	defer quiet.Close()
@@ -105,7 +106,7 @@ func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 	t.Parallel()
 	r := start(t)
 	const room = admit.MemoryPerBodyByte * 200 << 10
-	r.gate.Requests.Add(r.gate.Requests.Limit() - room)
+	adder(r.gate.Requests)(r.gate.Requests.Limit() - room)
 	for _, protocol := range []connect.ClientOption{connect.WithProtoJSON(), connect.WithGRPC(), connect.WithGRPCWeb()} {
 		zipping := api.NewCatalogServiceClient(servertest.H2C(t, 0), r.url, protocol, connect.WithSendGzip())
 		change := servertest.Adding("wind", 300)
@@ -126,7 +127,7 @@ func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 		}
 		stream.Close()
 	}
-	r.gate.Requests.Add(room - r.gate.Requests.Limit())
+	adder(r.gate.Requests)(room - r.gate.Requests.Limit())
 
 	var bomb bytes.Buffer
 	zipper := gzip.NewWriter(&bomb)
@@ -174,3 +175,6 @@ func (r *rig) await(what string, done func() bool) {
 		}
 	}
 }
+
+// adder returns what counts memory that belongs to no request, or gives it back if the bytes are negative.
+func adder(part *budget.Part) func(bytes int64) { return (&budget.Reservation{Part: part}).Force }

@@ -77,7 +77,7 @@ func TestAFullNodeRefusesAndRecovers(t *testing.T) {
 		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(servertest.Adding("wind", 100))))
 		return err
 	}
-	for limit, add := range map[int64]func(int64){r.gate.Requests.Limit(): r.gate.Requests.Add, admit.MaxInFlight: func(n int64) { r.gate.InFlight.Add(n) }} {
+	for limit, add := range map[int64]func(int64){r.gate.Requests.Limit(): adder(r.gate.Requests), admit.MaxInFlight: func(n int64) { r.gate.InFlight.Add(n) }} {
 		add(limit)
 		r.expectRefusal(commit(), model.Overloaded)
 		add(-limit)

@@ -15,7 +15,7 @@ const maxScrapes = 16
 
 func (s *Server) metricsHandler(traffic health.Traffic) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.monitor.Collector(), s.served)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.monitor.Collector(), s.served, s.node.Budget())
 	registry.MustRegister(s.node.Collectors()...)
 	if traffic != nil {
 		registry.MustRegister(traffic.Collector())

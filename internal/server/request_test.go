@@ -22,7 +22,7 @@ import (
 func TestARequestIsChargedForWhatItDecodesTo(t *testing.T) {
 	t.Parallel()
 	r := start(t)
-	r.gate.Requests.Add(r.gate.Requests.Limit() - 4<<20)
+	adder(r.gate.Requests)(r.gate.Requests.Limit() - 4<<20)
 	batchOf := func(changes, files int) error {
 		batch := &api.CommitBatchRequest{}
 		for range changes {
@@ -41,7 +41,6 @@ func TestARequestIsChargedForWhatItDecodesTo(t *testing.T) {
 
 func TestTheLargestBatchFitsAnIdleNode(t *testing.T) {
 	t.Parallel()
-	r := start(t)
 	batch := &api.CommitBatchRequest{}
 	for range maxBatchChanges {
 		change := servertest.Adding("wind", 40)
@@ -53,7 +52,7 @@ func TestTheLargestBatchFitsAnIdleNode(t *testing.T) {
 	if size := proto.Size(batch); size < admit.MaxRequestBytes*9/10 {
 		t.Fatalf("the batch has only %d bytes", size)
 	}
-	if memory := admit.MemoryOf(batch.ProtoReflect()) + maxBatchChanges*changeBytes; memory > r.gate.Requests.Limit() {
+	if memory := admit.MemoryOf(batch.ProtoReflect()) + maxBatchChanges*changeBytes; memory > admit.MaxHeldBytes {
 		t.Errorf("it is charged %d MiB", memory>>20)
 	}
 }
@@ -81,7 +80,7 @@ func TestReadsCannotKeepChangesOut(t *testing.T) {
 		r.add("wind", 100)
 		r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
 	}
-	r.gate.Reads.Add(r.gate.Reads.Limit())
+	adder(r.gate.Reads)(r.gate.Reads.Limit())
 	r.expect(http.DefaultClient, r.request(api.CatalogServiceListTablesProcedure, strings.NewReader("{}"+strings.Repeat(" ", admit.SmallRequestBytes))), http.StatusTooManyRequests)
 	changesAndStatusPass()
 

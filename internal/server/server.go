@@ -61,7 +61,7 @@ func New(cfg Config) *Server {
 	writers := peers.NewWriters(cfg.Node, cfg.Credentials)
 	s := &Server{
 		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger,
-		gate: admit.New(), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
+		gate: admit.New(cfg.Node.Budget()), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
 		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
 		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),
 	}

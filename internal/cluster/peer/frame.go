@@ -9,12 +9,12 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A frame is a big-endian 32-bit length, a byte that names the kind of message, and that many bytes
@@ -56,7 +56,7 @@ func AppendFrame(buffer []byte, m proto.Message) ([]byte, error) {
 
 // readFrame reads one message through buffer, which it returns for the next call. learners is nil unless the sender
 // is a reader or compactor: it is then the room for the long frames that are arriving from all of that role.
-func readFrame(r io.Reader, buffer []byte, learners *semaphore.Weighted) (proto.Message, []byte, error) {
+func readFrame(r io.Reader, buffer []byte, learners model.Memory) (proto.Message, []byte, error) {
 	buffer = slices.Grow(buffer, headerSize)[:headerSize]
 	if _, err := io.ReadFull(r, buffer); err != nil {
 		return nil, nil, err
@@ -70,10 +70,11 @@ func readFrame(r io.Reader, buffer []byte, learners *semaphore.Weighted) (proto.
 		return nil, nil, fmt.Errorf("a reader or compactor may send no %T of %d bytes", kinds[kind], size)
 	}
 	if fromLearner && size > smallFrame {
-		if !learners.TryAcquire(int64(size)) { // It sends its request again on a new feed.
+		held := learners.Empty()
+		if !held.Grow(int64(size)) { // It sends its request again on a new feed.
 			return nil, nil, errors.New("too many long frames are arriving from readers or compactors")
 		}
-		defer learners.Release(int64(size))
+		defer held.Release()
 	}
 	buffer = slices.Grow(buffer[:0], size)[:size]
 	if _, err := io.ReadFull(r, buffer); err != nil {
@@ -91,7 +92,6 @@ func readFrame(r io.Reader, buffer []byte, learners *semaphore.Weighted) (proto.
 const (
 	maxLearnerFields = 64
 	smallFrame       = 64 << 10
-	longFramesBytes  = 128 << 20
 )
 
 // maxFromLearner returns the longest frame of a kind that a reader or compactor has cause to send, or -1.

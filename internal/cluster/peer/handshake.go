@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,8 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -41,6 +41,8 @@ type Credentials interface {
 type TCP struct {
 	// Credentials is nil on loopback without TLS.
 	Credentials Credentials
+	// Budget has the memory for the long frames that its Handler takes from learners. It defaults to a modest one.
+	Budget *budget.Budget
 }
 
 // Dial implements Network.
@@ -144,8 +146,8 @@ func (c *socket) upgrade(url string, header http.Header) (http.Header, error) {
 
 // Handler passes each call to serve, which returns when it is done with it. Mount it at PathPrefix.
 func (t TCP) Handler(serve func(Call)) http.Handler {
-	accepted := new(routes)
-	frames := map[model.Role]*semaphore.Weighted{model.Reader: semaphore.NewWeighted(longFramesBytes), model.Compactor: semaphore.NewWeighted(longFramesBytes)}
+	accepted, memory := new(routes), cmp.Or(t.Budget, budget.New(budget.Config{}))
+	frames := map[model.Role]model.Memory{model.Reader: memory.Memory(budget.ReaderFrames), model.Compactor: memory.Memory(budget.CompactorFrames)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if call := (httpCall{t, accepted, frames, w, r}); call.Purpose().Kind == lifeline {
 			accepted.serveLifeline(w, r)
@@ -158,7 +160,7 @@ func (t TCP) Handler(serve func(Call)) http.Handler {
 type httpCall struct {
 	network  TCP
 	routes   *routes
-	frames   map[model.Role]*semaphore.Weighted
+	frames   map[model.Role]model.Memory
 	response http.ResponseWriter
 	request  *http.Request
 }

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -42,7 +42,7 @@ type caller struct {
 // the given role.
 func echo(t *testing.T, callers model.Role) (roster.Member, caller) {
 	self := Identity{Member: roster.Member{ID: 1, Name: "w1", Role: model.Writer}, Boot: 1, Cluster: "c/1"}
-	listener := TCP{certified{role: callers}}
+	listener := TCP{Credentials: certified{role: callers}}
 	server := httptest.NewTLSServer(listener.Handler(func(call Call) {
 		conn, _, err := call.Accept(self, model.Writer)
 		if err != nil {
@@ -58,7 +58,7 @@ func echo(t *testing.T, callers model.Role) (roster.Member, caller) {
 	to.Address = server.Listener.Addr().String()
 	return to, caller{
 		Identity{Member: roster.Member{ID: 2, Name: "w2", Role: model.Writer, Address: "host:2"}, Boot: 2, Cluster: "c/1"},
-		TCP{certified{server.Client().Transport.(*http.Transport).TLSClientConfig, model.Writer}},
+		TCP{Credentials: certified{server.Client().Transport.(*http.Transport).TLSClientConfig, model.Writer}},
 	}
 }
 
@@ -208,7 +208,8 @@ func TestALearnersFrameIsCheckedBeforeItIsDecoded(t *testing.T) {
 
 func TestTheLongFramesOfLearnersShareTheirRoom(t *testing.T) {
 	const size = 1 << 20
-	room := semaphore.NewWeighted(size * 3 / 2)
+	room := budget.New(budget.Config{}).Part(budget.ReaderFrames)
+	room.Empty().Grow(room.Limit() - size*3/2)
 	read := func(m proto.Message) error {
 		frame, err := AppendFrame(nil, m)
 		if err == nil {
@@ -217,7 +218,7 @@ func TestTheLongFramesOfLearnersShareTheirRoom(t *testing.T) {
 		return err
 	}
 	long := &peerpb.Forward{Ops: []*peerpb.Op{{Command: make([]byte, size)}}}
-	if err := errors.Join(read(long), read(long)); err != nil || !room.TryAcquire(size) {
+	if err := errors.Join(read(long), read(long)); err != nil || !room.Empty().Grow(size) {
 		t.Fatalf("one after the other: %v", err)
 	}
 	if ofLong, ofShort := read(long), read(&peerpb.Ask{Seq: 1}); ofLong == nil || ofShort != nil {

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -26,7 +27,7 @@ type socket struct {
 	writer        *bufio.Writer
 	input, output []byte
 	// learners is as in readFrame.
-	learners *semaphore.Weighted
+	learners model.Memory
 	// place is what the node that was dialed has named.
 	place string
 	// open ends when the socket is closed.

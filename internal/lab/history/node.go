@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine"
-	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node/service"
@@ -30,7 +29,6 @@ type node struct {
 	logger   *slog.Logger
 	// ingest carries the uploads of writes, and work all of maintenance.
 	ingest, work *link
-	budget       *budget.Budget
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -47,7 +45,7 @@ func startNode(c *cluster, logger *slog.Logger) *node {
 
 // newNode serves requests, and does no maintenance yet.
 func newNode(c *cluster, logger *slog.Logger) *node {
-	n := &node{cluster: c, budget: budget.New(budget.Config{}), logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
+	n := &node{cluster: c, logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objects{c.store}})
 	n.server = server.New(server.Config{Node: n.Service, Bucket: c.store, Logger: logger})
@@ -93,7 +91,7 @@ func (n *node) elect() {
 func (*node) Role() model.Role { return model.Writer }
 
 func (n *node) Wall() (time.Time, bool)    { return n.Now(), true }
-func (n *node) Resources() model.Resources { return n.budget }
+func (n *node) Resources() model.Resources { return n.Budget() }
 func (*node) Overloaded() bool             { return false }
 func (n *node) Level() int                 { return int(n.cluster.replica.Roster().Level) }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -143,13 +144,14 @@ func (s *Service) awaitIndex(ctx context.Context, index uint64) error {
 func (s *Service) Scan(ctx context.Context, fresh model.Freshness, look func(*state.View, model.Read)) error {
 	asked := time.Now()
 	view, read, err := s.ReadCatalog(ctx, fresh)
-	if err == nil {
-		err = s.scans.Acquire(ctx, 1)
-	}
 	if err != nil {
 		return err
 	}
-	defer s.scans.Release(1)
+	release, err := s.budget.Cores(budget.Listing).Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	look(view, replica.Aged(read, asked, time.Now()))
 	return nil
 }

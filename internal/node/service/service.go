@@ -3,13 +3,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -36,6 +37,8 @@ type Config struct {
 	Replica   *replica.Replica
 	Consensus Consensus
 	Objects   Objects
+	// Budget defaults to a modest one.
+	Budget *budget.Budget
 }
 
 // Objects is the bucket as the database's files use it.
@@ -54,7 +57,7 @@ type Service struct {
 	objects     Objects
 	executor    model.Executor
 	inspections *semaphore.Weighted
-	scans       *semaphore.Weighted
+	budget      *budget.Budget
 
 	// stopping ends when the node begins to stop.
 	stopping context.Context
@@ -64,10 +67,13 @@ type Service struct {
 // New returns the service of a node.
 func New(cfg Config) *Service {
 	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
-	s.scans = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
+
+// Budget returns the owner of the node's cores and memory.
+func (s *Service) Budget() *budget.Budget { return s.budget }
 
 // Replica returns the node's copy of the state, for a caller that must not wait.
 func (s *Service) Replica() *replica.Replica { return s.replica }

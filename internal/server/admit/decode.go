@@ -5,25 +5,24 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A request is decoded before it can be charged, so all that are being decoded in the process share
-// decodingBytes. An ordinary batch is far below freelyDecodedBytes, and never waits.
-const (
-	decodingBytes      = 128 << 20
-	freelyDecodedBytes = 1 << 20
-)
+// An ordinary batch is far below freelyDecodedBytes, and never waits to be decoded.
+const freelyDecodedBytes = 1 << 20
 
-var decoding = semaphore.NewWeighted(decodingBytes)
+// decoding is the memory of the larger ones. A request is decoded before it can be charged, by a codec that is
+// told of no request or server. So the whole process uses that of its newest Gate.
+var decoding atomic.Pointer[budget.Part]
 
 // unmarshalJSON refuses a field that it does not know: a delete with "tag" for "tags" must not
 // match every row.
@@ -65,12 +64,14 @@ func (c codec) decode(data []byte, m proto.Message) error {
 	switch memory := extent.memory(); {
 	case extent.messages > MaxMessages:
 		return errTooManyMessages
-	case memory > maxHeldBytes:
+	case memory > MaxHeldBytes:
 		return errDecodesTooLarge
-	case memory > freelyDecodedBytes:
-		memory = min(memory, decodingBytes)
-		_ = decoding.Acquire(context.Background(), memory) // That context never ends.
-		defer decoding.Release(memory)
+	case memory > freelyDecodedBytes && decoding.Load() != nil:
+		held, err := decoding.Load().Reserve(context.Background(), "", memory)
+		if err != nil {
+			return errDecodesTooLarge
+		}
+		defer held.Release()
 	}
 	return c.unmarshal(data, m)
 }

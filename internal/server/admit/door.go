@@ -3,13 +3,15 @@ package admit
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
 )
 
 const (
-	// maxHeldHeaderBytes bounds the headers of all unanswered requests, beyond smallHeaderBytes of each.
-	maxHeldHeaderBytes = 128 << 20
-	smallHeaderBytes   = 4 << 10
+	// Only what a request's headers have beyond smallHeaderBytes is charged.
+	smallHeaderBytes = 4 << 10
 	// fieldBytes is what a header's field takes besides its text.
 	fieldBytes = 128
 	// maxWaiting bounds the requests that wait for their clients and were not admitted.
@@ -19,12 +21,13 @@ const (
 // door bounds what callers hold before anything has checked their credentials. A request that finds no room
 // is cut off, since an answer would be kept in turn until its client took it.
 type door struct {
-	headers, waiting Budget
-	lobby            *lobby
+	headers *budget.Part
+	waiting atomic.Int64
+	lobby   *lobby
 }
 
-func newDoor() *door {
-	return &door{headers: Budget{limit: maxHeldHeaderBytes}, waiting: Budget{limit: maxWaiting}, lobby: newLobby()}
+func newDoor(b *budget.Budget) *door {
+	return &door{headers: b.Part(budget.Headers), lobby: newLobby(b)}
 }
 
 type admittedKey struct{}
@@ -45,9 +48,9 @@ func (d *door) guard(next http.Handler) http.Handler {
 		if r.ProtoMajor > 1 {
 			visitorOf(connOf(r)).addStream()
 		}
-		held, admitted := share{Budget: &d.headers}, false
-		defer held.release()
-		if !held.take(max(0, headerBytes(r)-smallHeaderBytes)) {
+		held, admitted := budget.Reservation{Part: d.headers}, false
+		defer held.Release()
+		if !held.Grow(max(0, headerBytes(r)-smallHeaderBytes)) {
 			panic(http.ErrAbortHandler)
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), admittedKey{}, &admitted)))
@@ -72,9 +75,8 @@ func (d *door) open(next http.Handler) http.Handler {
 }
 
 func (d *door) wait(forClient func()) {
-	place := share{Budget: &d.waiting}
-	defer place.release()
-	if !place.take(1) {
+	defer d.waiting.Add(-1)
+	if d.waiting.Add(1) > maxWaiting {
 		panic(http.ErrAbortHandler)
 	}
 	forClient()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
 
@@ -63,11 +64,11 @@ func TestLargeHeadersAreChargedUntilTheAnswerIsTaken(t *testing.T) {
 	t.Parallel()
 	r := start(t)
 	r.stall(api.CatalogServiceListTablesProcedure, "{}", 300)
-	r.await("the request is charged and counted", func() bool { return r.door.headers.held.Load() > 300*100 && r.InFlight.Load() == 1 })
+	r.await("the request is charged and counted", func() bool { return r.door.headers.Held() > 300*100 && r.InFlight.Load() == 1 })
 	r.expect(http.DefaultClient, api.CatalogServiceListTablesProcedure, http.StatusOK)
 	r.await("the other has ended", func() bool { return r.InFlight.Load() == 1 })
 
-	r.door.headers.held.Add(maxHeldHeaderBytes)
+	(&budget.Reservation{Part: r.door.headers}).Force(r.door.headers.Limit())
 	r.stall(api.CatalogServiceListTablesProcedure, "", 300)()
 	r.expect(http.DefaultClient, api.CatalogServiceListTablesProcedure, http.StatusOK)
 }
@@ -75,9 +76,9 @@ func TestLargeHeadersAreChargedUntilTheAnswerIsTaken(t *testing.T) {
 func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T) {
 	t.Parallel()
 	r, plain := start(t), make(chan error, 1)
-	r.door.waiting.held.Add(maxWaiting - 2)
+	r.door.waiting.Add(maxWaiting - 2)
 	unfinished, untaken := r.stall(healthCheck, "", 0), r.stall("/nowhere", "{}", 0)
-	r.await("both wait", func() bool { return r.door.waiting.held.Load() == maxWaiting })
+	r.await("both wait", func() bool { return r.door.waiting.Load() == maxWaiting })
 	r.stall(healthCheck, "", 0)()
 	r.expect(servertest.H2C(t, 0), api.CatalogServiceListTablesProcedure, http.StatusOK)
 
@@ -90,6 +91,6 @@ func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T
 	unfinished()
 	untaken()
 	r.check(<-plain)
-	r.await("their places are free", func() bool { return r.door.waiting.held.Load() == maxWaiting-2 })
+	r.await("their places are free", func() bool { return r.door.waiting.Load() == maxWaiting-2 })
 	r.expect(servertest.H2C(t, 0), healthCheck, http.StatusOK)
 }

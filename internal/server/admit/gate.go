@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,19 +37,15 @@ type Gate struct {
 	// InFlight counts the requests that were admitted and are not yet answered.
 	InFlight atomic.Int64
 	// Reads holds the requests that need only the read right, and Requests the others.
-	Requests, Reads, Replies Budget
+	Requests, Reads, Replies *budget.Part
 
 	door *door
 }
 
-// New returns a gate that holds nothing.
-func New() *Gate {
-	return &Gate{
-		door:     newDoor(),
-		Requests: Budget{limit: maxHeldBytes, small: SmallRequestBytes},
-		Reads:    Budget{limit: maxHeldReadBytes, small: SmallRequestBytes},
-		Replies:  Budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
-	}
+// New returns a gate that holds nothing of a node's budget.
+func New(b *budget.Budget) *Gate {
+	decoding.Store(b.Part(budget.Decoding))
+	return &Gate{door: newDoor(b), Requests: b.Part(budget.Requests), Reads: b.Part(budget.Reads), Replies: b.Part(budget.Replies)}
 }
 
 // NewServer returns a server of HTTP/1 and HTTP/2 that keeps to the bounds. It must serve a Listener of this gate.
@@ -86,12 +83,12 @@ func (g *Gate) Track(right func(*http.Request) model.Right, next http.Handler) h
 		} else if right(r) == model.ReadRight {
 			limit = MaxInFlight - KeptForChanges
 		}
-		connections := g.door.lobby.busy.limit * limit / MaxInFlight
+		connections := g.door.lobby.maxBusy * limit / MaxInFlight
 		defer g.InFlight.Add(-1)
 		var full string
 		if g.InFlight.Add(1) > limit {
 			full = fmt.Sprintf("%d unanswered requests", limit)
-		} else if g.door.lobby.busy.held.Load() >= connections {
+		} else if g.door.lobby.busy.Load() >= connections {
 			full = fmt.Sprintf("unanswered requests on %d connections, which is all that its limit on open files allows", connections)
 		}
 		if full != "" {

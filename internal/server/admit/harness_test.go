@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,9 +29,11 @@ type rig struct {
 
 func start(t *testing.T) *rig { return assemble(t).serve() }
 
-func assemble(t *testing.T) *rig { return &rig{Gate: New(), t: t} }
+func assemble(t *testing.T) *rig { return &rig{Gate: New(budget.New(budget.Config{})), t: t} }
 
-func assembleSecured(t *testing.T) *rig { return &rig{Gate: New(), t: t, secured: true} }
+func assembleSecured(t *testing.T) *rig {
+	return &rig{Gate: New(budget.New(budget.Config{})), t: t, secured: true}
+}
 
 func (r *rig) routes() http.Handler {
 	right := func(req *http.Request) model.Right {

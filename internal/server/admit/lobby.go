@@ -6,38 +6,41 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
 )
 
-const (
-	// maxStrangerBytes bounds the connections on which no request was ever admitted, and maxRegularBytes
-	// the others between their requests. They are apart so that a caller with no credential closes no client's.
-	maxStrangerBytes = 256 << 20
-	maxRegularBytes  = 512 << 20
-	// connectionBytes is what a connection holds that has sent nothing: a goroutine and its buffers.
-	connectionBytes = 32 << 10
-)
+// connectionBytes is what a connection holds that has sent nothing: a goroutine and its buffers.
+const connectionBytes = 32 << 10
 
-// lobby bounds what connections hold while they have no admitted request. It makes room by closing
+// lobby bounds what connections hold beside their admitted requests. It makes room by closing
 // some, and never by turning new ones away: whoever filled it would then keep out the peers and the probes.
 type lobby struct {
-	strangers, regulars Budget
+	// They are apart so that a caller with no credential closes no client's connection, and takes none of its turns.
+	strangers, regulars           *budget.Part
+	strangersTurns, regularsTurns turns
 	// strangerBytes is the least that a stranger is charged.
 	strangerBytes int64
 	// open counts the visitors, and busy those with an admitted request.
-	open, busy Budget
+	open, busy       atomic.Int64
+	maxOpen, maxBusy int64
 	// closing counts those that were evicted, and still have a descriptor. The lock of closed guards it.
 	closing int64
 	closed  *sync.Cond
 
 	visitors sync.Map // has a key for each *visitor
 	evicting sync.Mutex
-	turns    turns
 }
 
-func newLobby() *lobby {
-	l := &lobby{strangers: Budget{limit: maxStrangerBytes}, regulars: Budget{limit: maxRegularBytes}, turns: newTurns()}
+func newLobby(b *budget.Budget) *lobby {
+	cores := b.Cores(budget.Listing).Size()
+	l := &lobby{
+		strangers: b.Part(budget.Strangers), regulars: b.Part(budget.Regulars),
+		strangersTurns: make(turns, cores), regularsTurns: make(turns, 2*cores),
+	}
 	l.closed = sync.NewCond(new(sync.Mutex))
 	files := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
@@ -48,8 +51,8 @@ func newLobby() *lobby {
 // shareFiles keeps a quarter of the process's descriptors for the disk, the bucket and the peers: a writer that cannot
 // open a file stops. Strangers may have a quarter, and busy connections half. Idle ones have what those leave.
 func (l *lobby) shareFiles(files int64) {
-	l.strangerBytes = max(connectionBytes, 4*l.strangers.limit/files)
-	l.open.limit, l.busy.limit = files*3/4, files/2
+	l.strangerBytes = max(connectionBytes, 4*l.strangers.Limit()/files)
+	l.maxOpen, l.maxBusy = files*3/4, files/2
 }
 
 // entrance is a listener whose connections are a lobby's visitors.
@@ -71,7 +74,7 @@ func (e entrance) Accept() (net.Conn, error) {
 func (l *lobby) awaitDescriptor() {
 	l.closed.L.Lock()
 	defer l.closed.L.Unlock()
-	for l.closing > 0 && l.open.held.Load()+l.closing > l.open.limit {
+	for l.closing > 0 && l.open.Load()+l.closing > l.maxOpen {
 		l.closed.Wait()
 	}
 }
@@ -93,22 +96,24 @@ func (l *lobby) countClosing(more int64) {
 }
 
 func (l *lobby) enter(conn net.Conn) *visitor {
-	v := &visitor{Conn: conn, lobby: l, evicted: make(chan struct{}), held: share{Budget: &l.strangers}, since: time.Now()}
+	v := &visitor{Conn: conn, lobby: l, evicted: make(chan struct{}), held: budget.Reservation{Part: l.strangers}, since: time.Now()}
 	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // Those with no address count as one host.
 	l.visitors.Store(v, nil)
-	v.update(func() { l.open.held.Add(1) })
-	l.makeRoom(&l.open, &l.regulars, 0)
+	v.update(func() { l.open.Add(1) })
+	l.makeRoom(func() (int64, int64) { return l.open.Load(), l.maxOpen }, l.regulars, false)
 	return v
 }
 
-// makeRoom closes visitors that wait in one budget, once that or another is overspent. It frees an eighth, so that few pay for a sort.
-func (l *lobby) makeRoom(b, among *Budget, spare int64) {
-	if b.held.Load() <= b.limit {
+// makeRoom closes visitors that wait in one part of the memory, once a usage has passed its limit. It frees an
+// eighth, so that few pay for a sort.
+func (l *lobby) makeRoom(usage func() (held, limit int64), among *budget.Part, spareFirst bool) {
+	if held, limit := usage(); held <= limit {
 		return
 	}
 	l.evicting.Lock()
 	defer l.evicting.Unlock()
-	if b.held.Load() <= b.limit {
+	held, limit := usage()
+	if held <= limit {
 		return
 	}
 	var stays []stay
@@ -117,8 +122,11 @@ func (l *lobby) makeRoom(b, among *Budget, spare int64) {
 			stays = append(stays, s)
 		}
 	}
-	for _, s := range costliestFirst(unspared(stays, spare)) {
-		if b.held.Load() <= b.limit-b.limit/8 {
+	if spareFirst {
+		stays = unspared(stays, limit/2)
+	}
+	for _, s := range costliestFirst(stays) {
+		if held, _ := usage(); held <= limit-limit/8 {
 			return
 		}
 		s.visitor.evictFrom(among)

@@ -18,7 +18,8 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 var halfARequest = "GET /livez HTTP/1.1\r\n" + strings.Repeat("a: 1\r\n", 2000)
@@ -27,7 +28,8 @@ var halfARequest = "GET /livez HTTP/1.1\r\n" + strings.Repeat("a: 1\r\n", 2000)
 const room = 4 << 20
 
 func (l *lobby) shrink() {
-	l.strangers.limit, l.regulars.limit, l.strangerBytes = room, room, connectionBytes
+	b := budget.New(budget.Config{Role: model.Compactor, Heap: room * 1000 / 42}) // It gives both kinds 42 in 1000.
+	l.strangers, l.regulars, l.strangerBytes = b.Part(budget.Strangers), b.Part(budget.Regulars), connectionBytes
 }
 
 // flood opens twice as many connections as there is room for, at the least that each holds. It demands that
@@ -118,7 +120,7 @@ func TestConnectionsThatWaitAreBoundedInEveryState(t *testing.T) {
 			s.serve()
 			token := "token"
 			s.flood(c.each, func() net.Conn { return c.open(s, token) })
-			s.await("nothing is left", func() bool { return s.door.lobby.strangers.held.Load()+s.door.lobby.regulars.held.Load() == 0 })
+			s.await("nothing is left", func() bool { return s.door.lobby.strangers.Held()+s.door.lobby.regulars.Held() == 0 })
 		})
 	}
 }
@@ -144,7 +146,7 @@ func TestIdleClientsLeaveAQuarterOfTheOpenFiles(t *testing.T) {
 	r.door.lobby.shareFiles(files)
 	r.serve()
 	r.flood(room/(files*3/4), func() net.Conn { return r.ask(r.dial(), "/", "", "") })
-	r.await("none is counted", func() bool { return r.door.lobby.open.held.Load() == 0 && r.door.lobby.busy.held.Load() == 0 })
+	r.await("none is counted", func() bool { return r.door.lobby.open.Load() == 0 && r.door.lobby.busy.Load() == 0 })
 }
 
 func TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges(t *testing.T) {
@@ -155,7 +157,7 @@ func TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges(t *testing.
 	r.serve()
 	for n := range int64(reads) { // One at a time, since only a quarter of the files may wait to be admitted.
 		send(r.dial(), "POST "+api.CatalogServiceListTablesProcedure+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5000\r\n\r\n")
-		r.await("it is admitted", func() bool { return r.door.lobby.busy.held.Load() == n+1 })
+		r.await("it is admitted", func() bool { return r.door.lobby.busy.Load() == n+1 })
 	}
 	r.expect(http.DefaultClient, api.CatalogServiceListTablesProcedure, http.StatusTooManyRequests, "open files")
 	r.expect(http.DefaultClient, api.ClusterServiceGetStatusProcedure, http.StatusOK)
@@ -169,7 +171,7 @@ func TestChangesLeaveSomeConnectionsForGetStatus(t *testing.T) {
 	r.serve()
 	for n := range int64(changes) {
 		send(r.dial(), "POST "+api.CatalogServiceCommitProcedure+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5000\r\n\r\n")
-		r.await("it is admitted", func() bool { return r.door.lobby.busy.held.Load() == n+1 })
+		r.await("it is admitted", func() bool { return r.door.lobby.busy.Load() == n+1 })
 	}
 	r.expect(http.DefaultClient, api.CatalogServiceCommitProcedure, http.StatusTooManyRequests, "open files")
 	r.expect(http.DefaultClient, api.ClusterServiceGetStatusProcedure, http.StatusOK)
@@ -188,7 +190,7 @@ func (c *from) Close() error               { c.closed.Store(true); return nil }
 
 func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby()
+		l := newLobby(budget.New(budget.Config{}))
 		l.shrink()
 		reader, peer, busy := &from{host: "10.0.0.1"}, &from{host: "10.0.0.2"}, &from{host: "10.0.0.2"}
 		l.enter(reader)
@@ -239,7 +241,7 @@ func TestABurstOfConnectionsWaitsForTheEvictedOnesToClose(t *testing.T) {
 	const files, callers = 256, 1000
 	synctest.Test(t, func(t *testing.T) {
 		b, accepted := &backlog{mayClose: make(chan struct{})}, 0
-		e := entrance{b, newLobby()}
+		e := entrance{b, newLobby(budget.New(budget.Config{}))}
 		e.lobby.shareFiles(files)
 		go func() {
 			for ; accepted < callers; accepted++ {
@@ -261,7 +263,7 @@ func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
 	for name, hosts := range map[string]int{"behind one address": 1, "each with its own": 1 << 16} {
 		synctest.Test(t, func(t *testing.T) {
 			const places, seconds = room / connectionBytes, 5
-			l, admitted := newLobby(), new(atomic.Int64)
+			l, admitted := newLobby(budget.New(budget.Config{})), new(atomic.Int64)
 			l.shrink()
 			for i := range 10 * places * seconds {
 				conn := &from{host: fmt.Sprint("10.0.", i%hosts/256, ".", i%hosts%256)}
@@ -283,8 +285,8 @@ func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
 
 func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, parsed := newLobby(), new(atomic.Int64)
-		l.turns = make(turns, 2)
+		l, parsed := newLobby(budget.New(budget.Config{})), new(atomic.Int64)
+		l.strangersTurns = make(turns, 2)
 		arrive := func(n int) (visitors []*visitor) {
 			for range n {
 				v := l.enter(&from{})
@@ -306,40 +308,93 @@ func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
 		}
 		arrive(3)
 		expect("with no crowd", 3)
-		l.strangers.held.Add(crowdedBytes)
+		(&budget.Reservation{Part: l.strangers}).Force(crowdedBytes)
 		crowd := arrive(6)
 		expect("in a crowd", 5)
 		crowd[0].admit()
 		expect("once one is admitted", 6)
-		crowd[5].evictFrom(&l.strangers)
+		crowd[5].evictFrom(l.strangers)
 		time.Sleep(3 * longestTurn)
 		expect("once their time is up, and one is evicted", 8)
 	})
 }
 
 func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, parsed := newLobby(), new(atomic.Int64)
-		l.turns = make(turns, 2)
-		for range 100 {
-			v := l.enter(&from{})
-			v.admit()()
-			go func() {
-				_, _ = v.Read(make([]byte, maxHeaderBytes)) // It cannot fail.
-				parsed.Add(1)
-			}()
-		}
-		synctest.Wait()
-		atOnce, before, watching := parsed.Load(), l.regulars.held.Load(), l.enter(&from{})
-		watching.admit()
-		for range maxStreams {
-			watching.addStream()
-		}
-		var wrong error
-		if atOnce == 100 || l.regulars.held.Load() == before {
-			wrong = fmt.Errorf("%d connections were parsed at once, and the streams beside a watch count %d bytes", atOnce, l.regulars.held.Load()-before)
-		}
-		known.Bug(t, wrong)
-		time.Sleep(100 * longestTurn)
-	})
+	for name, become := range map[string]func(*visitor){
+		"between requests": func(v *visitor) { v.admit()() },
+		"beside a watch":   func(v *visitor) { v.addStream(); v.admit() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, parsed := newLobby(budget.New(budget.Config{})), new(atomic.Int64)
+			for range 100 {
+				v := l.enter(&from{})
+				become(v)
+				go func() {
+					_, _ = v.Read(make([]byte, 100)) // It cannot fail.
+					parsed.Add(1)
+				}()
+			}
+			synctest.Wait()
+			atOnce := parsed.Load()
+			if time.Sleep(100 * longestTurn); atOnce != int64(cap(l.regularsTurns)) || parsed.Load() != 100 {
+				t.Errorf("%s, %d connections were parsed at once, and %d in the end", name, atOnce, parsed.Load())
+			}
+		})
+	}
+}
+
+// deaf is a connection whose client takes nothing.
+type deaf struct {
+	from
+	until <-chan struct{}
+}
+
+func (c *deaf) Write([]byte) (int, error) {
+	<-c.until
+	return 0, net.ErrClosed
+}
+
+func TestWhatIsQueuedBesideAWatchIsCounted(t *testing.T) {
+	for name, queue := range map[string]func(*visitor){
+		"streams": func(v *visitor) {
+			for range room / 4 / streamBytes {
+				v.addStream()
+				v.addStream()
+				v.admit()() // A good request now and then clears nothing.
+			}
+		},
+		"pings": func(v *visitor) {
+			go func() { _, _ = v.Write([]byte("pong")) }() // It ends with the test.
+			synctest.Wait()
+			_, _ = v.Read(make([]byte, room/4/queuedPerByte)) // It cannot fail.
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLobby(budget.New(budget.Config{}))
+			l.shrink()
+			watch := func(conn net.Conn) *visitor {
+				v := l.enter(conn)
+				v.addStream()
+				v.admit()
+				return v
+			}
+			honest, closed := &from{}, 0
+			_, _ = watch(honest).Read(make([]byte, room)) // It sends a large body.
+			time.Sleep(time.Hour)
+			flood := make([]deaf, 20)
+			for i := range flood {
+				flood[i].until = t.Context().Done()
+				queue(watch(&flood[i]))
+				time.Sleep(time.Second)
+			}
+			for i := range flood {
+				if flood[i].closed.Load() {
+					closed++
+				}
+			}
+			if held := l.regulars.Held(); held > room || held == 0 || closed < len(flood)/2 || honest.closed.Load() {
+				t.Errorf("%s count %d bytes. %d connections were closed, and an honest one: %v", name, held, closed, honest.closed.Load())
+			}
+		})
+	}
 }

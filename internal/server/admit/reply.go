@@ -10,13 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// Replies share a budget from when they are built until their clients have taken them.
-	maxReplyMemory  = 256 << 20
+	// A reply of up to smallReplyBytes always has room.
 	smallReplyBytes = 4 << 10
 	// memoryPerByte is what a reply takes for each byte of its protobuf: as values, as a message and as JSON.
 	memoryPerByte = 8
@@ -29,12 +29,12 @@ const (
 )
 
 // ErrNoRoomToReply refuses a read whose answer the node cannot hold.
-var ErrNoRoomToReply = model.Refuse(model.Overloaded, "this node holds %d MiB of replies that their clients have yet to take", maxReplyMemory>>20)
+var ErrNoRoomToReply = model.Refuse(model.Overloaded, "this node holds too many replies that their clients have yet to take")
 
 // Reply is the writer of a response. It holds the response's share of the budget, and drops a client that stalls.
 type Reply struct {
 	http.ResponseWriter
-	held    share
+	held    budget.Reservation
 	written int
 }
 
@@ -49,8 +49,8 @@ func ReplyTo(ctx context.Context) *Reply {
 // BoundReply serves a request with a reply for its writer.
 func (g *Gate) BoundReply(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		out := &Reply{ResponseWriter: w, held: share{Budget: &g.Replies}}
-		defer out.held.release()
+		out := &Reply{ResponseWriter: w, held: budget.Reservation{Part: g.Replies}}
+		defer out.held.Release()
 		next.ServeHTTP(out, r.WithContext(context.WithValue(r.Context(), replyKey{}, out)))
 		out.setDeadline(out.stallDeadline()) // for what net/http has buffered
 	})
@@ -60,11 +60,11 @@ func (g *Gate) BoundReply(next http.Handler) http.Handler {
 // no more than half of the budget to be free, or a large one would never be sent.
 func (r *Reply) HasRoom(bytes int) bool {
 	memory := int64(bytes) * memoryPerByte
-	needed := min(memory, maxReplyMemory/2)
-	if !r.held.take(needed) {
+	needed := min(memory, r.held.Part.Limit()/2)
+	if !r.held.GrowSmall(needed, smallReplyBytes*memoryPerByte) {
 		return false
 	}
-	r.held.force(memory - needed)
+	r.held.Force(memory - needed)
 	return true
 }
 
@@ -72,7 +72,7 @@ func (r *Reply) HasRoom(bytes int) bool {
 // request changed nothing. The status always passes, since it tells why a node is full.
 func (r *Reply) admit(procedure string, response connect.AnyResponse) error {
 	message, ok := response.Any().(proto.Message)
-	if r == nil || !ok || r.held.taken > 0 {
+	if r == nil || !ok || r.held.Bytes() > 0 {
 		return nil
 	}
 	bytes := proto.Size(message)
@@ -81,13 +81,13 @@ func (r *Reply) admit(procedure string, response connect.AnyResponse) error {
 	case rpc.Reads(procedure) && procedure != api.ClusterServiceGetStatusProcedure:
 		return ErrNoRoomToReply
 	default:
-		r.held.force(int64(bytes) * memoryPerByte)
+		r.held.Force(int64(bytes) * memoryPerByte)
 	}
 	return nil
 }
 
 // Release returns the memory of what has been sent, for a reply that goes on.
-func (r *Reply) Release() { r.held.release() }
+func (r *Reply) Release() { r.held.Release() }
 
 func (r *Reply) Write(p []byte) (n int, err error) {
 	r.written += len(p)
@@ -113,7 +113,7 @@ func (r *Reply) Flush() {
 func (r *Reply) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *Reply) stallDeadline() time.Time {
-	if r.held.tight() {
+	if held, limit := r.held.Part.Usage(); held > limit/2 {
 		return time.Now().Add(tightStallTimeout)
 	}
 	return time.Now().Add(stallTimeout)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,9 +22,8 @@ const (
 	// MaxRequestBytes bounds a body, after gzip.
 	MaxRequestBytes = 32 << 20
 
-	// Requests share a budget from their first byte until they are answered. Reads have their own, so that
-	// the read right cannot keep changes out.
-	maxHeldBytes     = 256 << 20
+	// MaxHeldBytes bounds the memory of one request, and maxHeldReadBytes that of one which only reads.
+	MaxHeldBytes     = 256 << 20
 	maxHeldReadBytes = 128 << 20
 	// MemoryPerBodyByte is what a body takes until it is decoded: Connect reads it into a buffer that doubles.
 	MemoryPerBodyByte = 3
@@ -38,7 +38,8 @@ var errTooLarge = model.Refuse(model.Invalid, "the request is larger than %d MiB
 
 // Request is what one RPC holds of a budget: first its body, and then what that has decoded to.
 type Request struct {
-	held share
+	held budget.Reservation
+	most int64
 	w    http.ResponseWriter
 	// read counts the body's bytes, after gzip.
 	read  int
@@ -57,10 +58,10 @@ func RequestOf(ctx context.Context) *Request {
 func (q *Request) Take(bytes int64) error {
 	switch {
 	case q == nil:
-	case q.held.taken+bytes > q.held.limit:
+	case q.held.Bytes()+bytes > q.most:
 		return errDecodesTooLarge
-	case !q.held.take(bytes):
-		return model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", q.held.limit>>20)
+	case !q.held.GrowSmall(bytes, SmallRequestBytes):
+		return model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", q.held.Part.Held()>>20)
 	}
 	return nil
 }
@@ -70,9 +71,9 @@ func (q *Request) decoded(message any) error {
 	if q == nil {
 		return nil
 	}
-	q.held.release()
+	q.held.Release()
 	err := q.Take(MemoryOf(message.(proto.Message).ProtoReflect()))
-	if q.timed && q.held.taken <= SmallRequestBytes { // Over HTTP/1 a deadline that was set with the last bytes would end a watch.
+	if q.timed && q.held.Bytes() <= SmallRequestBytes { // Over HTTP/1 a deadline that was set with the last bytes would end a watch.
 		q.timed = false
 		_ = http.NewResponseController(q.w).SetReadDeadline(time.Time{}) // fails only on a closed connection
 	}
@@ -84,7 +85,7 @@ func (q *Request) takeForBody(bytes int64) error {
 	if err := q.Take(bytes); err != nil {
 		return api.ErrorOf(err)
 	}
-	if q.held.taken > SmallRequestBytes && !q.timed {
+	if q.held.Bytes() > SmallRequestBytes && !q.timed {
 		q.timed = true
 		_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(largeBodyTimeout)) // fails only on a closed connection
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
 
@@ -51,10 +52,10 @@ func TestADecodedRequestHoldsNoMoreThanItIsCharged(t *testing.T) {
 
 func TestALargeReplyCountsInFull(t *testing.T) {
 	t.Parallel()
-	replies := &Budget{limit: maxReplyMemory}
-	first, second := Reply{held: share{Budget: replies}}, Reply{held: share{Budget: replies}}
-	if !first.HasRoom(maxReplyMemory) || second.HasRoom(maxReplyMemory) {
-		t.Errorf("the replies hold %d and %d bytes", first.held.taken, second.held.taken)
+	replies := budget.New(budget.Config{}).Part(budget.Replies)
+	first, second := Reply{held: budget.Reservation{Part: replies}}, Reply{held: budget.Reservation{Part: replies}}
+	if !first.HasRoom(int(replies.Limit())) || second.HasRoom(int(replies.Limit())) {
+		t.Errorf("the replies hold %d and %d bytes", first.held.Bytes(), second.held.Bytes())
 	}
 }
 
@@ -71,7 +72,7 @@ func (d *deadlines) SetReadDeadline(at time.Time) error {
 
 func TestOnlyARequestThatHoldsMuchHasADeadline(t *testing.T) {
 	w := new(deadlines)
-	q := &Request{held: share{Budget: &Budget{limit: maxHeldBytes}}, w: w}
+	q := &Request{held: budget.Reservation{Part: budget.New(budget.Config{}).Part(budget.Requests)}, most: MaxHeldBytes, w: w}
 	if err := q.takeForBody(gzipBytes); err != nil || w.last.IsZero() {
 		t.Fatalf("while it is unzipped, the deadline is %v: %v", w.last, err)
 	}

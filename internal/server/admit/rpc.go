@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -51,11 +52,11 @@ func (g *Gate) GuardRPC(right func(*http.Request) model.Right, next http.Handler
 		case r.ContentLength > MaxRequestBytes:
 			WriteError(w, r, errTooLarge)
 		default:
-			q := &Request{held: share{Budget: &g.Requests}, w: w}
+			q := &Request{held: budget.Reservation{Part: g.Requests}, most: MaxHeldBytes, w: w}
 			if right(r) == model.ReadRight {
-				q.held.Budget = &g.Reads
+				q.held.Part, q.most = g.Reads, maxHeldReadBytes
 			}
-			defer q.held.release()
+			defer q.held.Release()
 			next.ServeHTTP(w, q.charge(r))
 		}
 	})

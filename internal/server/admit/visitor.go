@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
 )
 
 const (
@@ -17,6 +19,10 @@ const (
 	maxQueuedBytes = 2 << 20
 	// streamBytes is what HTTP/2 holds of a request besides its handler, until the client has taken the answer.
 	streamBytes = 8 << 10
+	// An answer to a ping that waits to be sent takes queuedPerByte times the ping's bytes.
+	queuedPerByte = 12
+	// busyBytes is what a connection with admitted requests may hold beside them without being counted.
+	busyBytes = 256 << 10
 )
 
 // visitor is a connection as the lobby counts it. It lies below TLS, where no handler sees what net/http
@@ -27,15 +33,21 @@ type visitor struct {
 	host  string
 
 	mu   sync.Mutex
-	held share
-	// admitted counts its requests that the server's other limits cover. With any, it is charged nothing here.
+	held budget.Reservation
+	// admitted counts its requests that the server's other limits cover.
 	admitted int
 	// received counts the bytes since it began to wait.
 	received int64
 	since    time.Time
-	// streams counts its requests over HTTP/2, the first of which began at streamsSince. Each can be sent in a dozen bytes.
+	// streams counts its recent requests over HTTP/2 that were not admitted, the first of which began at streamsSince.
+	// Each can be sent in a dozen bytes.
 	streams      int64
 	streamsSince time.Time
+	// multiplexed is set once it has had one. Over HTTP/1, all that follows an admitted request is that request's body.
+	multiplexed bool
+	// unanswered is by how much it has sent more than it took, while an answer was waiting for it.
+	unanswered int64
+	writing    bool
 	// hurried is set while net/http waits for the rest of a request, which shows only in its deadline.
 	hurried bool
 	// gone is set once it is no longer counted: it is closed or evicted, or a peer has hijacked it.
@@ -57,19 +69,20 @@ func visitorOf(conn net.Conn) *visitor {
 func (v *visitor) update(change func()) {
 	v.mu.Lock()
 	change()
-	in, more := v.held.Budget, v.charge()-v.held.taken
-	if more != 0 {
-		v.held.force(more)
-	}
+	in, more := v.held.Part, v.charge()-v.held.Bytes()
+	v.held.Force(more)
 	v.mu.Unlock()
 	if more > 0 {
-		v.lobby.makeRoom(in, in, in.limit/2)
+		v.lobby.makeRoom(in.Usage, in, true)
 	}
 }
 
 func (v *visitor) charge() int64 {
-	if v.gone || v.admitted > 0 {
+	if v.gone {
 		return 0
+	}
+	if v.admitted > 0 {
+		return max(streamBytes*v.streams+min(queuedPerByte*v.unanswered, maxQueuedBytes)-busyBytes, 0)
 	}
 	least := v.lobby.strangerBytes
 	if v.regular() {
@@ -78,7 +91,7 @@ func (v *visitor) charge() int64 {
 	return least + parsedBytes*min(v.received, maxUnparsedBytes) + min(v.received, maxQueuedBytes) + streamBytes*v.streams
 }
 
-func (v *visitor) regular() bool { return v.held.Budget == &v.lobby.regulars }
+func (v *visitor) regular() bool { return v.held.Part == v.lobby.regulars }
 
 func (v *visitor) Read(p []byte) (int, error) {
 	v.update(func() {
@@ -88,20 +101,42 @@ func (v *visitor) Read(p []byte) (int, error) {
 		}
 	})
 	n, err := v.Conn.Read(p)
-	var crowded bool
+	var needs turns
 	v.update(func() {
-		v.received += int64(n)
-		crowded = !v.regular() && !v.hijacked && v.received > probeBytes && v.lobby.strangers.held.Load() > crowdedBytes
+		if v.received += int64(n); v.writing && v.multiplexed {
+			v.unanswered += int64(n)
+		}
+		needs = v.turns()
 	})
-	if crowded && n > 0 && !v.takeTurn() {
+	if needs != nil && n > 0 && !v.takeTurn(needs) {
 		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
-// takeTurn reports whether the visitor is still wanted. The turn lasts until it reads again, or leaves the lobby.
-func (v *visitor) takeTurn() (wanted bool) {
-	end := v.lobby.turns.await(v.evicted)
+func (v *visitor) Write(p []byte) (int, error) {
+	v.update(func() { v.writing = true })
+	n, err := v.Conn.Write(p)
+	v.update(func() { v.writing, v.unanswered = false, max(v.unanswered-int64(n), 0) })
+	return n, err
+}
+
+// turns returns those of which it needs one to have its next bytes parsed, or nil.
+func (v *visitor) turns() turns {
+	switch {
+	case v.hijacked, v.admitted > 0 && !v.multiplexed:
+	case v.regular():
+		return v.lobby.regularsTurns
+	case v.received > probeBytes && v.lobby.strangers.Held() > crowdedBytes:
+		return v.lobby.strangersTurns
+	}
+	return nil
+}
+
+// takeTurn reports whether the visitor is still wanted. The turn lasts until it reads again, a request
+// of it is admitted, or it leaves the lobby.
+func (v *visitor) takeTurn(among turns) (wanted bool) {
+	end := among.await(v.evicted)
 	v.update(func() {
 		if v.turn, wanted = end, !v.gone || v.hijacked; !wanted {
 			v.endTurn()
@@ -125,28 +160,42 @@ func (v *visitor) SetReadDeadline(t time.Time) error {
 // addStream charges for a request over HTTP/2.
 func (v *visitor) addStream() {
 	v.update(func() {
-		if v.streams++; v.streams == 1 {
+		if v.regular() { // A stranger's are forgotten only when none is open.
+			v.forgetStreams()
+		}
+		if v.streams == 0 {
 			v.streamsSince = time.Now()
 		}
+		v.streams, v.multiplexed = v.streams+1, true
 	})
 }
 
-// admit takes the connection out of the lobby until a request is done, and makes it a regular.
+// forgetStreams waits until the handlers of those that were reset have surely run.
+func (v *visitor) forgetStreams() {
+	if time.Since(v.streamsSince) > headerTimeout {
+		v.streams = 0
+	}
+}
+
+// admit leaves a request to the server's other limits until it is done, and makes the connection a regular.
 func (v *visitor) admit() (done func()) {
 	v.update(func() {
-		v.held.release()
-		v.held.Budget = &v.lobby.regulars
+		if !v.regular() {
+			v.held.Release()
+			v.held.Part = v.lobby.regulars
+		}
+		v.streams = max(v.streams-1, 0)
 		if v.admitted++; v.admitted == 1 {
-			v.lobby.busy.held.Add(1)
+			v.lobby.busy.Add(1)
 		}
 		v.endTurn()
 	})
 	return func() {
 		v.update(func() {
 			if v.admitted--; v.admitted == 0 {
-				v.lobby.busy.held.Add(-1)
+				v.lobby.busy.Add(-1)
 			}
-			v.received, v.streams, v.since = 0, 0, time.Now()
+			v.received, v.since = 0, time.Now()
 		})
 	}
 }
@@ -159,9 +208,7 @@ func follow(conn net.Conn, state http.ConnState) {
 			if v.regular() { // A stranger's count only grows, or a probe now and then would clear it.
 				v.received = 0
 			}
-			if time.Since(v.streamsSince) > headerTimeout { // The handlers of streams that were reset may have yet to run.
-				v.streams = 0
-			}
+			v.forgetStreams()
 		})
 	case http.StateHijacked, http.StateClosed: // Only a peer that was accepted gets its connection.
 		v.update(func() {
@@ -175,20 +222,20 @@ func follow(conn net.Conn, state http.ConnState) {
 func (v *visitor) leave() {
 	if v.endTurn(); !v.gone {
 		v.gone = true
-		v.lobby.open.held.Add(-1)
+		v.lobby.open.Add(-1)
 	}
 }
 
-func (v *visitor) stayIn(b *Budget) (s stay, ok bool) {
+func (v *visitor) stayIn(b *budget.Part) (s stay, ok bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return stay{visitor: v, bytes: v.held.taken, waited: time.Since(v.since)}, v.waitsIn(b)
+	return stay{visitor: v, bytes: v.held.Bytes(), waited: time.Since(v.since)}, v.waitsIn(b)
 }
 
-func (v *visitor) waitsIn(b *Budget) bool { return v.held.Budget == b && v.held.taken > 0 }
+func (v *visitor) waitsIn(b *budget.Part) bool { return v.held.Part == b && v.held.Bytes() > 0 }
 
-// evictFrom closes the connection, unless a request of it was admitted meanwhile.
-func (v *visitor) evictFrom(b *Budget) {
+// evictFrom closes the connection, unless it no longer holds anything there.
+func (v *visitor) evictFrom(b *budget.Part) {
 	v.update(func() {
 		if v.waitsIn(b) {
 			v.lobby.closeSoon(v)
