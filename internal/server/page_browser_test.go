@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -54,17 +55,21 @@ type tab struct {
 	// status answers that call, and fail, if it is set, answers every request.
 	status atomic.Pointer[func() *api.GetStatusResponse]
 	fail   atomic.Pointer[http.HandlerFunc]
-	asked  atomic.Int64
+	// failing names a method that is refused.
+	failing atomic.Pointer[string]
+	asked   atomic.Int64
 }
 
 func openTab(t *testing.T, width int64, status func() *api.GetStatusResponse, runs func(*api.ListRunsRequest) []*api.Run) *tab {
 	need.Long(t)
 	r, b := start(t), &tab{t: t}
 	b.status.Store(&status)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch fail, method := b.fail.Load(), path.Base(req.URL.Path); {
 		case fail != nil:
 			(*fail)(w, req)
+		case b.failing.Load() != nil && method == *b.failing.Load():
+			http.Error(w, "", http.StatusServiceUnavailable)
 		case method == "GetStatus":
 			b.asked.Add(1)
 			fmt.Fprint(w, protojson.Format((*b.status.Load())()))
@@ -77,6 +82,8 @@ func openTab(t *testing.T, width int64, status func() *api.GetStatusResponse, ru
 			r.mux.ServeHTTP(w, req)
 		}
 	}))
+	node.Config.ConnContext = withLifetime(func(ctx context.Context, _ net.Conn) context.Context { return ctx })
+	node.Start()
 	t.Cleanup(node.Close)
 
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(need.Program(t, "chromium")), chromedp.WSURLReadTimeout(time.Minute),

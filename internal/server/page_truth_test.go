@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/performance"
 	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -155,4 +156,65 @@ func TestThePageShowsALongNameWholeAndWhyItIsRefused(t *testing.T) {
 		node.mux.ServeHTTP(w, req)
 	})))
 	b.await("the verdict gives the reason", `says("#verdict", "has refused") && says("#verdict", "token") && !says("#verdict", "has not answered")`)
+}
+
+func TestASelectedLandingStaysTheSameAsOthersLand(t *testing.T) {
+	upTo := func(last uint64) func() *api.GetStatusResponse {
+		return calm(func(s *api.GetStatusResponse) {
+			for index := last - 50; index <= last; index++ {
+				s.Runs = append(s.Runs, landing(index, fmt.Sprint("into-", index), time.Second))
+			}
+		})
+	}
+	b := openTab(t, 1280, upTo(100), nil)
+	b.await("a landing is selected, and scrolled to", `says("#runs", "into-100") && (window.row = $$("#runs tr")[21], row.scrollIntoView({block: "center"}),
+		getSelection().selectAllChildren(row.children[1]), window.place = row.getBoundingClientRect().top, String(getSelection()).includes("into-80"))`)
+	b.show(upTo(105))
+	b.await("it is still selected, in its place", `says("#runs", "into-105") && String(getSelection()).includes("into-80") &&
+		Math.abs(row.getBoundingClientRect().top - place) < 2 && $$("#runs tr").length === 52`)
+}
+
+func TestALandingOfManyWindowsShowsThemAll(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Runs = []*api.Run{{Kind: "rollup", WindowStart: beforeNoon(10 * time.Minute), WindowEnd: beforeNoon(1), Landed: beforeNoon(0)}}
+	}), nil)
+	b.await("its length is given, and there are no earlier ones to ask for", `$("#runs td:nth-child(3)")?.textContent === "2026-05-01 11:50:00 +10m" && $("#earlier").hidden`)
+}
+
+func TestTheSameLanesStayWhicheverLandedLast(t *testing.T) {
+	from := func(first uint64) func() *api.GetStatusResponse {
+		return calm(func(s *api.GetStatusResponse) {
+			for i := range uint64(40) {
+				s.Runs = append(s.Runs, landing(first+i, fmt.Sprint("into-", (first+i)%40), time.Second))
+			}
+		})
+	}
+	b := openTab(t, 1280, from(1), nil)
+	b.await("there are lanes", `$$(".lane").length === 16 && (window.lanes = $(".lanes").textContent)`)
+	b.show(from(21))
+	b.await("they are the same", `says("#runs tr:nth-child(2)", "into-20") && $(".lanes").textContent === lanes`)
+}
+
+func TestANarrowPageCutsNoLabel(t *testing.T) {
+	began := time.Now()
+	b := openTab(t, 390, func() *api.GetStatusResponse { return troubledStatus(began) }, nil)
+	b.await("each is whole", `$$(".lane").length > 0 && $$(".lanes > span, .timeline span").every((e) => e.scrollWidth <= e.clientWidth)`)
+}
+
+func TestLandingsFillTheirCardAndAFailureToLoadMoreIsShown(t *testing.T) {
+	began := time.Now()
+	b := openTab(t, 1280, func() *api.GetStatusResponse { return troubledStatus(began) }, nil)
+	b.await("the card is full", `says("#runs", "revision") && $("#landed").clientHeight - $("#runs").clientHeight < 100`)
+	b.failing.Store(new("ListRuns"))
+	b.await("more are asked for", `($("#earlier").click(), true)`)
+	b.await("the failure is named", `says("#earlier-failure", "could not be loaded") && says("#link", "Live")`)
+}
+
+func TestThePageShowsLatenessAndTheArchivesLag(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Policies = []*api.Policy{{Kind: "rollup", Table: "wind", Late: durationpb.New(27 * time.Second)}}
+		s.Archive = &api.Archive{Index: 5, Lag: durationpb.New(time.Minute)}
+		s.Members[5].Report.ReadsFail = true
+	}), nil)
+	b.await("none is green", `says("#policies .pill.warn", "27 s late") && says(".figure.bad", "Archive behind by1 min") && says("#learners .pill.bad", "cannot read the bucket")`)
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -9,8 +10,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
@@ -93,6 +96,10 @@ func TestAFreezeWithinATermStaysInItsRecord(t *testing.T) {
 		_, err := r.solo.Propose(t.Context(), statetest.Tick(members.Level, began.Add(after), 0))
 		r.check(err)
 	}
+	restarted, err := snapshot.Read(streamOf(t, r.solo.Replica.View()))
+	r.check(err)
+	r.solo.Replica.Restore(state.New(roster.Found("other", 1, servertest.Founder, 1))) // The node forgets all that is not in its state.
+	r.solo.Replica.Restore(restarted)
 	if gaps := r.Status().Terms[0].Gaps; len(gaps) != 1 || gaps[0].Until.AsTime().Sub(gaps[0].Since.AsTime()) != 13*time.Second {
 		t.Errorf("the gaps are %v", gaps)
 	}
@@ -113,4 +120,12 @@ func TestACheckpointThatIsLongOverdueIsAProblem(t *testing.T) {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
+}
+
+func streamOf(t *testing.T, view *state.View) *bytes.Buffer {
+	var stream bytes.Buffer
+	if err := snapshot.Write(&stream, view); err != nil {
+		t.Fatal(err)
+	}
+	return &stream
 }

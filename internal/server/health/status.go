@@ -11,7 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -45,7 +45,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
 		}
 		reports := news.Reports()
-		status.Members, status.Terms = MembersOf(r, reports), termsOf(r.Terms, m.node.Replica().Gaps())
+		status.Members, status.Terms = MembersOf(r, reports), termsOf(r.Terms, r.Gaps)
 		if spare := status.FailureTolerance; spare != nil && *spare > 0 {
 			*spare = int32(max(0, crewOf(r, reports).spare(int(*spare))))
 		}
@@ -119,7 +119,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	return report
 }
 
-func termsOf(recorded []roster.Term, gaps []replica.Gap) []*api.Term {
+func termsOf(recorded []roster.Term, gaps []*logpb.Gap) []*api.Term {
 	terms := make([]*api.Term, len(recorded))
 	for i, r := range recorded {
 		terms[i] = &api.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: timestamppb.New(r.Since)}

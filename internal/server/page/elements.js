@@ -36,9 +36,10 @@ export const titled = (node, title) => Object.assign(node, { title });
  * @param {string[]} headings
  * @param {Content[][]} rows
  * @param {string} empty what to say when there is no row
+ * @param {string[]} keys what each row is about, if rows come and go before others
  * @returns {HTMLElement}
  */
-export function table(headings, rows, empty) {
+export function table(headings, rows, empty, keys = []) {
   if (rows.length === 0) return quiet(empty);
   // On a narrow screen a row becomes a card, in which each cell shows its own heading.
   /** @type {(cell: Content, i: number) => HTMLElement} */
@@ -48,8 +49,17 @@ export function table(headings, rows, empty) {
     return node;
   };
   const head = element("tr", "head", ...headings.map((heading) => element("th", "", heading)));
-  return element("table", "", head, ...rows.map((cells) => element("tr", "", ...cells.map(labeled))));
+  return element("table", "", head, ...rows.map((cells, i) => keyed(element("tr", "", ...cells.map(labeled)), keys[i])));
 }
+
+/** @type {(node: HTMLElement, key: string | undefined) => HTMLElement} */
+function keyed(node, key) {
+  if (key !== undefined) node.dataset.key = key;
+  return node;
+}
+
+/** @type {(node: Node | undefined) => string | undefined} */
+const keyOf = (node) => (node instanceof HTMLElement ? node.dataset.key : undefined);
 
 /** @type {(label: string, value: string, note: string, tone: Tone) => HTMLElement} */
 export const figure = (label, value, note, tone) =>
@@ -67,15 +77,17 @@ export function meter(strain) {
 
 /**
  * Gives a node the children of another, and keeps those that it can. So nothing scrolls back, and text
- * stays selected for as long as it is true. It reads nothing that needs a layout, which each edit would repeat.
+ * stays selected for as long as it is true. A child with a key is matched by that, and any other by its place. It reads nothing that needs a layout, which each edit would repeat.
  * @param {Node} old
  * @param {Node} fresh
  */
 export function update(old, fresh) {
   const wanted = [...fresh.childNodes];
+  const keys = new Set(wanted.map(keyOf));
+  for (const child of [...old.childNodes]) if (keyOf(child) !== undefined && !keys.has(keyOf(child))) child.remove();
   wanted.forEach((child, i) => {
     const kept = old.childNodes[i];
-    if (!kept) old.appendChild(child);
+    if (!kept || keyOf(kept) !== keyOf(child)) old.insertBefore(child, kept ?? null);
     else if (kept.nodeName !== child.nodeName) kept.replaceWith(child);
     else if (kept instanceof HTMLElement && child instanceof HTMLElement) updateElement(kept, child);
     else if (kept.nodeValue !== child.nodeValue) kept.nodeValue = child.nodeValue;

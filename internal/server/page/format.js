@@ -61,7 +61,7 @@ export const count = (n) => counts.format(Number(n ?? 0));
 export const instant = (time) => (time ?? "").slice(0, 19).replace("T", " ");
 
 /**
- * Names a span of time by its start, to the last digit. The ends of all time are those of a 64-bit count of nanoseconds.
+ * Names a span of time by its start, to the last digit, and its length. The ends of all time are those of a 64-bit count of nanoseconds.
  * @param {string | undefined} start
  * @param {string | undefined} end
  * @returns {string}
@@ -69,6 +69,8 @@ export const instant = (time) => (time ?? "").slice(0, 19).replace("T", " ");
 export function span(start = "", end = "") {
   /** @type {(time: string) => string} */
   const whole = (time) => time.replace("T", " ").replace("Z", "");
-  if (!start.startsWith("1677-09-21")) return whole(start);
-  return end.startsWith("2262-04-11") ? "all time" : `up to ${whole(end)}`;
+  const endless = end.startsWith("2262-04-11");
+  if (start.startsWith("1677-09-21")) return endless ? "all time" : `up to ${whole(end)}`;
+  if (endless) return `from ${whole(start)}`;
+  return end ? `${whole(start)} +${exactly(between(start, end) + 0.001)}` : whole(start); // The end is the last instant covered.
 }

@@ -9,15 +9,15 @@ import { laneOf } from "./landings.js";
  * @typedef {import("./elements.js").Content} Content
  * @typedef {import("./elements.js").Tone} Tone
  * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
- * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean}} Report
+ * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean, readsFail?: boolean}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string, awaitsTakeBack?: boolean}} Policy
- * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean}} Run
+ * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean, striping?: object}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
- *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
+ *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], archive?: {index?: string, lag?: string}, work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
  */
 
@@ -29,18 +29,19 @@ const grades = [
   { below: 0.25, tone: "good", label: "under 250 ms" },
   { below: 1, tone: "fair", label: "under 1 s" },
   { below: 10, tone: "warn", label: "under 10 s" },
-  { below: Infinity, tone: "bad", label: "older or silent" },
+  { below: Infinity, tone: "bad", label: "older, silent or failing" },
 ];
 
 /** @type {(m: Member) => number} */
 const staleness = ({ report }) => (report?.live ? seconds(report.staleness, Infinity) : Infinity);
 
 /** @type {(m: Member) => Tone} */
-const grade = (m) => (m.report ? grades.find(({ below }) => staleness(m) < below)?.tone ?? "bad" : "none");
+const grade = (m) => (m.report?.readsFail ? "bad" : m.report ? grades.find(({ below }) => staleness(m) < below)?.tone ?? "bad" : "none");
 
 /** @type {(m: Member) => string} */
 function news({ report }) {
   if (!report) return "no news";
+  if (report.live && report.readsFail) return "cannot read the bucket";
   return report.live ? duration(seconds(report.staleness, Infinity)) : `silent for ${duration(seconds(report.silence))}`;
 }
 
@@ -52,7 +53,10 @@ const stalestFirst = (s) =>
 const latestFirst = (s) => [...(s.policies ?? [])].sort((a, b) => Math.floor(seconds(b.late)) - Math.floor(seconds(a.late)));
 
 /** @type {(p: Policy) => Tone} */
-const punctuality = (p) => (seconds(p.late) > 300 ? "bad" : seconds(p.late) > 30 ? "warn" : "good");
+const punctuality = (p) => (seconds(p.late) > 300 ? "bad" : seconds(p.late) > 10 ? "warn" : seconds(p.late) >= 1 ? "fair" : "good");
+
+/** @type {(p: Policy) => boolean} */
+const isLate = (p) => ["warn", "bad"].includes(punctuality(p));
 
 /** @type {Panel} */
 function verdict({ problems = [] }) {
@@ -86,6 +90,13 @@ function tolerance({ failureTolerance: spare, members = [] }) {
   return spare < 0 ? figure(label, "no majority", live, "bad") : figure(label, String(spare), live, spare === 0 ? "warn" : "");
 }
 
+/** @type {(s: Status) => HTMLElement[]} */
+function archive({ archive }) {
+  if (!archive) return [];
+  const lag = seconds(archive.lag);
+  return [figure("Archive behind by", archive.index ? duration(lag) : "not begun", `a restore reaches index ${count(archive.index)}`, lag > 10 ? "bad" : lag > 2 ? "warn" : "")];
+}
+
 /** @type {Panel} */
 function figures(s, entriesPerSecond) {
   const term = s.terms?.find((t) => t.term === s.term);
@@ -95,7 +106,8 @@ function figures(s, entriesPerSecond) {
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
     tolerance(s),
     figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
-      policy && punctuality(policy) !== "good" ? punctuality(policy) : ""),
+      policy && isLate(policy) ? punctuality(policy) : ""),
+    ...archive(s),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
     figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}` + (s.level ? `, level ${s.level}` : ""), ""),
     figure("Live files", count(s.files), `${count(s.work?.tombstones)} more await deletion`, ""),
@@ -194,10 +206,12 @@ function policies(s) {
 
 /** @type {Panel} */
 function runs(s) {
-  const rows = (s.runs ?? []).toReversed().map((r) => [
+  const newestFirst = (s.runs ?? []).toReversed();
+  const rows = newestFirst.map((r) => [
     r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
-  return [table(["Kind", "Table", "Window (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.")];
+  const keys = newestFirst.map((r) => JSON.stringify([r.index, laneOf(r), r.windowStart, r.striping]));
+  return [table(["Kind", "Table", "Span (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.", keys)];
 }
 
 /** @type {Record<string, Tone>} */
@@ -206,7 +220,7 @@ const maxLanes = 16;
 
 /**
  * A lane for each policy and each table that has had a delete, so that a rhythm that stops shows.
- * Of many, those that are paused or late come first.
+ * Of many, those that are paused or late come first, and then the first by name, so that the same ones stay.
  * @type {Panel}
  */
 function pulse(s) {
@@ -214,8 +228,8 @@ function pulse(s) {
   if (newestFirst.length === 0) return [quiet("Nothing has landed yet.")];
   const axis = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
   const landings = Map.groupBy(newestFirst, laneOf);
-  const troubled = latestFirst(s).filter((p) => p.paused || punctuality(p) !== "good");
-  const lanes = [...new Set([...troubled, ...newestFirst, ...(s.policies ?? [])].map(laneOf))];
+  const troubled = latestFirst(s).filter((p) => p.paused || isLate(p));
+  const lanes = [...new Set([...troubled.map(laneOf), ...[...landings.keys()].sort(), ...(s.policies ?? []).map(laneOf).sort()])];
   const cells = lanes.slice(0, maxLanes).sort().flatMap((label) => {
     // Marks that would hide each other are drawn once.
     const places = new Map((landings.get(label) ?? []).map((r) => [Math.round((198 * between(r.landed, s.time)) / axis) / 2, r]));

@@ -26,7 +26,9 @@ async function call(method, request) {
   return response.json();
 }
 
-/** The landings to ask for, once the reader wants more than a status has. */
+/** The most landings that a status has. */
+const statusLandings = 100;
+/** The landings to ask for, once the reader wants more than that. */
 let landings = 0;
 byId("earlier").addEventListener("click", () => { landings += 500; });
 
@@ -37,8 +39,24 @@ const listRuns = async (request) => (await call("MaintenanceService/ListRuns", r
 async function fetchStatus() {
   const status = await call("ClusterService/GetStatus", {});
   status.marks = await recentLandings(status, listRuns);
-  if (landings > 0) status.runs = await listRuns({ latest: landings }).catch(() => status.runs);
+  await addEarlier(status);
   return status;
+}
+
+/**
+ * Puts the landings that the reader has asked for into a status, and offers more if there may be any.
+ * @param {Status} status
+ */
+async function addEarlier(status) {
+  const asked = landings;
+  let failure = "";
+  try {
+    if (asked > 0) status.runs = await listRuns({ latest: asked });
+  } catch (error) {
+    failure = `Earlier landings could not be loaded: ${/** @type {Error} */ (error).message}`;
+  }
+  byId("earlier-failure").textContent = failure;
+  byId("earlier").hidden = (status.runs ?? []).length < (asked || statusLandings);
 }
 
 /** @type {(status: Status, previous: Status | undefined) => void} */

@@ -263,9 +263,11 @@ type Roster struct {
 	Level  uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
 	Raised uint64 `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
 	// From level 3.
-	Events        []*MemberEvent `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
-	Lost          []*MemberEvent `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
-	Priorities    []*Priority    `protobuf:"bytes,13,rep,name=priorities,proto3" json:"priorities,omitempty"`
+	Events     []*MemberEvent `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	Lost       []*MemberEvent `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
+	Priorities []*Priority    `protobuf:"bytes,13,rep,name=priorities,proto3" json:"priorities,omitempty"`
+	// From level 5.
+	Gaps          []*Gap `protobuf:"bytes,14,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,74 @@ func (x *Roster) GetPriorities() []*Priority {
 	return nil
 }
 
+func (x *Roster) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// Gap is a time within a term in which the log did not move. Instants are Unix nanoseconds.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Gap) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Gap) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Gap) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Priority says how much an operator wants a writer to lead.
 type Priority struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +472,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +484,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +497,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Priority) GetName() string {
@@ -457,7 +527,7 @@ type MemberEvent struct {
 
 func (x *MemberEvent) Reset() {
 	*x = MemberEvent{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +539,7 @@ func (x *MemberEvent) String() string {
 func (*MemberEvent) ProtoMessage() {}
 
 func (x *MemberEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +552,7 @@ func (x *MemberEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberEvent.ProtoReflect.Descriptor instead.
 func (*MemberEvent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberEvent) GetIndex() uint64 {
@@ -532,7 +602,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +614,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +627,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetHorizon() int64 {
@@ -592,7 +662,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +674,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +687,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Swap) GetPromote() uint64 {
@@ -643,7 +713,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +725,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +738,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{9}
 }
 
 // Enrol adds and removes readers and compactors, which stand outside Raft's configuration.
@@ -684,7 +754,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +766,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +779,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enrol) GetAdd() []*Member {
@@ -752,7 +822,7 @@ type RosterCommand struct {
 
 func (x *RosterCommand) Reset() {
 	*x = RosterCommand{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +834,7 @@ func (x *RosterCommand) String() string {
 func (*RosterCommand) ProtoMessage() {}
 
 func (x *RosterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +847,7 @@ func (x *RosterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterCommand.ProtoReflect.Descriptor instead.
 func (*RosterCommand) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterCommand) GetChange() isRosterCommand_Change {
@@ -937,7 +1007,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x05after\x18\x14 \x01(\x03R\x05after\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xfa\x03\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xa3\x04\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -954,7 +1024,12 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x04lost\x18\f \x03(\v2\x1b.keelson.log.v1.MemberEventR\x04lost\x128\n" +
 	"\n" +
 	"priorities\x18\r \x03(\v2\x18.keelson.log.v1.PriorityR\n" +
-	"priorities\":\n" +
+	"priorities\x12'\n" +
+	"\x04gaps\x18\x0e \x03(\v2\x13.keelson.log.v1.GapR\x04gaps\"E\n" +
+	"\x03Gap\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\":\n" +
 	"\bPriority\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\"o\n" +
@@ -999,39 +1074,41 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_roster_proto_rawDescData
 }
 
-var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
 	(*Term)(nil),          // 1: keelson.log.v1.Term
 	(*Retired)(nil),       // 2: keelson.log.v1.Retired
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
-	(*Priority)(nil),      // 4: keelson.log.v1.Priority
-	(*MemberEvent)(nil),   // 5: keelson.log.v1.MemberEvent
-	(*Settings)(nil),      // 6: keelson.log.v1.Settings
-	(*Swap)(nil),          // 7: keelson.log.v1.Swap
-	(*Settle)(nil),        // 8: keelson.log.v1.Settle
-	(*Enrol)(nil),         // 9: keelson.log.v1.Enrol
-	(*RosterCommand)(nil), // 10: keelson.log.v1.RosterCommand
+	(*Gap)(nil),           // 4: keelson.log.v1.Gap
+	(*Priority)(nil),      // 5: keelson.log.v1.Priority
+	(*MemberEvent)(nil),   // 6: keelson.log.v1.MemberEvent
+	(*Settings)(nil),      // 7: keelson.log.v1.Settings
+	(*Swap)(nil),          // 8: keelson.log.v1.Swap
+	(*Settle)(nil),        // 9: keelson.log.v1.Settle
+	(*Enrol)(nil),         // 10: keelson.log.v1.Enrol
+	(*RosterCommand)(nil), // 11: keelson.log.v1.RosterCommand
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
 	1,  // 1: keelson.log.v1.Roster.terms:type_name -> keelson.log.v1.Term
 	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
-	5,  // 3: keelson.log.v1.Roster.events:type_name -> keelson.log.v1.MemberEvent
-	5,  // 4: keelson.log.v1.Roster.lost:type_name -> keelson.log.v1.MemberEvent
-	4,  // 5: keelson.log.v1.Roster.priorities:type_name -> keelson.log.v1.Priority
-	0,  // 6: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
-	0,  // 7: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
-	7,  // 8: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
-	8,  // 9: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
-	0,  // 10: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
-	1,  // 11: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
-	9,  // 12: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 3: keelson.log.v1.Roster.events:type_name -> keelson.log.v1.MemberEvent
+	6,  // 4: keelson.log.v1.Roster.lost:type_name -> keelson.log.v1.MemberEvent
+	5,  // 5: keelson.log.v1.Roster.priorities:type_name -> keelson.log.v1.Priority
+	4,  // 6: keelson.log.v1.Roster.gaps:type_name -> keelson.log.v1.Gap
+	0,  // 7: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
+	0,  // 8: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
+	8,  // 9: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
+	9,  // 10: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
+	0,  // 11: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
+	1,  // 12: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
+	10, // 13: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_roster_proto_init() }
@@ -1039,7 +1116,7 @@ func file_keelson_log_v1_roster_proto_init() {
 	if File_keelson_log_v1_roster_proto != nil {
 		return
 	}
-	file_keelson_log_v1_roster_proto_msgTypes[10].OneofWrappers = []any{
+	file_keelson_log_v1_roster_proto_msgTypes[11].OneofWrappers = []any{
 		(*RosterCommand_Admit)(nil),
 		(*RosterCommand_Dismiss)(nil),
 		(*RosterCommand_Swap)(nil),
@@ -1055,7 +1132,7 @@ func file_keelson_log_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_roster_proto_rawDesc), len(file_keelson_log_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,7 +19,6 @@ type Replica struct {
 	// applying orders Apply and Restore, and guards state.
 	applying sync.Mutex
 	state    *state.State
-	ticked   reading
 
 	mu      sync.Mutex
 	view    *state.View
@@ -27,7 +26,6 @@ type Replica struct {
 	// lag also counts the confirmations that bound no staleness.
 	freshness, lag freshness
 	history        history
-	gaps           []Gap
 	quiet          map[string]*Quiet
 }
 
@@ -39,13 +37,13 @@ func New() *Replica { return &Replica{quiet: map[string]*Quiet{}} }
 func (r *Replica) Restore(s *state.State) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state, r.ticked = s, reading{s.Position().Term, s.Clock().Wall}
+	r.state = s
 	view := s.View()
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.view != nil && !continues(r.view, view) {
-		r.freshness, r.lag, r.gaps = freshness{}, freshness{}, nil
+		r.freshness, r.lag = freshness{}, freshness{}
 	}
 	r.history = history{floor: view.Position().Index}
 	r.wakeAll()
@@ -74,7 +72,6 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 			}
 			return outcomes
 		}
-		r.noteGap(e.Term)
 		if edits, hidden := r.state.Edits(), r.state.Hidden(); len(edits)+len(hidden) > 0 {
 			r.mu.Lock()
 			r.history.add(e.Index, edits, hidden)

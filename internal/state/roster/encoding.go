@@ -14,7 +14,7 @@ func (r Roster) Proto() *logpb.Roster {
 	p := &logpb.Roster{
 		Cluster: r.Cluster, Epoch: r.Epoch, ExpectWriters: uint32(r.ExpectWriters),
 		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(), Raised: r.Raised,
-		Events: eventsProto(r.Events), Lost: eventsProto(r.Lost), Priorities: r.Priorities,
+		Events: eventsProto(r.Events), Lost: eventsProto(r.Lost), Priorities: r.Priorities, Gaps: r.Gaps,
 	}
 	for _, m := range r.Members {
 		p.Members = append(p.Members, m.Proto())
@@ -33,7 +33,7 @@ func FromProto(p *logpb.Roster) (Roster, error) {
 	r := Roster{
 		Cluster: p.GetCluster(), Epoch: p.GetEpoch(), ExpectWriters: int(p.GetExpectWriters()),
 		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(), Level: level.FromStored(p.GetLevel()), Raised: p.GetRaised(),
-		Events: eventsFromProto(p.GetEvents()), Lost: eventsFromProto(p.GetLost()), Priorities: p.GetPriorities(),
+		Events: eventsFromProto(p.GetEvents()), Lost: eventsFromProto(p.GetLost()), Priorities: p.GetPriorities(), Gaps: p.GetGaps(),
 	}
 	if err := r.Level.Check(); err != nil {
 		return Roster{}, err

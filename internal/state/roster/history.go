@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -11,6 +12,9 @@ import (
 const (
 	maxEvents = 256
 	maxLost   = 256
+	maxGaps   = 16
+	// minGap is many times the leader's interval between two readings of the clock.
+	minGap = 2 * time.Second
 )
 
 // Event is something that happened to a member.
@@ -58,6 +62,15 @@ func (r Roster) Note(before Roster, cmd *logpb.RosterCommand, index uint64, now 
 		} else if gone {
 			r.Events = appendBounded(r.Events, event(m, Removed), maxEvents)
 		}
+	}
+	return r
+}
+
+// NoteTick returns the roster with a record of the time between two readings of the clock in a term, if the log stood
+// still for that long, as when every writer is frozen. The gap before a term's first reading is in the term's own record.
+func (r Roster) NoteTick(term uint64, before, now int64) Roster {
+	if n := len(r.Terms); r.Level >= level.Five && now-before > int64(minGap) && n > 0 && r.Terms[n-1].Term == term && before > r.Terms[n-1].After {
+		r.Gaps = appendBounded(r.Gaps, &logpb.Gap{Term: term, Since: before, Until: now}, maxGaps)
 	}
 	return r
 }

@@ -109,6 +109,8 @@ type Roster struct {
 	Retired []Retired
 	// Events holds the newest changes of the writers, and Lost the learners that none has replaced. See Note.
 	Events, Lost []Event
+	// Gaps holds the newest, oldest first. See NoteTick.
+	Gaps []*logpb.Gap
 	// Priorities holds those that are not the default.
 	Priorities []*logpb.Priority
 }
