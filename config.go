@@ -51,6 +51,11 @@ type Config struct {
 	// IDHorizon is how long an id stays usable. Both default to 15 minutes. The cluster has the
 	// longest that any voter was started with.
 	DeleteGrace, IDHorizon time.Duration
+	// ArchiveCommits makes every commit wait for the archive, as if it had asked for model.Archived. Then no confirmed
+	// change is lost with the writers' disks. It is off by default, because each commit then takes one or two writes
+	// to the bucket, and none is confirmed while that is down. It holds if any voter was started with it.
+	// See journal/archive.md for the costs.
+	ArchiveCommits bool
 
 	// Cores and Memory, in bytes, are what the whole process may use. The node sizes its work by them, and leaves
 	// room for whatever else the process holds. The defaults are the container's limits, or GOMAXPROCS and GOMEMLIMIT.
@@ -125,7 +130,7 @@ func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
 	return node.Config{
 		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
-		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
+		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
 		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(), BucketFaults: store.Faults,
 	}

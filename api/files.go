@@ -148,7 +148,7 @@ func (d *PendingDelete) Model() (model.Delete, error) {
 
 // CommitRequestOf converts a change.
 func CommitRequestOf(c model.Change) *CommitRequest {
-	request := &CommitRequest{Id: c.ID.String(), Add: FilesOf(c.Add), Remove: FilesOf(c.Remove), Origins: c.Origins, AsOf: c.AsOf}
+	request := &CommitRequest{Id: c.ID.String(), Add: FilesOf(c.Add), Remove: FilesOf(c.Remove), Origins: c.Origins, AsOf: c.AsOf, Durability: Durability(c.Durability)}
 	if c.NotAfter != 0 {
 		request.NotAfter = TimeOf(c.NotAfter)
 	}
@@ -165,7 +165,7 @@ func (r *CommitRequest) Model() (model.Change, error) {
 	if err != nil {
 		return model.Change{}, err
 	}
-	change := model.Change{ID: id, Add: add, Origins: r.Origins, AsOf: r.AsOf}
+	change := model.Change{ID: id, Add: add, Origins: r.Origins, AsOf: r.AsOf, Durability: model.Durability(r.Durability)}
 	if r.NotAfter != nil {
 		if !r.NotAfter.IsValid() {
 			return model.Change{}, model.Refuse(model.Invalid, "notAfter is not a valid timestamp")

@@ -115,6 +115,8 @@ type Change struct {
 	// saved after it wins over them: it is pending on them, or if it has finished the change is refused as a
 	// Conflict. It needs level 4, and a change that removes nothing.
 	AsOf uint64
+	// Durability says what the answer waits for. It is no part of the change, so a retry may choose differently.
+	Durability Durability
 }
 
 // Position is a place in the log.

@@ -38,6 +38,8 @@ func (c Change) Validate() error {
 		return Refuse(Invalid, "the change adds and removes nothing")
 	case c.AsOf != 0 && len(c.Remove) > 0:
 		return Refuse(Invalid, "a change that removes files takes no asOf: those files name the deletes that it knows")
+	case c.Durability > Archived:
+		return Refuse(Invalid, "the durability %d is unknown", c.Durability)
 	case max(len(c.Add), len(c.Remove)) > MaxChangeFiles:
 		return Refuse(Invalid, "the change adds %d files and removes %d; the limit is %d of each", len(c.Add), len(c.Remove), MaxChangeFiles)
 	}

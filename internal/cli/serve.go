@@ -45,7 +45,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
-		ExpectWriters: c.ExpectWriters, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon,
+		ExpectWriters: c.ExpectWriters, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
 		Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),
 	})

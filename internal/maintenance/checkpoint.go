@@ -63,12 +63,23 @@ func ordersOf(view *state.View) (all uint64) {
 	return all
 }
 
+// beginsCheckpoint reports whether one is due, and nothing stands in its way. No write is confirmed while the archive
+// waits for one, so then earlier failures hold it back only briefly.
+func (l *leader) beginsCheckpoint(view *state.View) bool {
+	obstacles := l.obstacles(view, jobs.Checkpoint, "")
+	if l.term.ArchiveNeedsCheckpoint() && l.Runtime.Now().Sub(l.checkpointer.begun) >= lastRetry {
+		return !slices.ContainsFunc(obstacles, func(job *logpb.Job) bool { return view.Jobs().Job(job.Id) != nil })
+	}
+	return checkpointDue(view) && len(obstacles) == 0
+}
+
 // checkpoint writes what has changed since the last checkpoint.
 func (l *leader) checkpoint(ctx context.Context) time.Duration {
 	view := l.Replica.View()
-	if !checkpointDue(view) || len(l.obstacles(view, jobs.Checkpoint, "")) > 0 {
+	if !l.beginsCheckpoint(view) {
 		return idleRest
 	}
+	l.checkpointer.begun = l.Runtime.Now()
 	job := l.newJob(jobs.Checkpoint, "", model.Span{})
 	l.checkpointer.searchStrays(ctx, l.tasks)
 	base, failure := l.checkpointer.findBase(ctx, view)

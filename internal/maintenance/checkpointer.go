@@ -35,6 +35,8 @@ const (
 // checkpointer is what a leader remembers from one checkpoint to the next.
 type checkpointer struct {
 	*worker
+	// begun is when the last checkpoint was.
+	begun time.Time
 	// base is the manifest at baseKey.
 	base    *snapshot.Manifest
 	baseKey string

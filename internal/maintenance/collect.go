@@ -51,6 +51,10 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 		job := l.newJob(jobs.Collection, "", model.Span{})
 		garbage.SetBatch(job, batch, view.Level())
 		err := l.do(ctx, job, func(ctx context.Context, view *state.View, job *logpb.Job) effects {
+			// Nothing is deleted before its intent is archived. So the archive always ends in a state whose objects all exist.
+			if err := l.term.AwaitArchived(ctx, job.Index); err != nil {
+				return effects{failure: err}
+			}
 			wanted, err := l.wantedKeys(ctx, view)
 			if err != nil {
 				return effects{failure: err}

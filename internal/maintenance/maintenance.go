@@ -68,6 +68,10 @@ type Log interface {
 type Term interface {
 	Log
 	Term() uint64
+	// AwaitArchived returns nil once a restore would replay the log up to a saved index, or at once below level 5.
+	AwaitArchived(ctx context.Context, index uint64) error
+	// ArchiveNeedsCheckpoint reports whether the archive cannot go on until a new checkpoint has landed.
+	ArchiveNeedsCheckpoint() bool
 	// Behind says why this node is not doing work that is due, or with "" that it is again. Each call
 	// holds until the next.
 	Behind(reason string)

@@ -393,6 +393,9 @@ func (n *node) whyBehind() string {
 
 func (n *node) Term() uint64 { return n.term }
 
+func (n *node) AwaitArchived(context.Context, uint64) error { return nil }
+func (n *node) ArchiveNeedsCheckpoint() bool                { return false }
+
 func (n *node) Behind(reason string) { n.set(func(n *node) { n.behind = append(n.behind, reason) }) }
 
 func (n *node) Propose(ctx context.Context, command []byte) (at model.Position, err error) {

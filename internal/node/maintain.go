@@ -31,6 +31,8 @@ type maintainer struct {
 	node    *Node
 	runner  *maintenance.Runner
 	running machine.Group
+	// owns is the executor's Owns, or nil.
+	owns func(model.File) bool
 	// unfit ends, with the cause, when the store is found to be.
 	unfit context.Context
 	fail  context.CancelCauseFunc
@@ -42,6 +44,9 @@ func newMaintainer(n *Node, database Database) *maintainer {
 		Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
 		Backlog: func(files int) { n.backlog.Store(int64(files)) },
 	})}
+	if database.Executor != nil {
+		m.owns = database.Executor.Owns
+	}
 	m.unfit, m.fail = context.WithCancelCause(context.Background())
 	return m
 }

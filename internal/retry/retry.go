@@ -61,7 +61,12 @@ func (t *Tally) Add(err error) {
 	}
 	t.failures++
 	if refusal == nil {
-		t.doubt, t.refusals = err, 0
+		if t.doubt == nil || !cutShort(err) {
+			t.doubt = err
+		} else if !cutShort(t.doubt) {
+			t.doubt = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("%w (an earlier attempt: %s)", context.DeadlineExceeded, t.doubt.Error()))
+		}
+		t.refusals = 0
 		t.final = t.final || !worthRetrying(err)
 		return
 	}
@@ -155,4 +160,9 @@ func worthRetrying(err error) bool {
 	default:
 		return !connect.IsWireError(err) && !errors.Is(err, model.ErrOutcomeExpired)
 	}
+}
+
+// cutShort reports whether an attempt ended with its caller's patience. That says less than any node's own answer.
+func cutShort(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded
 }

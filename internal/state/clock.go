@@ -50,6 +50,7 @@ type Tick struct {
 // Encode returns the command for a cluster at a level.
 func (t Tick) Encode(at level.Level) []byte {
 	settings := t.Settings.WithDefaults()
+	settings.ArchiveCommits = settings.ArchiveCommits && at >= level.Five
 	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed)}
 	if at < level.Three {
 		tick.Horizon, tick.Grace = int64(settings.Horizon), int64(settings.Grace)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -42,6 +43,19 @@ func NewPosition(at model.Position) *Position { return &Position{Index: at.Index
 // Model is the inverse of NewPosition.
 func (p *Position) Model() model.Position {
 	return model.Position{Index: p.GetIndex(), Term: p.GetTerm()}
+}
+
+// NewSegment returns the wire form of a cursor, which is nil for that of an empty chain.
+func NewSegment(c archiving.Cursor) *Segment {
+	if c.Number == 0 {
+		return nil
+	}
+	return &Segment{Number: c.Number, Last: NewPosition(c.Last), Sum: c.Sum, Created: c.Created}
+}
+
+// Model is the inverse of NewSegment.
+func (s *Segment) Model() archiving.Cursor {
+	return archiving.Cursor{Number: s.GetNumber(), Last: s.GetLast().Model(), Sum: s.GetSum(), Created: s.GetCreated()}
 }
 
 // NewReport returns the wire form of a member's report.

@@ -1,9 +1,11 @@
 package peerpb
 
+import "github.com/tidewell-grid/keelson/model"
+
 // Attempt returns a copy of op to send in the given term. The first attempt at a transfer fixes the
 // term that it is to end.
 func (op *Op) Attempt(seq, term uint64) *Op {
-	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead(), AsOf: op.GetAsOf()}
+	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead(), AsOf: op.GetAsOf(), Durability: op.GetDurability()}
 	if transfer := op.GetTransfer(); transfer != nil {
 		transfer.Pin(term)
 		attempt.Transfer = &Transfer{To: transfer.GetTo(), FromTerm: transfer.GetFromTerm()}
@@ -17,3 +19,6 @@ func (t *Transfer) Pin(term uint64) {
 		t.FromTerm = term
 	}
 }
+
+// Archived reports whether op is a command whose answer waits for the archive.
+func (op *Op) Archived() bool { return model.Durability(op.GetDurability()) == model.Archived }

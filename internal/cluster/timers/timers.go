@@ -119,6 +119,19 @@ const (
 	Standstill   = RestoreWatch - 5*time.Second
 )
 
+// The archive.
+const (
+	// The least time from one segment to the next: if somebody waits for it, if it has a client's change, and otherwise.
+	ArchiveAwaited = 10 * ms
+	ArchiveChanged = 250 * ms
+	ArchiveIdle    = 2 * time.Second
+	// ArchiveStandIn is how long the first follower leaves a segment that is due to the leader. Each further one waits ArchiveTurn longer.
+	ArchiveStandIn = 500 * ms
+	ArchiveTurn    = 40 * ms
+	// ArchiveAnswer is how long the answer to a request that is saved waits for the archive.
+	ArchiveAnswer = 8 * time.Second
+)
+
 // Connections between writers.
 const (
 	Redial    = 40 * ms

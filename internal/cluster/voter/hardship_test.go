@@ -149,8 +149,8 @@ func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
+			s.Send(leader, s.NewPriority(f[1], 5)).Succeeds(time.Second) // An order needs the bucket.
 			all(s, burden)
-			s.Send(leader, s.NewPriority(f[1], 5)).Succeeds(time.Second)
 			s.Await("it leads", 15*time.Second, func() bool { return s.Leader() == f[1] })
 			s.HoldTerm(15 * time.Second)
 		})

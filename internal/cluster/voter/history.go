@@ -110,7 +110,7 @@ func (c *Core) heedLedger(saved model.Position) {
 
 func (c *Core) reviewHistory() {
 	h := &c.history
-	for _, named := range append(c.restart.Records().Named(), h.inherited) {
+	for _, named := range append(c.restart.Records().Named(), h.inherited, c.archive.End().Last, c.archive.shown) {
 		if c.contradicts(named) {
 			h.lost = fmt.Sprintf("the bucket names saved entry %d of term %d, which this log lacks", named.Index, named.Term)
 		}

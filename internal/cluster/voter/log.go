@@ -26,7 +26,7 @@ type Tail struct {
 // DefaultTail outlasts two minutes' outage of a zone at 10,000 changes a second.
 var DefaultTail = Tail{Entries: 300_000, Bytes: 64 << 20, Recent: 2 * time.Minute}
 
-// tailStretch is how far the tail grows for entries that are recent, or that a live peer still needs.
+// tailStretch is how far the tail grows for entries that are recent, or that a live peer or the archive still needs.
 // A node that falls off the log must load the whole catalog, and must not end behind the log again.
 const tailStretch = 4
 
@@ -152,7 +152,7 @@ func (l *Log) lacks(p model.Position) bool {
 }
 
 // trim drops the oldest eighth of the applied log once it outgrows its bound. needed tells whether a
-// live peer or learner lacks the entry at an index.
+// live peer, a learner or the archive lacks the entry at an index.
 func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) bool) {
 	tail := l.tail
 	aged := l.mark(logMark{now, applied}, tail.Recent)
@@ -185,7 +185,7 @@ func (l *Log) mark(now logMark, recent time.Duration) uint64 {
 }
 
 func (c *Core) needed(index uint64) bool {
-	return c.fleet.Lacks(index) || c.leading != nil && slices.ContainsFunc(c.peers.all, func(p *peer) bool {
+	return c.archives() && c.archive.End().Last.Index < index || c.fleet.Lacks(index) || c.leading != nil && slices.ContainsFunc(c.peers.all, func(p *peer) bool {
 		_, member := c.roster.Member(p.ID)
 		return member && p.live() && c.evidence.Acknowledged(p.ID) < index
 	})

@@ -78,8 +78,8 @@ func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
 			s, leader, followers := start(t, writers(3))
 			n, lagging, backup := followers[0], followers[1], followers[0].Backup()
 			s.Isolate(lagging)
-			s.Commit(leader).Succeeds(promptly)
-			s.Run(1200 * ms) // The witnesses have seen it.
+			s.Commit(leader).Succeeds(promptly + leader.BucketLatency) // A bare majority writes the ledger.
+			s.Run(1200 * ms)                                           // The witnesses have seen it.
 
 			leader.PowerOff()
 			lose(n, backup)

@@ -120,6 +120,9 @@ type proposer struct {
 func (p proposer) Term() uint64 { return p.term }
 func (proposer) Behind(string)  {}
 
+func (proposer) AwaitArchived(context.Context, uint64) error { return nil }
+func (proposer) ArchiveNeedsCheckpoint() bool                { return false }
+
 func (p proposer) Propose(ctx context.Context, command []byte) (model.Position, error) {
 	if err := p.link.travel(ctx); err != nil {
 		return model.Position{}, err

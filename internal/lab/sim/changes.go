@@ -18,17 +18,31 @@ func (n *Node) Attempt(change *Change, done requests.Done) { n.attemptAsOf(chang
 
 func (n *Node) attemptAsOf(change *Change, index uint64, done requests.Done) {
 	change.attempts++
-	n.Submit(&peerpb.Op{Command: change.Command, AsOf: index}, func(at model.Position, err error) {
-		n.c.checkAnswer(change, at, err)
+	sent := n.c.now
+	n.Submit(&peerpb.Op{Command: change.Command, AsOf: index, Durability: uint32(change.Durability)}, func(at model.Position, err error) {
+		if n.c.checkAnswer(change, at, err); err == nil {
+			n.c.checkArchived(change, sent)
+		}
 		done(at, err)
 	})
 }
 
-// NewChange uploads a file, and returns the change that adds it.
-func (c *Cluster) NewChange() *Change { return c.write(looseTable, 0, 0) }
+// NewChange uploads a file, and returns the plain commit that adds it.
+func (c *Cluster) NewChange() *Change { return plain(c.NewWrite()) }
+
+// NewWrite is NewChange for a change that waits for the archive, since the executor owns its file.
+func (c *Cluster) NewWrite() *Change { return c.write(looseTable, 0, 0) }
+
+// plain makes a change one that does not wait for the archive, though the executor owns every file here.
+func plain(change *Change) *Change {
+	change.Durability = model.Replicated
+	return change
+}
 
 // NewLargeChange uploads many files, and returns the one change that adds them.
-func (c *Cluster) NewLargeChange(files int) *Change { return c.writeFiles(files, looseTable, 0, 0) }
+func (c *Cluster) NewLargeChange(files int) *Change {
+	return plain(c.writeFiles(files, looseTable, 0, 0))
+}
 
 // A bulk change has this many files.
 const smallBulk, largeBulk = 50, 400
@@ -44,7 +58,7 @@ func (c *Cluster) newBulkChange(files int) *Change {
 		key := c.keyOf(bulkTable, id) + strings.Repeat("-long", 40)
 		change.Add = append(change.Add, encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, key, bulkTable))
 	}
-	return c.commit(change, func() {})
+	return plain(c.commit(change, func() {}))
 }
 
 func (c *Cluster) write(table string, age, spread time.Duration) *Change {

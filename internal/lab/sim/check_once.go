@@ -30,6 +30,10 @@ type data struct {
 	rolledUp map[string][]time.Duration
 	// buried holds the key of each file: zero while it is live, and then when it left, in time that no clock can move.
 	buried map[string]int64
+	// buriedAt is the index at which it left.
+	buriedAt map[string]uint64
+	// disowned is when an executor last said that a file was not its own. Once a node has run with none, it is for ever.
+	disowned time.Duration
 	// closed holds the keys that were reserved by a job that has ended, and filled those that have
 	// ever had content.
 	closed, filled map[string]bool
@@ -50,7 +54,7 @@ type tableWindow struct {
 func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
-		closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
+		buriedAt: map[string]uint64{}, closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
 	}
 	for _, table := range writtenTables {
 		d.rows[table] = map[row]bool{}
@@ -164,7 +168,7 @@ func (c *Cluster) checkEdits() {
 			c.data.buried[file.Key] = 0
 		}
 		for _, file := range removed {
-			c.data.buried[file.Key] = int64(c.now)
+			c.data.buried[file.Key], c.data.buriedAt[file.Key] = int64(c.now), c.history.last()
 		}
 	}
 }
@@ -220,6 +224,10 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 		if err == nil {
 			c.noteRecord(from, key, body)
 		}
+	case strings.HasPrefix(key, layout.LogPrefix):
+		if err == nil {
+			c.checkSegment(from, key)
+		}
 	case len(body) == 0:
 		if err == nil {
 			c.note(from.Name, "a key is sealed")
@@ -274,6 +282,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		}
 		view := c.View()
 		delete(c.history.records, key)
+		c.checkReplayable(from, key)
 		switch buried, file := c.data.buried[key]; {
 		case view == nil:
 			c.violate(Once, "%s deleted %s before there was a cluster", from.Name, key)

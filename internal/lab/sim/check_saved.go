@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -34,20 +35,24 @@ type history struct {
 	holders map[model.Position][]uint64
 	// changes are those of clients, by their commands.
 	changes map[string]*Change
+	// archived is the end of the chain in the bucket.
+	archived archive.Cursor
 }
 
 type saved struct {
-	data []byte
-	at   time.Duration
-	view *state.View
+	data    []byte
+	at      time.Duration
+	view    *state.View
+	verdict state.Verdict
 	// hash is the view's, once it has been needed.
 	hash uint64
 }
 
 // Change is a client's command, and what has become of it.
 type Change struct {
-	ID      model.ID
-	Command []byte
+	ID         model.ID
+	Command    []byte
+	Durability model.Durability
 	// Applied is where it took effect, or zero.
 	Applied model.Position
 
@@ -118,7 +123,7 @@ func (c *Cluster) save(e state.Entry) {
 
 	before, outcome := c.View(), h.state.Apply(e)
 	after := h.state.View()
-	h.entries = append(h.entries, &saved{data: e.Data, at: c.now, view: after})
+	h.entries = append(h.entries, &saved{data: e.Data, at: c.now, view: after, verdict: outcome.Verdict(e)})
 	c.absorb(xxhash.Sum64(e.Data))
 	var command logpb.Command
 	_ = proto.Unmarshal(e.Data, &command) // A change of files has a format of its own, and is empty here.

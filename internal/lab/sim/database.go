@@ -69,7 +69,12 @@ func (p *process) freeHung() {
 	p.after(0, p.hung.wakeAll)
 }
 
-func (e executor) Owns(model.File) bool { return !e.node.OwnsNothing }
+func (e executor) Owns(model.File) bool {
+	if e.node.OwnsNothing {
+		e.node.c.data.disowned = max(e.node.c.data.disowned, e.node.c.now)
+	}
+	return !e.node.OwnsNothing
+}
 
 func (e executor) Key(table, _ string, id model.ID) string { return e.node.c.keyOf(table, id) }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"strings"
 	"time"
 
@@ -143,6 +144,9 @@ func (n *Node) Start() {
 	c := n.c
 	c.tracef(n.Name, "start")
 	p := &process{c: c, node: n, noExecutor: n.NoExecutor, origin: c.between(time.Hour, 1000*time.Hour)}
+	if n.NoExecutor {
+		c.data.disowned = math.MaxInt64
+	}
 	n.process, n.dark, n.Exit, n.replica, c.processes = p, false, nil, replica.New(), append(c.processes, p)
 	p.after(0, func() {
 		p.spawn(func() {

@@ -12,6 +12,9 @@ var essentialPlants = []plant{
 	{"skipping the term check on landing", Once, nil, []edit{
 		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
 	}},
+	{"answering before the archive has the change", Saved, nil, []edit{
+		{"cluster/voter/archive.go", "err != nil || !c.archives()", "true"},
+	}},
 	{"a reader allowed to vote", Roles, nil, []edit{
 		{"state/roster/roster.go", "m.Votes() && m.Role != model.Writer", "false"},
 		{"state/roster/apply.go", "reconfigures != Reconfigures(cmd)", "false"},
@@ -46,6 +49,9 @@ var basicPlants = []plant{
 	}},
 	{"deleting within the grace", Once, nil, []edit{
 		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
+	}},
+	{"deleting before the intent is archived", Saved, nil, []edit{
+		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
 		{"state/tables/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},

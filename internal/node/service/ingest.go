@@ -69,7 +69,7 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 			return model.Position{}, err
 		}
 	}
-	return s.Propose(ctx, command)
+	return s.proposeChange(ctx, command, change.Durability)
 }
 
 // screen refuses the files that have no place in their tables. It returns those that the executor

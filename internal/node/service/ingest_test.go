@@ -30,6 +30,10 @@ func (s solo) Propose(_ context.Context, command []byte) (model.Position, error)
 	return outcome.Position, outcome.Err()
 }
 
+func (s solo) ProposeChange(ctx context.Context, command []byte, _ model.Durability) (model.Position, error) {
+	return s.Propose(ctx, command)
+}
+
 // bySuffix owns the keys that end in .own.
 type bySuffix struct{ model.Executor }
 

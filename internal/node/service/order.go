@@ -39,10 +39,25 @@ func (s *Service) hasMajoritySoon(ctx context.Context) bool {
 
 // DeletesAfter returns, by table, the deletes and drops that were saved after one index and up to another,
 // which is at or above all that was saved before the call.
+//
+// It returns them only once they are archived. A write of which they take every point is confirmed with no commit
+// of its own, and a restore that lacked them would show the values that it had overwritten.
 func (s *Service) DeletesAfter(ctx context.Context, index uint64) (deletes map[string][]model.Delete, through uint64, err error) {
 	view, read, err := s.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, 0, err
 	}
-	return view.Jobs().DeletesAfter(index), read.Index, nil
+	deletes = view.Jobs().DeletesAfter(index)
+	var last uint64
+	for _, ofTable := range deletes {
+		for _, d := range ofTable {
+			last = max(last, d.Index)
+		}
+	}
+	if last != 0 {
+		if err := s.AwaitArchived(ctx, last); err != nil {
+			return nil, 0, err
+		}
+	}
+	return deletes, read.Index, nil
 }

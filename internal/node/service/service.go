@@ -23,6 +23,10 @@ const statusPollInterval = 2 * time.Millisecond
 // of its methods means that nothing was applied.
 type Consensus interface {
 	Propose(ctx context.Context, command []byte) (model.Position, error)
+	// ProposeChange is Propose for a change of files whose caller chooses what the answer waits for.
+	ProposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error)
+	// AwaitArchived returns nil once a restore would replay the log up to a saved index. It needs a writer.
+	AwaitArchived(ctx context.Context, index uint64) error
 	// ProposeAsOf refuses with a Conflict if a delete or a drop may have come after the index. An earlier release does not.
 	ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error)
 	// ReadIndex returns an index at or above every change saved before the call.
@@ -126,11 +130,23 @@ func (s *Service) Commit(ctx context.Context, change model.Change) (model.Positi
 	if err != nil {
 		return model.Position{}, err
 	}
-	at, err := s.Propose(ctx, command)
+	at, err := s.proposeChange(ctx, command, change.Durability)
 	if err == nil {
 		s.markCloseDeletes(ctx, change.Add, at.Index)
 	}
 	return at, err
+}
+
+func (s *Service) proposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error) {
+	began := time.Now()
+	at, err := s.consensus.ProposeChange(ctx, command, durability)
+	s.metrics.countChange(began, err)
+	return at, err
+}
+
+// AwaitArchived is Consensus.AwaitArchived. An answer that rests on an entry, and has no commit of its own, must wait for it.
+func (s *Service) AwaitArchived(ctx context.Context, index uint64) error {
+	return s.consensus.AwaitArchived(ctx, index)
 }
 
 // Propose saves a command, or returns why it was not saved.

@@ -141,3 +141,11 @@ func H2C(t testing.TB, window int) *http.Client {
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
+
+// ProposeChange implements service.Consensus.
+func (c *Solo) ProposeChange(ctx context.Context, command []byte, _ model.Durability) (model.Position, error) {
+	return c.Propose(ctx, command)
+}
+
+// AwaitArchived implements service.Consensus.
+func (*Solo) AwaitArchived(context.Context, uint64) error { return nil }

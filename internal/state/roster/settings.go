@@ -14,6 +14,8 @@ type Settings struct {
 	Horizon time.Duration
 	// Grace is how long an object outlives its file.
 	Grace time.Duration
+	// ArchiveCommits makes every commit wait for the archive. It holds if any voter has it, from level 5.
+	ArchiveCommits bool
 }
 
 // The settings that stand in for zero.
@@ -24,12 +26,13 @@ const (
 
 // WithDefaults fills in what is zero.
 func (s Settings) WithDefaults() Settings {
-	return Settings{Horizon: cmp.Or(s.Horizon, DefaultHorizon), Grace: cmp.Or(s.Grace, DefaultGrace)}
+	s.Horizon, s.Grace = cmp.Or(s.Horizon, DefaultHorizon), cmp.Or(s.Grace, DefaultGrace)
+	return s
 }
 
 // Longest returns the longer of each setting.
 func (s Settings) Longest(other Settings) Settings {
-	return Settings{Horizon: max(s.Horizon, other.Horizon), Grace: max(s.Grace, other.Grace)}
+	return Settings{Horizon: max(s.Horizon, other.Horizon), Grace: max(s.Grace, other.Grace), ArchiveCommits: s.ArchiveCommits || other.ArchiveCommits}
 }
 
 // Proto returns the stored form, which is nil for no settings.
@@ -37,10 +40,10 @@ func (s Settings) Proto() *logpb.Settings {
 	if s == (Settings{}) {
 		return nil
 	}
-	return &logpb.Settings{Horizon: int64(s.Horizon), Grace: int64(s.Grace)}
+	return &logpb.Settings{Horizon: int64(s.Horizon), Grace: int64(s.Grace), ArchiveCommits: s.ArchiveCommits}
 }
 
 // SettingsFromProto undoes Proto. What is negative becomes zero.
 func SettingsFromProto(p *logpb.Settings) Settings {
-	return Settings{}.Longest(Settings{Horizon: time.Duration(p.GetHorizon()), Grace: time.Duration(p.GetGrace())})
+	return Settings{}.Longest(Settings{Horizon: time.Duration(p.GetHorizon()), Grace: time.Duration(p.GetGrace()), ArchiveCommits: p.GetArchiveCommits()})
 }

@@ -26,6 +26,18 @@ type Status struct {
 	Census map[model.Role]Census
 	// Lost holds the learners that this writer saw fall silent below level 3, where the roster keeps none.
 	Lost []Event
+	// Archive is set on a writer, from level 5.
+	Archive *Archive
+}
+
+// Archive is what a writer knows of the copy of the log in the bucket.
+type Archive struct {
+	// Index is that up to which a restore would replay, or zero if the archive has not begun.
+	Index uint64
+	// The archive has every entry that the writer had applied Lag ago.
+	Lag time.Duration
+	// Failure says why the writer cannot extend the archive, if it has found that since the archive last grew.
+	Failure string
 }
 
 // Reports returns the latest news of every member that this node knows of.

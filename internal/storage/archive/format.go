@@ -20,7 +20,7 @@ const (
 	format   = 1
 	sumBytes = 8
 	// maxDecoded leaves room for the largest entry, for the orders and for the framing of many small entries.
-	maxDecoded = 32 * MaxBytes
+	maxDecoded = 256 << 20
 )
 
 // ErrDamaged says that an object is not the segment that its key names.

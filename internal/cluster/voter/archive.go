@@ -1,0 +1,211 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// segmentBytes bounds the entries of a segment, unless it has only one.
+const segmentBytes = 4 << 20
+
+// Extension is a segment that a writer is to offer.
+type Extension struct {
+	After archiving.Cursor
+	// Checkpoint, if set, is the key of the manifest from which the chain resumes.
+	Checkpoint string
+	// Entries follow Start, which is the position of that checkpoint, or else where After ends.
+	Start   model.Position
+	Entries []*raftpb.Entry
+	// View has applied the entries.
+	View *state.View
+}
+
+// Found is what a call to the archive has shown.
+type Found struct {
+	// End is a segment of the chain, or zero if the chain is empty.
+	End archiving.Cursor
+	// Own is set if that is the segment which was offered, and Fence if it ends the chain.
+	Own, Fence bool
+	Err        error
+}
+
+// archiver is a writer's part in keeping the archive.
+type archiver struct {
+	archiving.Tracker
+	schedule archiving.Schedule
+	// on is set once the cluster is known to be at a level that has an archive.
+	on bool
+	// empty is set once the bucket has shown that the chain has not begun, and fenced once that it has ended.
+	empty, fenced bool
+	// shown is where the last segment ends that this writer has seen in the bucket, whether or not it is of this history.
+	shown model.Position
+	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
+	needsCheckpoint bool
+	failure         error
+}
+
+// appliedLog is a Core as an archiving.Log.
+type appliedLog struct{ *Core }
+
+func (l appliedLog) Applied() model.Position               { return l.applied }
+func (l appliedLog) Contradicts(saved model.Position) bool { return l.contradicts(saved) }
+
+// archived returns the index up to which the applied log is known to be in the archive.
+func (c *Core) archived() uint64 { return c.archive.End().Through(appliedLog{c}) }
+
+// archives reports whether the cluster has an archive.
+func (c *Core) archives() bool {
+	if c.roster.Level >= level.Five {
+		c.startArchive()
+	}
+	return c.archive.on
+}
+
+func (c *Core) startArchive() {
+	if !c.archive.on {
+		c.archive.on = true
+		c.archive.Start(c.awake)
+	}
+}
+
+// onceArchived returns a Done that holds a success back until the entry is archived.
+//
+// The writer that has taken a request does the waiting, and not the leader. So the wait outlasts a change of leader, and
+// takes no room from the changes that are on their way there, which must go on while the bucket is down.
+func (c *Core) onceArchived(done requests.Done) requests.Done {
+	return func(at model.Position, err error) {
+		if err != nil || !c.archives() {
+			done(at, err)
+		} else {
+			c.archive.Await(c.awake, appliedLog{c}, at, done)
+		}
+	}
+}
+
+// AwaitArchived answers once an entry that this writer has applied is in the archive, or at once if the cluster has none.
+func (c *Core) AwaitArchived(index uint64, done requests.Done) {
+	at := c.applied // It stands for an entry that has been trimmed.
+	if term, err := c.log.Term(index); err == nil {
+		at = model.Position{Index: index, Term: term}
+	}
+	c.onceArchived(done)(at, nil)
+}
+
+// NeedsCheckpoint reports whether the archive waits for a newer checkpoint than the state has.
+func (c *Core) NeedsCheckpoint() bool { return c.archive.needsCheckpoint }
+
+// keepArchive starts a call to the archive if one is due.
+func (c *Core) keepArchive() {
+	a := &c.archive
+	end := a.End()
+	if c.roster.Level < level.Five || a.fenced || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
+		return
+	}
+	if end.Number == 0 && !a.empty {
+		a.schedule.Begin(c.awake)
+		c.World.FindArchive()
+		return
+	}
+	if c.contradicts(end.Last) {
+		return
+	}
+	extension, possible := c.extension(end)
+	if a.needsCheckpoint = !possible; possible {
+		a.schedule.Begin(c.awake)
+		c.World.ExtendArchive(extension)
+	}
+}
+
+func (c *Core) archiveTurn() archiving.Turn {
+	if c.leading != nil {
+		return 0
+	}
+	if i := slices.Index(c.quorums.New, c.Self.ID); i >= 0 {
+		return archiving.Turn(1 + i)
+	}
+	return archiving.Turn(1 + len(c.quorums.New))
+}
+
+// extension continues the chain from the log if that still reaches its end, and otherwise from the newest checkpoint.
+func (c *Core) extension(end archiving.Cursor) (e Extension, possible bool) {
+	e = Extension{After: end, Start: end.Last, View: c.Replica.View()}
+	if end.Number == 0 || end.Last.Index+1 < c.log.First() {
+		checkpoint := e.View.Jobs().Checkpoint()
+		term, err := c.log.Term(checkpoint.GetIndex())
+		if checkpoint == nil || checkpoint.Index < c.roster.Raised || err != nil {
+			return e, false
+		}
+		e.Checkpoint, e.Start = checkpoint.Keys[0], model.Position{Index: checkpoint.Index, Term: term}
+	}
+	entries, err := c.log.Entries(e.Start.Index+1, c.applied.Index+1, segmentBytes)
+	must(err) // The log reaches Start, and has all that is applied.
+	e.Entries = entries
+	return e, true
+}
+
+// FoundInArchive answers World.FindArchive and World.ExtendArchive.
+func (c *Core) FoundInArchive(found Found) {
+	a := &c.archive
+	if found.Err == nil {
+		a.shown, a.empty, a.fenced = found.End.Last, found.End.Number == 0, a.fenced || found.Fence
+		if c.advanceArchive(found.End, found.Own) && found.Own {
+			c.peers.pulseSoon() // Their clients may be waiting.
+		}
+		if found.End.Number > a.End().Number {
+			found.Err = fmt.Errorf("the archive ends at entry %d of term %d, which this writer has not applied", a.shown.Index, a.shown.Term)
+		}
+	}
+	if found.Err == nil {
+		a.schedule.Answered(c.awake)
+		return
+	}
+	if a.failure == nil && c.leading != nil {
+		c.Logger.Warn("cannot extend the archive", "error", found.Err)
+	}
+	a.failure = found.Err
+	a.schedule.Failed(c.awake)
+}
+
+func (c *Core) advanceArchive(to archiving.Cursor, own bool) bool {
+	a := &c.archive
+	if !a.Advance(appliedLog{c}, to) {
+		return false
+	}
+	a.schedule.Grew(c.awake, own)
+	a.failure, a.needsCheckpoint = nil, false
+	return true
+}
+
+func (c *Core) hearOfArchive(pulse *peerpb.Pulse) {
+	c.advanceArchive(pulse.GetArchived().Model(), false)
+	if awaited := pulse.GetAwaited(); awaited <= c.last.Index { // A higher one may be of a history that was lost.
+		c.archive.Hurry(awaited)
+	}
+}
+
+func (c *Core) archiveStatus() *roster.Archive {
+	a := &c.archive
+	if !c.archives() {
+		return nil
+	}
+	status := &roster.Archive{Index: c.archived(), Lag: a.Lag(c.awake)}
+	switch {
+	case a.fenced:
+		status.Failure = "a restore has ended it"
+	case a.needsCheckpoint:
+		status.Failure = "it waits for a checkpoint to go on from"
+	case a.failure != nil:
+		status.Failure = a.failure.Error()
+	}
+	return status
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Archived returns the end of the chain in the bucket.
+func (c *Cluster) Archived() archive.Cursor { return c.history.archived }
+
+func (c *Cluster) chain() archive.Chain {
+	members := c.View().Roster()
+	return archive.Chain{Store: c.store, Cluster: members.Cluster, Epoch: members.Epoch}
+}
+
+// checkSegment sees each segment as the bucket takes it. It must continue the chain with what the history has.
+func (c *Cluster) checkSegment(from *Node, key string) {
+	h, chain := &c.history, c.chain()
+	number, _ := layout.SegmentNumber(chain.Cluster, chain.Epoch, key)
+	if number <= h.archived.Number {
+		c.note(from.Name, "a segment is created on a freed key")
+		return
+	}
+	s := must(chain.Read(context.Background(), number))
+	if s.After != h.archived {
+		c.violate(Saved, "%s wrote a segment after %+v, and the archive ended at %+v", from.Name, s.After, h.archived)
+	}
+	if h.archived = s.Cursor; h.fork.Index != 0 {
+		return
+	}
+	if s.Resume != nil {
+		c.checkResume(from, s)
+	}
+	for _, e := range s.Entries {
+		if e.Index > h.last() || !h.entries[e.Index-1].is(e) {
+			c.violate(Saved, "%s archived an entry %d that was not saved so", from.Name, e.Index)
+			return
+		}
+	}
+	if s.Hash != 0 && s.Hash != h.entries[s.Cursor.Last.Index-1].view.Hash() {
+		c.violate(Saved, "%s archived a wrong hash of the state at %d", from.Name, s.Cursor.Last.Index)
+	}
+	if !from.Status().Leading {
+		c.Reached["a follower extends the archive"]++
+	}
+}
+
+func (s *saved) is(e archive.Entry) bool {
+	return s.view.Position().Term == e.Term && bytes.Equal(s.data, e.Data) && s.verdict == e.Verdict
+}
+
+func (c *Cluster) checkResume(from *Node, s *archive.Segment) {
+	at := s.Resume.Position
+	if _, err := checkpoint.ReadManifest(context.Background(), c.store, s.Resume.Key); err != nil || c.history.entries[at.Index-1].view.Position() != at {
+		c.violate(Saved, "%s resumed the archive from a checkpoint at %v that is not there: %v", from.Name, at, err)
+	}
+	if s.After.Number > 0 {
+		c.note(from.Name, "the archive resumes from a checkpoint")
+	}
+}
+
+// waits reports whether a change that was sent at some time may be confirmed only once it is archived.
+func (c *Cluster) waits(change *Change, sent time.Duration) bool {
+	switch {
+	case c.View().Level() < level.Five || change.Applied.Index <= c.View().Roster().Raised:
+		return false
+	case !state.IsChange(change.Command) || c.Settings.ArchiveCommits:
+		return true
+	case change.Durability == model.DefaultDurability:
+		return c.data.disowned < sent
+	}
+	return change.Durability == model.Archived
+}
+
+// checkArchived sees each change as it is confirmed.
+func (c *Cluster) checkArchived(change *Change, sent time.Duration) {
+	if end := c.history.archived.Last.Index; c.waits(change, sent) && change.Applied.Index > end {
+		c.violate(Saved, "change %s was confirmed at %d, when the archive ended at %d", change.ID, change.Applied.Index, end)
+	}
+}
+
+// checkReplayable demands that an object which is being deleted is not part of the state in which the archive ends.
+func (c *Cluster) checkReplayable(from *Node, key string) {
+	h := &c.history
+	end := h.archived.Last.Index
+	if end == 0 || end > h.last() || h.fork.Index != 0 {
+		return
+	}
+	if c.data.buriedAt[key] > end || slices.Contains(h.entries[end-1].view.Jobs().Checkpoint().GetKeys(), key) {
+		c.violate(Saved, "%s deleted %s, which a replay of the archive to its end at %d would need", from.Name, key, end)
+	}
+}

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Durability returns what the answer to a command must wait for, given what its caller has asked for. owns tells the
+// files of the node's executor, and is nil if it has none.
+//
+// By default all waits for the archive that needs the bucket anyway: an order, a write of points, and a change or a merge
+// of the executor's files. A plain commit does not, so it stays quick, and goes on while the bucket is down.
+func (v *View) Durability(command []byte, asked model.Durability, owns func(model.File) bool) model.Durability {
+	encoded, isChange := cutChange(command)
+	var waits bool
+	switch {
+	case !isChange:
+		var cmd logpb.Command
+		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
+	case v.settings.ArchiveCommits:
+		waits = true
+	case asked != model.DefaultDurability:
+		return asked
+	default:
+		change, _, _ := new(decoder).change(encoded)
+		waits = change.AsOf != 0 || owns != nil && v.touches(change, owns)
+	}
+	if waits {
+		return model.Archived
+	}
+	return model.Replicated
+}
+
+// touches reports whether a change adds or removes a file of some kind.
+func (v *View) touches(change model.Change, kind func(model.File) bool) bool {
+	return slices.ContainsFunc(change.Add, kind) || slices.ContainsFunc(change.Remove, func(named model.File) bool {
+		if live, ok := v.catalog.Lookup(named.Table, named.ID, named.Span); ok {
+			return kind(live)
+		}
+		// This is a retry, or the view lags. A removal has no key to tell its kind, so the rest of the change stands for
+		// it, or else its table. Where nothing tells, to wait is the safe choice.
+		if len(change.Add) > 0 {
+			return false
+		}
+		for other := range v.Files(model.Selection{Table: named.Table, Span: model.AllTime()}) {
+			return kind(other)
+		}
+		return true
+	})
+}
