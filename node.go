@@ -92,7 +92,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if credentials != nil {
 		network.Credentials = credentials
 	}
-	member.Address, member.Network = c.Advertise, network
+	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite})
+		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite})
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)

@@ -11,7 +11,7 @@ type Resources interface {
 	Cores(Work) Cores
 	Memory(Part) Memory
 	// Cache opens an account for a cache that is part of CacheMemory or FoldMemory. The budget calls giveWay when
-	// work needs memory that the cache holds, and the cache then calls Hold. giveWay must not wait for any work.
+	// work needs memory that the cache holds, and the cache soon calls Hold. giveWay must not wait for any work.
 	Cache(part Part, giveWay func()) Cache
 }
 

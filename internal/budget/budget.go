@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,7 +46,8 @@ type Budget struct {
 	heap   int64
 	shared bool
 	// parts never changes. The lock guards what each holds.
-	parts map[model.Part]*Part
+	parts         map[model.Part]*Part
+	consensusWait prometheus.Histogram
 
 	mu sync.Mutex
 	// resident is what the process holds without asking, and room what that leaves.
@@ -65,7 +68,7 @@ func New(cfg Config) *Budget {
 		cfg.Heap, cfg.Shared = 4*modestRoom, true
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
-	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, shared: cfg.Shared, parts: map[model.Part]*Part{}}
+	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), tables: map[string]int64{}}
 	}

@@ -1,6 +1,10 @@
 package budget
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("keelson_"+name, help, labels, nil)
@@ -19,11 +23,22 @@ var (
 	coresWaiting  = describe("core_waiting_tasks", "Tasks that wait for a core.", "work")
 )
 
+func newConsensusWait() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "keelson_consensus_wait_seconds", Help: "How late a writer's consensus loop was for each of its ticks.",
+		Buckets: []float64{.002, .005, .01, .015, .02, .03, .04, .06, .08, .12, .25, .5, 1},
+	})
+}
+
+// ObserveConsensusWait records how long consensus had to wait to run, which is what the budget is judged by.
+func (b *Budget) ObserveConsensusWait(wait time.Duration) { b.consensusWait.Observe(wait.Seconds()) }
+
 // Describe implements prometheus.Collector.
 func (b *Budget) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(b, to) }
 
 // Collect implements prometheus.Collector. It sends nothing under a lock, since a scrape may be slow.
 func (b *Budget) Collect(to chan<- prometheus.Metric) {
+	b.consensusWait.Collect(to)
 	for _, metric := range append(b.metrics(), b.cores.metrics()...) {
 		to <- metric
 	}

@@ -71,15 +71,12 @@ func (l Limits) hasQuota() bool { return l.Cores < runtime.NumCPU() }
 //
 // Go has no priorities: when every thread is busy, it looks at the network only every 10 ms, and each goroutine
 // on a heartbeat's way waits its turn. The kernel, in contrast, soon runs a thread that has been asleep. So the
-// runtime gets more threads than work can keep busy. Under a quota it gets few more, since the garbage
-// collector runs on every idle one, and many would use the quota up in a moment.
+// runtime gets a few more threads than work and the garbage collector's quarter can keep busy. Many more would
+// do harm, since the collector runs on every idle one: it would crowd the cores, or use a quota up in a moment.
 func (l Limits) Own() {
-	const spareThreads, spareUnderQuota = 12, 2
-	if inherited(); l.hasQuota() {
-		runtime.GOMAXPROCS(max(l.Cores, 2) + spareUnderQuota)
-	} else {
-		runtime.GOMAXPROCS(l.Cores + spareThreads)
-	}
+	const spareThreads = 2
+	inherited()
+	runtime.GOMAXPROCS((max(l.Cores, 2) + spareThreads) * 4 / 3)
 	debug.SetMemoryLimit(l.Memory)
 	if os.Getenv("GOGC") == "" {
 		tuneCollector(100)

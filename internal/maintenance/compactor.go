@@ -19,12 +19,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// maxMerges bounds the claims that one compactor holds.
-	maxMerges = 4
-	// After longestRound, the files that have come meanwhile join the turns.
-	longestRound = 5 * time.Second
-)
+// After longestRound, the files that have come meanwhile join the turns.
+const longestRound = 5 * time.Second
 
 // compactor merges files under claims. It passes no gate, since it has no term: the log refuses its
 // landing once its claim is closed, and the bucket refuses its upload once its key is sealed.
@@ -33,7 +29,7 @@ type compactor struct {
 	// member is the process's id in the roster.
 	member uint64
 	tasks  machine.Group
-	merges machine.Semaphore
+	room   mergeRoom
 	queue  mergeQueue
 	pace   mergePace
 }
@@ -48,7 +44,7 @@ func (w *Runner) Compact(ctx context.Context, log Log, member uint64) error {
 		worker: newWorker(deps, log, w.calls),
 		member: member,
 		tasks:  deps.Runtime.NewGroup(),
-		merges: deps.Runtime.NewSemaphore(maxMerges),
+		room:   mergeRoom{resources: deps.Resources, ended: deps.Runtime.NewSignal()},
 		queue:  mergeQueue{watched: map[period]*watch{}, report: deps.Backlog},
 	}
 	c.resent = true
@@ -146,14 +142,13 @@ func (c *compactor) takeTurn(ctx context.Context, p period, wall int64) (more bo
 // startMerge returns the number of files that it has claimed. It picks them only once there is room for the merge,
 // since another compactor may have come first.
 func (c *compactor) startMerge(ctx context.Context, p period) (files int) {
-	if c.merges.Acquire(ctx) != nil {
+	if c.room.await(ctx) != nil {
 		return 0
 	}
 	view := c.Replica.View()
 	o := offersOf(view, p, c.owns)
 	merge := c.pick(view, o)
 	if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
-		c.merges.Release()
 		return 0
 	}
 	return len(merge.Inputs)
@@ -188,7 +183,7 @@ func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 	return model.Merge{}
 }
 
-// claim starts a merge, which takes over the caller's permit, unless the claim is refused.
+// claim starts a merge, unless the claim is refused.
 func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Merge, stripeTag string) bool {
 	task := model.RewriteTask{Inputs: merge.Inputs, Budget: model.Budget{Files: merge.Files}}
 	if c.merger(view) != nil {
@@ -199,8 +194,9 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 		return false
 	}
 	c.own(job.Id)
+	leave := c.room.enter(task.Inputs)
 	c.tasks.Go(func() {
-		defer c.merges.Release()
+		defer leave()
 		defer c.disown(job.Id)
 		began := c.Runtime.Now()
 		err := c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again

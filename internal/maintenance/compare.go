@@ -15,13 +15,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A comparison may take as much memory as its merge did, so few run at once. Small ones mostly wait for
-// the bucket, and have turns of their own.
+// A comparison may take as much memory as its merge did, so about one runs for each core that they may use. Small
+// ones mostly wait for the bucket, and have turns of their own.
 const (
-	largeComparisons = 2
-	smallComparisons = 16
-	smallMergeBytes  = 1 << 20
-	smallMergeRows   = 1 << 17
+	smallPerLarge   = 8
+	smallMergeBytes = 1 << 20
+	smallMergeRows  = 1 << 17
 )
 
 // comparisons has a writer's executor read both sides of the merges that compactors want to land.
@@ -31,7 +30,8 @@ type comparisons struct {
 }
 
 func newComparisons(deps Deps, calls *calls) *comparisons {
-	return &comparisons{newWorker(deps, nil, calls), deps.Runtime.NewSemaphore(smallComparisons), deps.Runtime.NewSemaphore(largeComparisons)}
+	large := max(2, deps.Resources.Cores(model.RewriteWork).Size())
+	return &comparisons{newWorker(deps, nil, calls), deps.Runtime.NewSemaphore(smallPerLarge * large), deps.Runtime.NewSemaphore(large)}
 }
 
 // errUnchecked says that a merge's outputs may be honest or forged. Two honest copies need not have the same bytes.

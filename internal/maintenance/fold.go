@@ -48,10 +48,11 @@ func (w *worker) folding(ctx context.Context) plan.Folding {
 	if !folds {
 		return plan.Folding{}
 	}
-	return plan.Folding{All: w.FoldsAll, Begin: func(r *tables.Tier, window model.Span) plan.Fold {
+	// The planner asks the account at each tick of the log, which is soon enough for folds to give way.
+	return plan.Folding{All: w.FoldsAll, Account: w.Resources.Cache(model.FoldMemory, func() {}), Begin: func(r *tables.Tier, window model.Span) plan.Fold {
 		ctx, stop := context.WithCancel(ctx)
 		f := &fold{worker: w, folder: folder, stop: stop, turn: w.Runtime.NewSemaphore(1), task: model.RollupTask{
-			Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: plan.FoldMemory, Splittable: true},
+			Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: w.foldMemory(), Splittable: true},
 		}}
 		w.Runtime.NewGroup().Go(func() { f.run(ctx) }) // as with any call to the executor, no term waits for it
 		return f
@@ -146,7 +147,7 @@ func (f *fold) addUnread(ctx context.Context) error {
 
 // prepare makes the window from the state as it is once the reads under way have ended.
 func (f *fold) prepare(ctx context.Context, job *logpb.Job, budget model.Budget) effects {
-	budget.Memory = plan.FoldMemory
+	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}

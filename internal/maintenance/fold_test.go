@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -227,7 +226,7 @@ func TestANewLeaderMakesTheWindowThatIsDueInOnePass(t *testing.T) {
 		leader := c.elect(using(foldingToy{streamingToy: streamingToy{during: func(_ []model.File, budget model.Budget) { memory.Add(budget.Memory) }}}))
 		c.awaitSum(60)
 		c.equal("reads", len(leader.answers("range data/raw")), 60)
-		c.equal("the memory of all calls", memory.Load(), plan.FoldMemory)
+		c.equal("the memory of all calls", memory.Load(), leader.runner.deps.foldMemory())
 	})
 }
 

@@ -40,8 +40,11 @@ type Deps struct {
 	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
 	Executor model.Executor
 	Objects  model.Objects
-	Runtime  machine.Runtime
-	Logger   *slog.Logger
+	// Resources sizes the work, and defaults to a modest budget. Only the executor waits for it, since a simulator
+	// could not see that wait.
+	Resources model.Resources
+	Runtime   machine.Runtime
+	Logger    *slog.Logger
 	// Fenced, unless it is nil, is called whenever the bucket or the log refuses a write because
 	// its job or term has ended.
 	Fenced func()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -82,7 +81,7 @@ func (r *rehearsal) widen(job *logpb.Job, last tally, took time.Duration) {
 		return
 	}
 	wanted := max(narrow, min(int(took/runSpacing), wide))
-	r.width = max(narrow, min(wanted, plan.CopiesThatFit(r.Replica.View(), job)))
+	r.width = max(narrow, min(wanted, r.pool().CopiesThatFit(r.Replica.View(), job)))
 	if len(job.GetOutputs()) > 0 && (last.denied > 0 || last.succeeded == last.runs) {
 		r.offers = wanted - r.width
 	}

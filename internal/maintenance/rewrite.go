@@ -59,7 +59,7 @@ func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned
 		return nil, nil
 	}
 	outputs, account, err := w.rewrite(ctx, c, model.RewriteTask{
-		Inputs: []model.File{file}, OnlyIfHidden: view.Level() >= level.Three, Budget: model.Budget{Memory: plan.MemoryFor(file.Bytes)},
+		Inputs: []model.File{file}, OnlyIfHidden: view.Level() >= level.Three, Budget: model.Budget{Memory: w.pool().MemoryFor(file.Bytes)},
 	})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
@@ -37,6 +38,9 @@ type Runner struct {
 
 // NewRunner starts nothing.
 func NewRunner(deps Deps) *Runner {
+	if deps.Resources == nil {
+		deps.Resources = budget.New(budget.Config{})
+	}
 	w := &Runner{deps: deps, calls: newCalls(), head: hedge.New(deps.Runtime, deps.Bucket)}
 	w.comparisons = newComparisons(deps, w.calls)
 	w.probed.Store(deps.Probed)

@@ -39,6 +39,7 @@ type ending struct {
 // schedule plans until ctx ends.
 func (l *leader) schedule(ctx context.Context) {
 	s := &scheduler{leader: l, planner: plan.New(l.streamer, l.folding(ctx)), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
+	defer s.planner.Close()
 	l.tasks.Go(func() { s.follow(ctx) })
 	for ctx.Err() == nil {
 		again := s.round(ctx)
@@ -69,7 +70,7 @@ func (s *scheduler) round(ctx context.Context) (again bool) {
 	}
 	s.settleStrays(ctx)
 	view := s.Replica.View()
-	batch, again := s.planner.Next(view, now)
+	batch, again := s.planner.Next(view, now, s.pool())
 	s.progress.abandonCalls(plan.LongSilence, s.planner.Displaces)
 	s.blocked.Store(s.planner.Blocked(view))
 	if len(batch) == 0 {

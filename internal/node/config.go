@@ -39,6 +39,8 @@ type Config struct {
 	Load func() float64
 	// CPUTime, if set, reports how much of that the process has had.
 	CPUTime func() time.Duration
+	// Late, if set, is told at each tick for how long the Raft loop was kept from it. It must not block.
+	Late func(time.Duration)
 	// Uptime, if set, is machine.Uptime.
 	Uptime func() (boot string, up time.Duration)
 	// Locate, if set, is machine.Locate.
@@ -99,6 +101,9 @@ func (unobserved) Ended(error)            {}
 
 func (c Config) withDefaults() Config {
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
+	if c.Late == nil {
+		c.Late = func(time.Duration) {}
+	}
 	if c.CPUTime == nil {
 		c.CPUTime = func() time.Duration { return 0 }
 	}

@@ -22,6 +22,8 @@ type Database struct {
 	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
 	Executor model.Executor
 	Objects  model.Objects
+	// Resources is as in maintenance.Deps.
+	Resources model.Resources
 	// Fenced, unless it is nil, is told of each write that is refused because its job or term has ended.
 	Fenced func()
 }
@@ -41,7 +43,7 @@ type maintainer struct {
 func newMaintainer(n *Node, database Database) *maintainer {
 	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
 		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
-		Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
+		Resources: database.Resources, Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
 		Backlog: func(files int) { n.backlog.Store(int64(files)) },
 	})}
 	if database.Executor != nil {

@@ -23,7 +23,11 @@ type fold struct {
 	summing atomic.Pointer[summing]
 }
 
-const allUsers = math.MaxInt64
+const (
+	allUsers = math.MaxInt64
+	// foldGrowth is about the most by which sums in memory are larger than the files that they come from.
+	foldGrowth = 16
+)
 
 // BeginFold implements model.Folder.
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
@@ -43,7 +47,14 @@ func (f *fold) Add(ctx context.Context, objects model.Objects, files ...model.Fi
 	if s == nil {
 		return model.ErrTooLarge
 	}
-	err := s.read(ctx, f.executor.readerFor(objects, f.task), s.files.claim(files))
+	// The sums count as a cache only between calls. Their growth within one is bounded here, for all folds together.
+	memory := f.executor.resources.Memory(model.RollupMemory)
+	held, err := memory.Reserve(ctx, "", min(foldGrowth*int64(bytesOf(files)), memory.Size()/3))
+	if err != nil {
+		return err
+	}
+	defer held.Release()
+	err = s.read(ctx, f.executor.readerFor(objects, f.task), s.files.claim(files))
 	if !harmless(ctx, err) {
 		f.summing.Store(nil)
 	}
@@ -81,6 +92,13 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 		return f.executor.StreamRollup(ctx, objects, task, sink)
 	}
 	reader, used := f.executor.readerFor(objects, task), s.files.any()
+	if !used { // Otherwise the sums have their memory, and wait for no backlog.
+		held, err := f.executor.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory+min(reader.Ahead, int64(bytesOf(task.Inputs))))
+		if err != nil {
+			return err
+		}
+		defer held.Release()
+	}
 	err := s.complete(ctx, reader, task.Inputs)
 	// A file that was replaced may be gone from the bucket, though the listed ones are all there.
 	if errors.Is(err, errAstray) || used && errors.Is(err, model.ErrNoObject) {

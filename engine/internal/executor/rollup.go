@@ -29,13 +29,6 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
-	task = e.withMemory(task)
-	ahead := min(e.readerFor(objects, task).Ahead, int64(bytesOf(task.Inputs)))
-	held, err := e.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory+ahead)
-	if err != nil {
-		return err
-	}
-	defer held.Release()
 	return e.BeginFold(task).Finish(ctx, objects, task, sink)
 }
 

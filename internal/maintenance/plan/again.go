@@ -28,14 +28,14 @@ func StillDue(view *state.View, failed *logpb.Job) bool {
 
 // Again returns a job for the work of a rollup or a rewrite that has failed, for a trial. It returns nil
 // if the work needs no executor, and an error if this one cannot read its files.
-func Again(view *state.View, failed *logpb.Job, executor model.Streamer) (*Job, error) {
+func Again(view *state.View, failed *logpb.Job, executor model.Streamer, memory Pool) (*Job, error) {
 	job := &Job{Record: proto.CloneOf(failed)}
 	if failed.Kind == jobs.Rollup {
 		r := view.Jobs().RollupOf(failed)
 		if r == nil {
 			return nil, nil
 		}
-		job.setBudget(r.Into, jobMemory, maxOutputs)
+		job.setBudget(r.Into, memory.jobMemory(), maxOutputs)
 		return job, nil
 	}
 	// A pass goes in this order and lands what it can, so the first files are those that it has failed at.
@@ -45,10 +45,10 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer) (*Job, 
 		case view.Jobs().Table(failed.Table).HidesAll(&file):
 		case !executor.Owns(file):
 			unreadable = fmt.Errorf("this node cannot read file %s", file.Key)
-		case !job.hasRoomFor(file):
+		case !job.hasRoomFor(file, memory):
 			return job, nil
 		default:
-			job.addRewrite(file)
+			job.addRewrite(file, memory)
 		}
 	}
 	if len(job.Rewrite) == 0 {
@@ -58,15 +58,15 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer) (*Job, 
 }
 
 // CopiesThatFit returns how many copies of a failed job may run at once, in the memory of two large ones.
-func CopiesThatFit(view *state.View, failed *logpb.Job) int {
+func (p Pool) CopiesThatFit(view *state.View, failed *logpb.Job) int {
 	if failed.GetKind() != jobs.Rollup && failed.GetKind() != jobs.Delete { // Nothing tells the size of the others.
 		return 2
 	}
 	var bytes uint64
 	for file := range view.Files(model.Selection{Table: failed.Table, Span: spans.Of(failed)}) {
-		if bytes += file.Bytes; MemoryFor(bytes) == jobMemory {
+		if bytes += file.Bytes; p.MemoryFor(bytes) == p.jobMemory() {
 			break
 		}
 	}
-	return int(2 * jobMemory / MemoryFor(bytes))
+	return int(2 * p.jobMemory() / p.MemoryFor(bytes))
 }

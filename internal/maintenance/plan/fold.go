@@ -12,10 +12,7 @@ import (
 )
 
 const (
-	// FoldMemory is what the sums of one window may take, and foldsMemory those of all.
-	FoldMemory  = 512 << 20
-	foldsMemory = 2 * FoldMemory
-	maxFolds    = 256
+	maxFolds = 256
 	// maxAhead bounds the open windows of one rollup that are looked at.
 	maxAhead = 8
 	// A window with fewer files and bytes than these is read in about one round trip when it is due.
@@ -39,6 +36,8 @@ type Fold interface {
 // Folding says how windows are folded. With the zero value, none is.
 type Folding struct {
 	Begin func(r *tables.Tier, window model.Span) Fold
+	// Account has the memory of all folds.
+	Account model.Cache
 	// All has every window folded, however small.
 	All bool
 }
@@ -46,6 +45,7 @@ type Folding struct {
 // folds holds the windows that have been chosen for folding.
 type folds struct {
 	Folding
+	held   int64
 	all    []*folded
 	byLane map[string][]*folded
 }
@@ -93,16 +93,26 @@ func (s *folds) tend(work *tables.View, wall int64) {
 		return cmp.Or(cmp.Compare(aLanded, bLanded), cmp.Compare(aDistance, bDistance))
 	})
 	var memory int64
+	allowed := s.hold(s.held)
 	for _, f := range s.all {
 		if f.fold == nil {
 			continue
 		}
-		if size, sound := f.fold.Size(); sound && memory+size <= foldsMemory {
+		if size, sound := f.fold.Size(); sound && memory+size <= allowed {
 			memory += size
 		} else {
 			f.giveUp()
 		}
 	}
+	s.hold(memory)
+}
+
+func (s *folds) hold(bytes int64) (allowed int64) {
+	if s.Account == nil {
+		return 0
+	}
+	s.held = bytes
+	return s.Account.Hold(bytes)
 }
 
 // beginFolds chooses among the windows that are still open, and the last that has closed: a new leader thus has

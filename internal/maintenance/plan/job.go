@@ -47,9 +47,6 @@ func (j *Job) Has(id model.ID) bool {
 type Place struct{ Table, Shard string }
 
 const (
-	// poolMemory is what the running jobs of one kind may use together, and jobMemory what one may.
-	poolMemory = 512 << 20
-	jobMemory  = poolMemory / 4
 	// A call to the executor is given leastMemory, and expansion times the stored size of its inputs.
 	leastMemory = 512 << 10
 	expansion   = 16
@@ -60,9 +57,15 @@ const (
 	laneJobs = 32
 )
 
+// Pool is the memory, in bytes, that the running jobs of one kind may use together.
+type Pool int64
+
+// jobMemory is what one of them may use.
+func (p Pool) jobMemory() int64 { return max(int64(p)/4, leastMemory) }
+
 // MemoryFor returns what a call to the executor may use for inputs of a size.
-func MemoryFor(bytes uint64) int64 {
-	return min(leastMemory+expansion*int64(min(bytes, jobMemory)), jobMemory)
+func (p Pool) MemoryFor(bytes uint64) int64 {
+	return min(leastMemory+expansion*int64(min(bytes, uint64(p))), p.jobMemory())
 }
 
 // share is what some running jobs hold.
@@ -73,8 +76,8 @@ type share struct {
 
 func (s share) with(job *Job) share    { return share{s.jobs + 1, s.memory + job.Budget.Memory} }
 func (s share) without(job *Job) share { return share{s.jobs - 1, s.memory - job.Budget.Memory} }
-func (s share) overHalf(maxOpen int) bool {
-	return s.jobs > maxOpen/2 || s.memory > poolMemory/2
+func (s share) overHalf(maxOpen int, memory Pool) bool {
+	return s.jobs > maxOpen/2 || s.memory > int64(memory)/2
 }
 
 // pool is what the running jobs of one kind hold.
@@ -87,15 +90,15 @@ type pool struct {
 }
 
 // admit takes a job's share, unless that is too much for a lane that has so many running.
-func (p *pool) admit(job *Job, running, maxOpen int) bool {
+func (p *pool) admit(job *Job, running, maxOpen int, memory Pool) bool {
 	all := p.all.with(job)
 	switch {
-	case job.suspect && p.suspects.with(job).overHalf(maxOpen):
+	case job.suspect && p.suspects.with(job).overHalf(maxOpen, memory):
 		return false
-	case running == 0 && (all.jobs > maxOpen || all.memory > poolMemory):
+	case running == 0 && (all.jobs > maxOpen || all.memory > int64(memory)):
 		p.exhausted = true
 		return false
-	case running > 0 && (all.overHalf(maxOpen) || running >= laneJobs):
+	case running > 0 && (all.overHalf(maxOpen, memory) || running >= laneJobs):
 		return false
 	}
 	if p.all = all; job.suspect {

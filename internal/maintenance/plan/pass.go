@@ -139,14 +139,14 @@ func (p *pass) visit(t *rewriteTurn, job *Job, file model.File) bool {
 		return true
 	}
 	fate := t.fateOf(&file, touching[0].delete)
-	if (fate == dropped || fate == rewritten) && !job.hasRoomFor(file) {
+	if (fate == dropped || fate == rewritten) && !job.hasRoomFor(file, t.memory) {
 		return false
 	}
 	switch fate {
 	case dropped:
 		job.Drop = append(job.Drop, file)
 	case rewritten:
-		job.addRewrite(file)
+		job.addRewrite(file, t.memory)
 	default:
 	}
 	for _, n := range touching {

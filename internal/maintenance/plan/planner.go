@@ -45,8 +45,9 @@ type Planner struct {
 	kinds    []*kind
 	// These two are among the kinds.
 	rollups, rewrites *kind
-	// view is the latest that Next was given.
-	view *state.View
+	// view and memory are the latest that Next was given.
+	view   *state.View
+	memory Pool
 	// tickSeen is when its clock was first seen, and sinceTick how far that has moved on since, unseen.
 	tickSeen, sinceTick time.Duration
 	folds               folds
@@ -107,7 +108,8 @@ func New(executor model.Streamer, folding Folding) *Planner {
 
 // Next returns jobs to open, each of which must be passed to End in time. If again is set, there may be
 // more at once. Now is any monotonic time.
-func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again bool) {
+func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next []*Job, again bool) {
+	p.memory = memory
 	ticked := p.view == nil || view.Clock().Wall != p.view.Clock().Wall
 	if ticked {
 		p.tickSeen = now
@@ -136,6 +138,9 @@ func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again 
 	}
 	return next, again
 }
+
+// Close gives back the memory of the folds, which end with their term.
+func (p *Planner) Close() { p.folds.hold(0) }
 
 // wall is the time by which windows close. It runs on between two ticks, and is behind the voters' clocks by
 // the time that a tick takes to be applied. No rule depends on it: a window that is made early is made again.

@@ -118,8 +118,8 @@ func (t *rewriteTurn) offerTrims() {
 		switch fate := t.fateOf(&file, 0); {
 		case fate == dropped:
 			job.Drop = append(job.Drop, file)
-		case fate == rewritten && job.hasRoomFor(file):
-			job.addRewrite(file)
+		case fate == rewritten && job.hasRoomFor(file, t.memory):
+			job.addRewrite(file, t.memory)
 		}
 	}
 	if t.lane.wide = nil; len(job.Drop)+len(job.Rewrite) > 0 {
@@ -152,13 +152,13 @@ func (t *rewriteTurn) offerRewrite(job *Job) bool {
 	return true
 }
 
-func (j *Job) hasRoomFor(file model.File) bool {
-	return len(j.Drop)+len(j.Rewrite) < jobs.MaxFiles && len(j.Rewrite) < MaxRewrites && j.Budget.Memory+MemoryFor(file.Bytes) <= jobMemory
+func (j *Job) hasRoomFor(file model.File, memory Pool) bool {
+	return len(j.Drop)+len(j.Rewrite) < jobs.MaxFiles && len(j.Rewrite) < MaxRewrites && j.Budget.Memory+memory.MemoryFor(file.Bytes) <= memory.jobMemory()
 }
 
-func (j *Job) addRewrite(file model.File) {
+func (j *Job) addRewrite(file model.File, memory Pool) {
 	j.Rewrite, j.Outputs = append(j.Rewrite, file), append(j.Outputs, Place{file.Table, file.Shard})
-	j.Budget.Memory += MemoryFor(file.Bytes)
+	j.Budget.Memory += memory.MemoryFor(file.Bytes)
 }
 
 // setBlocked records whether a pass met files that this node cannot read. The state's count of them

@@ -199,11 +199,11 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 		return job
 	}
 	if bytes := s.inputs.bytesOf(series); r.lesson == (lesson{}) {
-		job.setBudget(r.rollup.Into, MemoryFor(bytes), int(min(1+bytes/jobBytes, maxOutputs)))
+		job.setBudget(r.rollup.Into, r.memory.MemoryFor(bytes), int(min(1+bytes/jobBytes, maxOutputs)))
 	} else {
-		job.setBudget(r.rollup.Into, jobMemory, maxOutputs)
+		job.setBudget(r.rollup.Into, r.memory.jobMemory(), maxOutputs)
 	}
-	cramped, long := job.Budget.Memory < jobMemory, windowsIn(s.span, r.rollup.Window) > 1
+	cramped, long := job.Budget.Memory < r.memory.jobMemory(), windowsIn(s.span, r.rollup.Window) > 1
 	job.Budget.Splittable = cramped || long || stripesIn(series) > 1
 	lane, mayName := r.rollupLane, r.nameRoom > 0
 	job.ended = func(outcome Outcome, now time.Duration) {

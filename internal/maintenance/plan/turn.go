@@ -57,7 +57,7 @@ func (t *turn) offer(job *Job) bool {
 		running = 0
 	}
 	job.began, job.suspect = t.now, t.lane.suspect
-	if !t.kind.pool.admit(job, running, jobs.MaxOpenAt(t.view.Level())) {
+	if !t.kind.pool.admit(job, running, jobs.MaxOpenAt(t.view.Level()), t.memory) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false
 	}
