@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
@@ -53,7 +54,7 @@ func TestANodeRunsOnVariablesAlone(t *testing.T) {
 		cmd.Args = cmd.Args[:2]
 		return cmd.Start()
 	}})
-	cluster{c, t}.try("status").expect(t, 0, "writer-1", "1 of 1 voter up")
+	cluster{c, t, new(atomic.Int64)}.try("status").expect(t, 0, "writer-1", "1 of 1 voter up")
 }
 
 func TestTheSystemdUnitIsValid(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func (c cluster) litter() (keys []string) {
 func TestObjectsThatKeelsonDidNotWriteBreakNothing(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := cluster{localtest.New(t, local.Config{Writers: 3, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)}), t}
+	c := cluster{localtest.New(t, local.Config{Writers: 3, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)}), t, new(atomic.Int64)}
 	c.check(c.StartBucket(c.ctx()))
 	foreign := c.litter()
 	c.check(c.Start(c.ctx()))

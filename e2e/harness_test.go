@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,11 +32,13 @@ var shortGrace = []string{"--delete-grace", "2s"}
 type cluster struct {
 	*local.Cluster
 	t *testing.T
+	// shed counts the writes that were sent again.
+	shed *atomic.Int64
 }
 
 func start(t *testing.T, config local.Config) cluster {
 	t.Helper()
-	return cluster{localtest.Start(t, config), t}
+	return cluster{localtest.Start(t, config), t, new(atomic.Int64)}
 }
 
 func (c cluster) ctx() context.Context { return localtest.Context(c.t) }
@@ -151,7 +154,7 @@ func (c cluster) send(ctx context.Context, method, url, contentType string, body
 		return 0, "", err
 	}
 	request.Header.Set("Content-Type", contentType)
-	response, err := outwaiting{c.HTTP}.Do(request)
+	response, err := c.outwaiting(c.HTTP).Do(request)
 	if err != nil {
 		return 0, "", err
 	}

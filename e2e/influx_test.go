@@ -24,7 +24,7 @@ func TestInfluxDBsClientLosesNoGoodPoint(t *testing.T) {
 	c.keelson("policy", "retention", "wind", "30d", "--yes")
 	reader, token := c.Nodes(model.Reader)[0], c.issue("token", "gateway", "--right", "ingest")
 	options := influxdb.DefaultOptions().SetTLSConfig(c.outsider()).SetUseGZip(true)
-	options.HTTPOptions().SetHTTPDoer(outwaiting{options.HTTPClient()})
+	options.HTTPOptions().SetHTTPDoer(c.outwaiting(options.HTTPClient()))
 	gateway := influxdb.NewClientWithOptions(reader.URL(), token, options)
 	defer gateway.Close()
 

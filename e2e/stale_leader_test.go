@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,7 +143,7 @@ func startBehindProxy(t *testing.T, config local.Config) (cluster, *bucketProxy)
 	}})
 	t.Cleanup(rig.Close)
 	p.Bucket = rig.Bucket
-	return cluster{localtest.Start(t, config), t}, p
+	return cluster{localtest.Start(t, config), t, new(atomic.Int64)}, p
 }
 
 // relative strips the cluster's prefix from a request's keys.

@@ -29,7 +29,7 @@ func TestOutsideToolsWork(t *testing.T) {
 			return run(t, nil, append([]string{need.Program(t, "curl"), "-sS", "--fail-with-body", n.URL() + path}, args...)...)
 		}
 		rpc := func(method, body string) outcome { return curl("/keelson.v1."+method, "--json", body) }
-		curl("/api/v2/write?precision=s", "--retry", "30", "--data-binary", "solar,panel=a power=1.5\r\nsolar,panel=b power=2").expect(t, 0)
+		curl("/api/v2/write?precision=s", "--retry", "2", "--data-binary", "solar,panel=a power=1.5\r\nsolar,panel=b power=2").expect(t, 0)
 		rpc("QueryService/Query", `{"table": "solar", "field": "power"}`).expect(t, 0, "3.5")
 		body, fileID := commit()
 		first := rpc("CatalogService/Commit", body).expect(t, 0, "index", "term")

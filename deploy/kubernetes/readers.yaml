@@ -49,6 +49,7 @@ spec:
             - {name: KEELSON_ADVERTISE, value: "$(POD_IP):7401"} # With IPv6, "[$(POD_IP)]:7401".
           resources:
             requests: {cpu: "2", memory: 4Gi}
+            limits: {cpu: "4", memory: 4Gi} # The node sizes its work by these.
       volumes:
         - name: data
           emptyDir: {}

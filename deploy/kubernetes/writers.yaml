@@ -72,9 +72,12 @@ spec:
             - name: KEELSON_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - {name: KEELSON_ADVERTISE, value: "$(KEELSON_NAME).keelson-peers:7401"}
-          # No CPU limit: throttling looks like sickness, and moves the lead.
+            - name: KEELSON_CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
+          # The node keeps its work within the cores that it requests. With no CPU limit, the kernel never stops its consensus.
           resources:
             requests: {cpu: "4", memory: 8Gi}
+            limits: {memory: 8Gi}
       volumes:
         - name: credentials
           secret: {secretName: keelson-writer, defaultMode: 0440}

@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a minute from that of most writers."
 
+      - alert: KeelsonMemoryShort
+        expr: keelson_problems{kind="memory_short"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The catalog leaves {{ $labels.instance }} too little memory for its work."
+
       - alert: KeelsonFencedWrites
         expr: increase(keelson_fenced_writes_total[1h]) > 0
         labels: {severity: info}

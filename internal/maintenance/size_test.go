@@ -126,7 +126,7 @@ func TestTheMemoryOfJobsIsBoundedAndABacklogLeavesRoom(t *testing.T) {
 				c.add(heavy(table, -time.Duration(1+m)*time.Minute))
 			}
 		}
-		c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, budget model.Budget) {
+		leader := c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, budget model.Budget) {
 			hold(budget.Memory)
 			defer hold(-budget.Memory)
 			if inputs[0].Table != "raw" {
@@ -149,7 +149,7 @@ func TestTheMemoryOfJobsIsBoundedAndABacklogLeavesRoom(t *testing.T) {
 			}
 		}
 		hold(0)
-		c.equal("the most memory, in MiB", peak>>20, 512)
+		c.equal("the most memory, in MiB", peak>>20, int64(leader.runner.deps.pool())>>20)
 	})
 }
 

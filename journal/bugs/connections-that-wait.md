@@ -27,7 +27,7 @@ With 10,000 connections of unfinished headers, probes take 60 ms at most and the
 **Cost.** Two uncontended locks for each read. A node keeps at most 16,384 idle connections of clients. Of over about 2,000 TLS handshakes at one instant, some must be repeated.
 A flood of HTTP/2 streams still makes a new connection wait for up to 4 s.
 
-**Left** (`TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers`). A caller whose requests are admitted takes no turns, so its flood can still cost a term. On loopback with no credentials that is any caller. A connection is not counted at all while it has an admitted request.
+**Admitted callers** (`TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers`, `TestWhatIsQueuedBesideAWatchIsCounted`). At first they took no turns, so their flood could still cost a term, and a connection was not counted at all while it had an admitted request. They now have turns of their own, always, and what they queue beside an admitted request is counted.
 
 **Tests.** `TestUnfinishedHeadersOverHTTP1AreCharged`, `TestConnectionsThatWaitAreBoundedInEveryState`, `TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe`,
 `TestSomeOfACrowdAlwaysGetIn`, `TestStrangersInACrowdTakeTurnsToBeParsed`, `TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, nine kinds of flood took 160 to 620 MiB, and a reader and a restarted writer joined during each.

@@ -38,6 +38,7 @@ const (
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
 	mergesBehind     = "merges_behind"
+	memoryShort      = "memory_short"
 	halted           = "halted"
 	maintenanceStuck = "maintenance_stuck"
 	policyLate       = "policy_late"
@@ -54,7 +55,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost, mergesBehind,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost, mergesBehind, memoryShort,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -68,6 +69,9 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
 	if view := m.node.Replica().View(); view != nil {
 		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
+	}
+	if m.node.Budget().Cramped() {
+		(*problems)(&status.Problems).add(memoryShort, "The catalog leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
 	}
 	return status
 }
