@@ -43,7 +43,8 @@ func (x counting) Rollup(_ context.Context, _ model.Objects, task model.RollupTa
 // maintained is a cluster that rolls wind up into sums.
 type maintained struct {
 	*client.Client
-	t *testing.T
+	t      *testing.T
+	bucket string
 }
 
 // startMaintained runs the writers w0, w1 and so on, one for each executor.
@@ -70,7 +71,7 @@ func startMaintained(t *testing.T, executors ...model.Executor) maintained {
 		Id: model.NewID().String(), Table: "wind", Into: "sums", Window: durationpb.New(time.Second),
 	}))
 	check(err)
-	return maintained{c, t}
+	return maintained{c, t, location}
 }
 
 func (m maintained) transfer(to string) {

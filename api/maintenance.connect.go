@@ -41,6 +41,9 @@ const (
 	// MaintenanceServiceSetStripeProcedure is the fully-qualified name of the MaintenanceService's
 	// SetStripe RPC.
 	MaintenanceServiceSetStripeProcedure = "/keelson.v1.MaintenanceService/SetStripe"
+	// MaintenanceServiceTrustCompactorsProcedure is the fully-qualified name of the
+	// MaintenanceService's TrustCompactors RPC.
+	MaintenanceServiceTrustCompactorsProcedure = "/keelson.v1.MaintenanceService/TrustCompactors"
 	// MaintenanceServiceDeleteProcedure is the fully-qualified name of the MaintenanceService's Delete
 	// RPC.
 	MaintenanceServiceDeleteProcedure = "/keelson.v1.MaintenanceService/Delete"
@@ -105,6 +108,8 @@ type MaintenanceServiceClient interface {
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
 	// SetStripe names the tag by which compaction spreads a table's series over files.
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
+	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again. It needs level 5.
+	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
 	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
 	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
@@ -171,6 +176,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+MaintenanceServiceSetStripeProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("SetStripe")),
+			connect.WithClientOptions(opts...),
+		),
+		trustCompactors: connect.NewClient[TrustCompactorsRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceTrustCompactorsProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("TrustCompactors")),
 			connect.WithClientOptions(opts...),
 		),
 		delete: connect.NewClient[DeleteRequest, DeleteResponse](
@@ -286,27 +297,28 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // maintenanceServiceClient implements MaintenanceServiceClient.
 type maintenanceServiceClient struct {
-	setRetention *connect.Client[SetRetentionRequest, SetRetentionResponse]
-	setRollup    *connect.Client[SetRollupRequest, SetRollupResponse]
-	setStripe    *connect.Client[SetStripeRequest, OrderResponse]
-	delete       *connect.Client[DeleteRequest, DeleteResponse]
-	listDeletes  *connect.Client[ListDeletesRequest, ListDeletesResponse]
-	reopen       *connect.Client[ReopenRequest, ReopenResponse]
-	vouch        *connect.Client[VouchRequest, OrderResponse]
-	dropTable    *connect.Client[DropTableRequest, DropTableResponse]
-	dropLostFile *connect.Client[DropLostFileRequest, OrderResponse]
-	getReadable  *connect.Client[GetReadableRequest, GetReadableResponse]
-	listRuns     *connect.Client[ListRunsRequest, ListRunsResponse]
-	listPolicies *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
-	clearPolicy  *connect.Client[PolicyRequest, OrderResponse]
-	pausePolicy  *connect.Client[PolicyRequest, OrderResponse]
-	resumePolicy *connect.Client[PolicyRequest, OrderResponse]
-	listJobs     *connect.Client[ListJobsRequest, ListJobsResponse]
-	retryJob     *connect.Client[RetryJobRequest, OrderResponse]
-	holdSweep    *connect.Client[SweepRequest, OrderResponse]
-	releaseSweep *connect.Client[SweepRequest, OrderResponse]
-	confirmClock *connect.Client[ConfirmClockRequest, OrderResponse]
-	listOrders   *connect.Client[ListOrdersRequest, ListOrdersResponse]
+	setRetention    *connect.Client[SetRetentionRequest, SetRetentionResponse]
+	setRollup       *connect.Client[SetRollupRequest, SetRollupResponse]
+	setStripe       *connect.Client[SetStripeRequest, OrderResponse]
+	trustCompactors *connect.Client[TrustCompactorsRequest, OrderResponse]
+	delete          *connect.Client[DeleteRequest, DeleteResponse]
+	listDeletes     *connect.Client[ListDeletesRequest, ListDeletesResponse]
+	reopen          *connect.Client[ReopenRequest, ReopenResponse]
+	vouch           *connect.Client[VouchRequest, OrderResponse]
+	dropTable       *connect.Client[DropTableRequest, DropTableResponse]
+	dropLostFile    *connect.Client[DropLostFileRequest, OrderResponse]
+	getReadable     *connect.Client[GetReadableRequest, GetReadableResponse]
+	listRuns        *connect.Client[ListRunsRequest, ListRunsResponse]
+	listPolicies    *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
+	clearPolicy     *connect.Client[PolicyRequest, OrderResponse]
+	pausePolicy     *connect.Client[PolicyRequest, OrderResponse]
+	resumePolicy    *connect.Client[PolicyRequest, OrderResponse]
+	listJobs        *connect.Client[ListJobsRequest, ListJobsResponse]
+	retryJob        *connect.Client[RetryJobRequest, OrderResponse]
+	holdSweep       *connect.Client[SweepRequest, OrderResponse]
+	releaseSweep    *connect.Client[SweepRequest, OrderResponse]
+	confirmClock    *connect.Client[ConfirmClockRequest, OrderResponse]
+	listOrders      *connect.Client[ListOrdersRequest, ListOrdersResponse]
 }
 
 // SetRetention calls keelson.v1.MaintenanceService.SetRetention.
@@ -322,6 +334,11 @@ func (c *maintenanceServiceClient) SetRollup(ctx context.Context, req *connect.R
 // SetStripe calls keelson.v1.MaintenanceService.SetStripe.
 func (c *maintenanceServiceClient) SetStripe(ctx context.Context, req *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error) {
 	return c.setStripe.CallUnary(ctx, req)
+}
+
+// TrustCompactors calls keelson.v1.MaintenanceService.TrustCompactors.
+func (c *maintenanceServiceClient) TrustCompactors(ctx context.Context, req *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error) {
+	return c.trustCompactors.CallUnary(ctx, req)
 }
 
 // Delete calls keelson.v1.MaintenanceService.Delete.
@@ -422,6 +439,8 @@ type MaintenanceServiceHandler interface {
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
 	// SetStripe names the tag by which compaction spreads a table's series over files.
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
+	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again. It needs level 5.
+	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
 	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
 	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
@@ -484,6 +503,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceSetStripeProcedure,
 		svc.SetStripe,
 		connect.WithSchema(maintenanceServiceMethods.ByName("SetStripe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceTrustCompactorsHandler := connect.NewUnaryHandler(
+		MaintenanceServiceTrustCompactorsProcedure,
+		svc.TrustCompactors,
+		connect.WithSchema(maintenanceServiceMethods.ByName("TrustCompactors")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceDeleteHandler := connect.NewUnaryHandler(
@@ -602,6 +627,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceSetRollupHandler.ServeHTTP(w, r)
 		case MaintenanceServiceSetStripeProcedure:
 			maintenanceServiceSetStripeHandler.ServeHTTP(w, r)
+		case MaintenanceServiceTrustCompactorsProcedure:
+			maintenanceServiceTrustCompactorsHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDeleteProcedure:
 			maintenanceServiceDeleteHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListDeletesProcedure:
@@ -657,6 +684,10 @@ func (UnimplementedMaintenanceServiceHandler) SetRollup(context.Context, *connec
 
 func (UnimplementedMaintenanceServiceHandler) SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.SetStripe is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.TrustCompactors is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error) {

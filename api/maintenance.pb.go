@@ -645,6 +645,67 @@ func (x *SetStripeRequest) GetTag() string {
 	return ""
 }
 
+type TrustCompactorsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Ends the trust.
+	Revoke        bool `protobuf:"varint,3,opt,name=revoke,proto3" json:"revoke,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustCompactorsRequest) Reset() {
+	*x = TrustCompactorsRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustCompactorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustCompactorsRequest) ProtoMessage() {}
+
+func (x *TrustCompactorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustCompactorsRequest.ProtoReflect.Descriptor instead.
+func (*TrustCompactorsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TrustCompactorsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TrustCompactorsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *TrustCompactorsRequest) GetRevoke() bool {
+	if x != nil {
+		return x.Revoke
+	}
+	return false
+}
+
 type DeleteRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -665,7 +726,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +738,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +751,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -766,7 +827,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +839,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +852,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -841,7 +902,7 @@ type ListDeletesRequest struct {
 
 func (x *ListDeletesRequest) Reset() {
 	*x = ListDeletesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +914,7 @@ func (x *ListDeletesRequest) String() string {
 func (*ListDeletesRequest) ProtoMessage() {}
 
 func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +927,7 @@ func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListDeletesRequest) GetTable() string {
@@ -894,7 +955,7 @@ type ListDeletesResponse struct {
 
 func (x *ListDeletesResponse) Reset() {
 	*x = ListDeletesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +967,7 @@ func (x *ListDeletesResponse) String() string {
 func (*ListDeletesResponse) ProtoMessage() {}
 
 func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +980,7 @@ func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDeletesResponse) GetDeletes() []*Deletion {
@@ -959,7 +1020,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1032,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1045,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Deletion) GetIndex() uint64 {
@@ -1059,7 +1120,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1132,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1145,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Removal) GetTable() string {
@@ -1137,7 +1198,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1210,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1223,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReopenRequest) GetId() string {
@@ -1212,7 +1273,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1285,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1298,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReopenResponse) GetIndex() uint64 {
@@ -1273,7 +1334,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1346,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1359,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VouchRequest) GetId() string {
@@ -1342,7 +1403,7 @@ type DropLostFileRequest struct {
 
 func (x *DropLostFileRequest) Reset() {
 	*x = DropLostFileRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1415,7 @@ func (x *DropLostFileRequest) String() string {
 func (*DropLostFileRequest) ProtoMessage() {}
 
 func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1428,7 @@ func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
 func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropLostFileRequest) GetId() string {
@@ -1403,7 +1464,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1476,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1489,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1463,7 +1524,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1536,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1549,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1538,7 +1599,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1611,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1624,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Run) GetKind() string {
@@ -1684,7 +1745,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1757,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1770,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -1745,7 +1806,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1818,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1831,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1826,7 +1887,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1899,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1912,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Policy) GetKind() string {
@@ -1970,7 +2031,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2043,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2056,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stripe) GetTable() string {
@@ -2021,7 +2082,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2094,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2107,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -2062,14 +2123,16 @@ type ListPoliciesResponse struct {
 	Read     *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	Stripes  []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// By table: the one source, such as an InfluxDB bucket, that it takes rows from.
-	Origins       map[string]string `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origins map[string]string `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The tables whose merges may land though no writer can check them.
+	TrustedCompactors []string `protobuf:"bytes,5,rep,name=trusted_compactors,json=trustedCompactors,proto3" json:"trusted_compactors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2144,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2157,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2125,6 +2188,13 @@ func (x *ListPoliciesResponse) GetOrigins() map[string]string {
 	return nil
 }
 
+func (x *ListPoliciesResponse) GetTrustedCompactors() []string {
+	if x != nil {
+		return x.TrustedCompactors
+	}
+	return nil
+}
+
 type PolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2140,7 +2210,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2222,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2235,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2212,7 +2282,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2294,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2307,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2275,7 +2345,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2357,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2370,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Job) GetId() string {
@@ -2410,7 +2480,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2492,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2505,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -2463,7 +2533,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2545,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2558,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2551,7 +2621,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2633,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2646,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -2602,7 +2672,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2684,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2697,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -2648,7 +2718,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2730,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2743,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -2705,7 +2775,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2787,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2800,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -2777,7 +2847,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2859,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2872,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -2822,7 +2892,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2904,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2917,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -2921,7 +2991,11 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10SetStripeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\tR\x03tag\"\xf4\x02\n" +
+	"\x03tag\x18\x03 \x01(\tR\x03tag\"V\n" +
+	"\x16TrustCompactorsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\xf4\x02\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
@@ -3040,12 +3114,13 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\"+\n" +
 	"\x13ListPoliciesRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x9f\x02\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xce\x02\n" +
 	"\x14ListPoliciesResponse\x12.\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12,\n" +
 	"\astripes\x18\x03 \x03(\v2\x12.keelson.v1.StripeR\astripes\x12G\n" +
-	"\aorigins\x18\x04 \x03(\v2-.keelson.v1.ListPoliciesResponse.OriginsEntryR\aorigins\x1a:\n" +
+	"\aorigins\x18\x04 \x03(\v2-.keelson.v1.ListPoliciesResponse.OriginsEntryR\aorigins\x12-\n" +
+	"\x12trusted_compactors\x18\x05 \x03(\tR\x11trustedCompactors\x1a:\n" +
 	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
@@ -3105,11 +3180,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x82\f\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xd4\f\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
-	"\tSetStripe\x12\x1c.keelson.v1.SetStripeRequest\x1a\x19.keelson.v1.OrderResponse\x12?\n" +
+	"\tSetStripe\x12\x1c.keelson.v1.SetStripeRequest\x1a\x19.keelson.v1.OrderResponse\x12P\n" +
+	"\x0fTrustCompactors\x12\".keelson.v1.TrustCompactorsRequest\x1a\x19.keelson.v1.OrderResponse\x12?\n" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
 	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
 	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12<\n" +
@@ -3142,155 +3218,158 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
-	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
-	(*Impact)(nil),                // 2: keelson.v1.Impact
-	(*Match)(nil),                 // 3: keelson.v1.Match
-	(*SetRollupRequest)(nil),      // 4: keelson.v1.SetRollupRequest
-	(*SetRollupResponse)(nil),     // 5: keelson.v1.SetRollupResponse
-	(*GetReadableRequest)(nil),    // 6: keelson.v1.GetReadableRequest
-	(*GetReadableResponse)(nil),   // 7: keelson.v1.GetReadableResponse
-	(*SetStripeRequest)(nil),      // 8: keelson.v1.SetStripeRequest
-	(*DeleteRequest)(nil),         // 9: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 10: keelson.v1.DeleteResponse
-	(*ListDeletesRequest)(nil),    // 11: keelson.v1.ListDeletesRequest
-	(*ListDeletesResponse)(nil),   // 12: keelson.v1.ListDeletesResponse
-	(*Deletion)(nil),              // 13: keelson.v1.Deletion
-	(*Removal)(nil),               // 14: keelson.v1.Removal
-	(*ReopenRequest)(nil),         // 15: keelson.v1.ReopenRequest
-	(*ReopenResponse)(nil),        // 16: keelson.v1.ReopenResponse
-	(*VouchRequest)(nil),          // 17: keelson.v1.VouchRequest
-	(*DropLostFileRequest)(nil),   // 18: keelson.v1.DropLostFileRequest
-	(*DropTableRequest)(nil),      // 19: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 20: keelson.v1.DropTableResponse
-	(*Run)(nil),                   // 21: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 22: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 23: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                // 24: keelson.v1.Policy
-	(*Stripe)(nil),                // 25: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),   // 26: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 27: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),         // 28: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),         // 29: keelson.v1.OrderResponse
-	(*Job)(nil),                   // 30: keelson.v1.Job
-	(*ListJobsRequest)(nil),       // 31: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 32: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),       // 33: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),          // 34: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),   // 35: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                 // 36: keelson.v1.Order
-	(*ListOrdersRequest)(nil),     // 37: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),    // 38: keelson.v1.ListOrdersResponse
-	nil,                           // 39: keelson.v1.DeleteRequest.TagsEntry
-	nil,                           // 40: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),   // 41: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
-	(*Read)(nil),                  // 43: keelson.v1.Read
-	(*File)(nil),                  // 44: keelson.v1.File
-	(*Striping)(nil),              // 45: keelson.v1.Striping
+	(*SetRetentionRequest)(nil),    // 0: keelson.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),   // 1: keelson.v1.SetRetentionResponse
+	(*Impact)(nil),                 // 2: keelson.v1.Impact
+	(*Match)(nil),                  // 3: keelson.v1.Match
+	(*SetRollupRequest)(nil),       // 4: keelson.v1.SetRollupRequest
+	(*SetRollupResponse)(nil),      // 5: keelson.v1.SetRollupResponse
+	(*GetReadableRequest)(nil),     // 6: keelson.v1.GetReadableRequest
+	(*GetReadableResponse)(nil),    // 7: keelson.v1.GetReadableResponse
+	(*SetStripeRequest)(nil),       // 8: keelson.v1.SetStripeRequest
+	(*TrustCompactorsRequest)(nil), // 9: keelson.v1.TrustCompactorsRequest
+	(*DeleteRequest)(nil),          // 10: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 11: keelson.v1.DeleteResponse
+	(*ListDeletesRequest)(nil),     // 12: keelson.v1.ListDeletesRequest
+	(*ListDeletesResponse)(nil),    // 13: keelson.v1.ListDeletesResponse
+	(*Deletion)(nil),               // 14: keelson.v1.Deletion
+	(*Removal)(nil),                // 15: keelson.v1.Removal
+	(*ReopenRequest)(nil),          // 16: keelson.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 17: keelson.v1.ReopenResponse
+	(*VouchRequest)(nil),           // 18: keelson.v1.VouchRequest
+	(*DropLostFileRequest)(nil),    // 19: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),       // 20: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),      // 21: keelson.v1.DropTableResponse
+	(*Run)(nil),                    // 22: keelson.v1.Run
+	(*ListRunsRequest)(nil),        // 23: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),       // 24: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                 // 25: keelson.v1.Policy
+	(*Stripe)(nil),                 // 26: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),    // 27: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),   // 28: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),          // 29: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),          // 30: keelson.v1.OrderResponse
+	(*Job)(nil),                    // 31: keelson.v1.Job
+	(*ListJobsRequest)(nil),        // 32: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 33: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),        // 34: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),           // 35: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),    // 36: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                  // 37: keelson.v1.Order
+	(*ListOrdersRequest)(nil),      // 38: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),     // 39: keelson.v1.ListOrdersResponse
+	nil,                            // 40: keelson.v1.DeleteRequest.TagsEntry
+	nil,                            // 41: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 43: google.protobuf.Timestamp
+	(*Read)(nil),                   // 44: keelson.v1.Read
+	(*File)(nil),                   // 45: keelson.v1.File
+	(*Striping)(nil),               // 46: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	41, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	42, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	41, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	41, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	42, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	42, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	42, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	42, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	39, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	42, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	42, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	43, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	43, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	43, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	43, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	40, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
 	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
-	13, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	43, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
-	14, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	42, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	42, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	42, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	42, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	14, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
+	44, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	15, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	43, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	43, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	43, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	43, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	42, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	42, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	44, // 23: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	43, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	43, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	45, // 23: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
 	2,  // 24: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	42, // 25: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	42, // 26: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	42, // 27: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	45, // 28: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	21, // 29: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	43, // 30: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	41, // 31: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	41, // 32: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	41, // 33: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	41, // 34: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	42, // 35: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	42, // 36: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	41, // 37: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	24, // 38: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	43, // 39: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	25, // 40: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	40, // 41: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	42, // 42: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	42, // 43: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	42, // 44: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	42, // 45: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	41, // 46: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	30, // 47: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	41, // 48: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	41, // 49: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	43, // 50: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	42, // 51: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	42, // 52: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	36, // 53: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	43, // 54: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	43, // 25: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	43, // 26: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	43, // 27: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	46, // 28: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	22, // 29: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	44, // 30: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	42, // 31: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	42, // 32: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	42, // 33: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	42, // 34: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	43, // 35: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	43, // 36: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	42, // 37: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	25, // 38: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	44, // 39: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	26, // 40: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	41, // 41: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	43, // 42: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	43, // 43: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	43, // 44: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	43, // 45: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	42, // 46: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	31, // 47: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	42, // 48: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	42, // 49: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	44, // 50: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	43, // 51: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	43, // 52: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	37, // 53: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	44, // 54: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
 	0,  // 55: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
 	4,  // 56: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
 	8,  // 57: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 58: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	11, // 59: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	15, // 60: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	17, // 61: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	19, // 62: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	18, // 63: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 64: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	22, // 65: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	26, // 66: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	28, // 67: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	28, // 68: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	28, // 69: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	31, // 70: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	33, // 71: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	34, // 72: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	34, // 73: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	35, // 74: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	37, // 75: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 76: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 77: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	29, // 78: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 79: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 80: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 81: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	29, // 82: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	20, // 83: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	29, // 84: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 85: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	23, // 86: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	27, // 87: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	29, // 88: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	29, // 89: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	29, // 90: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	32, // 91: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	29, // 92: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	29, // 93: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	29, // 94: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	29, // 95: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	38, // 96: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	76, // [76:97] is the sub-list for method output_type
-	55, // [55:76] is the sub-list for method input_type
+	9,  // 58: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	10, // 59: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	12, // 60: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	16, // 61: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	18, // 62: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	20, // 63: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	19, // 64: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 65: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	23, // 66: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	27, // 67: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	29, // 68: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	29, // 69: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	29, // 70: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	32, // 71: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	34, // 72: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	35, // 73: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	35, // 74: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	36, // 75: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	38, // 76: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 77: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 78: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	30, // 79: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	30, // 80: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	11, // 81: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	13, // 82: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	17, // 83: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	30, // 84: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	21, // 85: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	30, // 86: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 87: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	24, // 88: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	28, // 89: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	30, // 90: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	30, // 91: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	30, // 92: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	33, // 93: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	30, // 94: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	30, // 95: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	30, // 96: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	30, // 97: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	39, // 98: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	77, // [77:99] is the sub-list for method output_type
+	55, // [55:77] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name
@@ -3305,15 +3384,15 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[28].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[10].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

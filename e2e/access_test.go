@@ -21,7 +21,6 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -224,10 +223,27 @@ func TestAnAdminsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
 	c.try(append([]string{"audit"}, as...)...).expect(t, 3, "Not compared: reader-1")
 }
 
+// A table takes no point that such a file would keep from being queried.
 func TestAForeignFileInANewTableFailsNoQueryOfLaterPoints(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, TLS: true})
-	_, _ = c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(foreignFile("wind", time.Unix(1, 0)))) // A refusal would be right too.
-	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1000000000"))
-	_, err := c.client().Query.Query(c.ctx(), connect.NewRequest(&api.QueryRequest{Table: "wind", Field: "power", Linearizable: true}))
-	known.Bug(t, err)
+	const line = "wind power=1 1000000000"
+	file := foreignFile("wind", time.Unix(1, 0))
+	_, err := c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(file))
+	c.check(err)
+	if err := c.postLines(c.ctx(), c.leader(), line); err == nil || !strings.Contains(err.Error(), "another program's files") {
+		t.Fatalf("the write ended with %v", err)
+	}
+	_, err = c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{file}})
+	c.check(err)
+	for range 2 {
+		c.check(c.postLines(c.ctx(), c.leader(), line))
+	}
+	_, err = c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(foreignFile("wind", time.Unix(1, 0))))
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Denied {
+		t.Errorf("another such file got %v", err)
+	}
+	answer, err := c.client().Query.Query(c.ctx(), connect.NewRequest(&api.QueryRequest{Table: "wind", Field: "power", Linearizable: true}))
+	if err != nil || len(answer.Msg.Rows) != 1 {
+		t.Errorf("the query gave %v and %v", answer, err)
+	}
 }

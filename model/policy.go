@@ -8,7 +8,7 @@ type Policy struct {
 	// it is refused.
 	Cutoff int64
 	// Window is the narrowest window of the table's rollups, or zero. Adding a file makes each window
-	// that it spans due again.
+	// that it spans due again, but for those in its Gaps.
 	Window time.Duration
 	// Grain is the window of the rollup that fills the table, or zero if it holds raw rows.
 	Grain time.Duration
@@ -20,6 +20,8 @@ type Policy struct {
 	Door Door
 	// Origin is what a change has named for the table, or empty.
 	Origin string
+	// Full is set if the cluster has no room for the table's origin, and so refuses a change that names one.
+	Full bool
 	// Stale is set while the node is too far behind to know the policies, as when it has just
 	// started. A write that it took then might hold expired rows, which no rollup would count.
 	Stale bool

@@ -20,6 +20,8 @@ const (
 	MaxOriginBytes = 1024
 	// MaxChangeFiles bounds the files that one change adds and, separately, those it removes.
 	MaxChangeFiles = 20_000
+	// MaxChangeGaps bounds the Gaps of all files that one change adds.
+	MaxChangeGaps = 20_000
 )
 
 // OwnPrefix starts the keys of Keelson's own objects.
@@ -42,6 +44,13 @@ func (c Change) Validate() error {
 		return Refuse(Invalid, "the durability %d is unknown", c.Durability)
 	case max(len(c.Add), len(c.Remove)) > MaxChangeFiles:
 		return Refuse(Invalid, "the change adds %d files and removes %d; the limit is %d of each", len(c.Add), len(c.Remove), MaxChangeFiles)
+	}
+	gaps := 0
+	for i := range c.Add {
+		gaps += len(c.Add[i].Gaps)
+	}
+	if gaps > MaxChangeGaps {
+		return Refuse(Invalid, "the change's files have %d gaps; the limit is %d", gaps, MaxChangeGaps)
 	}
 	for table, origin := range c.Origins {
 		if ValidateTable(table) != nil || origin == "" || validateText("origin", origin, MaxOriginBytes) != nil {
@@ -82,6 +91,13 @@ func (f *File) validate() error {
 	}
 	if len(f.Meta) > MaxMetaBytes {
 		return Refuse(Invalid, "meta has %d bytes; the limit is %d", len(f.Meta), MaxMetaBytes)
+	}
+	row := f.Span.Min
+	for _, gap := range f.Gaps {
+		if gap.Min <= row || gap.Max < gap.Min || gap.Max >= f.Span.Max {
+			return Refuse(Invalid, "the gaps must be in order, and each must lie between two rows")
+		}
+		row = gap.Max + 1
 	}
 	id, err := KeyID(f.Key)
 	if err == nil && id != f.ID {

@@ -15,16 +15,17 @@ import (
 )
 
 type policyCommand struct {
-	List      policyList      `cmd:"" default:"1" help:"List the policies, and how late each is."`
-	Retention policyRetention `cmd:"" help:"Set how long a table keeps its data."`
-	Rollup    policyRollup    `cmd:"" help:"Aggregate a table into another, window by window. A table may have several."`
-	Stripe    policyStripe    `cmd:"" help:"Name the tag by which compaction spreads a table's series over files."`
-	Reopen    policyReopen    `cmd:"" help:"Let a span whose rollups are frozen be loaded again, and replace them there."`
-	Vouch     policyVouch     `cmd:"" help:"Say that a table's rollups lack no point in a span, where the cluster cannot tell."`
-	Pause     policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
-	Resume    policyResume    `cmd:"" help:"Resume a paused policy."`
-	Clear     policyClear     `cmd:"" help:"Remove a policy. The data stays."`
-	Runs      policyRuns      `cmd:"" help:"List the maintenance that has landed."`
+	List            policyList      `cmd:"" default:"1" help:"List the policies, and how late each is."`
+	Retention       policyRetention `cmd:"" help:"Set how long a table keeps its data."`
+	Rollup          policyRollup    `cmd:"" help:"Aggregate a table into another, window by window. A table may have several."`
+	Stripe          policyStripe    `cmd:"" help:"Name the tag by which compaction spreads a table's series over files."`
+	TrustCompactors policyTrust     `cmd:"" help:"Let merges of a table land though no writer can check them."`
+	Reopen          policyReopen    `cmd:"" help:"Let a span whose rollups are frozen be loaded again, and replace them there."`
+	Vouch           policyVouch     `cmd:"" help:"Say that a table's rollups lack no point in a span, where the cluster cannot tell."`
+	Pause           policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
+	Resume          policyResume    `cmd:"" help:"Resume a paused policy."`
+	Clear           policyClear     `cmd:"" help:"Remove a policy. The data stays."`
+	Runs            policyRuns      `cmd:"" help:"List the maintenance that has landed."`
 	remote
 }
 
@@ -90,6 +91,21 @@ type policyStripe struct {
 func (c *policyStripe) Run(ctx context.Context, s *session) error {
 	request := &api.SetStripeRequest{Id: c.id(), Table: c.Table, Tag: c.Tag}
 	return order(ctx, s, &c.retriable, s.Maintenance.SetStripe, request, fmt.Sprintf("%s is striped by %s", c.Table, c.Tag))
+}
+
+type policyTrust struct {
+	Table  string `arg:"" help:"The table. A compactor that is faulty or lies can then change its rows."`
+	Revoke bool   `help:"Refuse such merges again."`
+	retriable
+}
+
+func (c *policyTrust) Run(ctx context.Context, s *session) error {
+	done := "merges of %s land even if no writer can check them"
+	if c.Revoke {
+		done = "merges of %s land only once a writer has checked them"
+	}
+	request := &api.TrustCompactorsRequest{Id: c.id(), Table: c.Table, Revoke: c.Revoke}
+	return order(ctx, s, &c.retriable, s.Maintenance.TrustCompactors, request, fmt.Sprintf(done, c.Table))
 }
 
 // policyName picks one policy.
@@ -162,6 +178,9 @@ func (c *policyList) Run(ctx context.Context, s *session) error {
 		printPolicies(s.Out, listed.Policies)
 		for _, stripe := range listed.Stripes {
 			fmt.Fprintf(s.Out, "%s is striped by %s.\n", printable(stripe.Table), printable(stripe.Tag))
+		}
+		for _, table := range listed.TrustedCompactors {
+			fmt.Fprintf(s.Out, "%s trusts its compactors.\n", printable(table))
 		}
 		for _, table := range slices.Sorted(maps.Keys(listed.Origins)) {
 			fmt.Fprintf(s.Out, "%s takes rows from %s.\n", printable(table), printable(listed.Origins[table]))

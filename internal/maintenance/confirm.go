@@ -19,30 +19,36 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Unconfirmed reports whether a compactor's command would replace files. A writer must confirm that before
-// the command enters the log. A retry gets its first answer, although its outputs may have been merged away since.
+// Unconfirmed reports whether a writer must confirm a compactor's command before it enters the log: one that would
+// replace files, or a claim whose merge this writer could not check. A retry gets its first answer, although its
+// outputs may have been merged away since.
 func (w *Runner) Unconfirmed(command []byte) bool {
-	id, end := landingOf(command)
-	return end != nil && (len(id) != len(model.ID{}) || !w.deps.Replica.View().Answered(model.ID(id)))
+	id, work := workOf(command)
+	view := w.deps.Replica.View()
+	if len(id) == len(model.ID{}) && view.Answered(model.ID(id)) {
+		return false
+	}
+	return work.GetEnd().GetResult() != nil || w.checkClaim(view, work.GetClaim()) != nil
 }
 
-// landingOf returns no end unless the command has one with a result.
-func landingOf(command []byte) (id []byte, end *logpb.JobEnd) {
+// workOf returns nothing for a command that is not maintenance's.
+func workOf(command []byte) (id []byte, work *logpb.JobsCommand) {
 	var cmd logpb.Command
-	if proto.Unmarshal(command, &cmd) != nil || cmd.GetJobs().GetEnd().GetResult() == nil {
+	if proto.Unmarshal(command, &cmd) != nil {
 		return nil, nil
 	}
-	return cmd.Id, cmd.GetJobs().GetEnd()
+	return cmd.Id, cmd.GetJobs()
 }
 
 // Confirm returns a refusal unless the outputs of a compactor's landing are in the bucket, and hold what its
-// inputs do. Of a format that this node does not know, it can tell only the size. If it could not read the
-// bucket the reason is model.Unreachable, and another node may do better. If its executor cannot tell,
-// it makes the merge itself, through the log, and the reason is model.Conflict.
+// inputs do. If it could not read the bucket, or does not know the format of a claim or a landing, the reason is
+// model.Unreachable, and another node may do better. If its executor cannot tell, it makes the merge itself,
+// through the log, and the reason is model.Conflict.
 func (w *Runner) Confirm(ctx context.Context, log Log, command []byte) error {
-	_, end := landingOf(command)
-	if end == nil {
-		return nil
+	_, work := workOf(command)
+	end := work.GetEnd()
+	if end.GetResult() == nil {
+		return w.checkClaim(w.deps.Replica.View(), work.GetClaim())
 	}
 	var unread atomic.Bool
 	err := w.confirm(ctx, end, &unread)
@@ -58,7 +64,7 @@ func (w *Runner) Confirm(ctx context.Context, log Log, command []byte) error {
 		return model.Refuse(model.Conflict, "%s has taken the merge over: %v", w.deps.Node, err)
 	}
 	reason := model.Precondition
-	if unread.Load() {
+	if unread.Load() || errors.Is(err, errForeign) {
 		reason = model.Unreachable
 	}
 	return model.Refuse(reason, "%s cannot confirm what the merge wrote: %v", w.deps.Node, err)
@@ -80,6 +86,9 @@ func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.
 	}
 	// The inputs decide, since the outputs' meta is the compactor's word.
 	foreign := !slices.ContainsFunc(m.inputs, d.owns)
+	if foreign && len(m.inputs) > 0 && !trustsCompactors(d.Replica.View(), m.claim.Table) {
+		return errForeign
+	}
 	err = machine.Each(d.Runtime, m.outputs, func(_ int, file model.File) error {
 		err := CheckSize(quick, noting{d.Bucket, unread}, file)
 		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!foreign || d.owns(file)) {

@@ -42,6 +42,7 @@ type fedBy struct {
 
 func (f fedBy) Propose(ctx context.Context, command []byte) (model.Position, error) {
 	if err := f.writer.Confirm(ctx, f.node, command); err != nil {
+		f.writer.NoteUnchecked(ctx, f.node, command)
 		return model.Position{}, err
 	}
 	return f.node.Propose(ctx, command)
@@ -56,6 +57,7 @@ func TestAWritersExecutorJudgesOnlyMergesOfItsOwnFormat(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				c.write("raw", point(0, "a", 1))
 				c.write("raw", point(1, "a", 2))
+				c.trustCompactors(true)
 				writer := c.newNode("writer", using(doubter{meta: merge.writerOwns}))
 				n := c.newNode("compactor", using(relabeler{meta: merge.output}), forwarding)
 				n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -87,7 +86,54 @@ func TestWritersThatOwnNoneOfAMergeLetNoForgedValueLand(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.mergeTwoPoints(inflater{}, nil)
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(fmt.Sprint(c.values("raw")) == "[1 2]", "a value has changed"))
+		c.equal("values", fmt.Sprint(c.values("raw")), "[1 2]")
+		c.equal("the tables that are named as not merged", fmt.Sprint(c.view().Jobs().Unmerged()), "[raw]")
+		c.equal("setbacks and open claims", len(c.setbacks())+len(c.view().Jobs().Open()), 0)
+	})
+}
+
+func (c *cluster) trustCompactors(trusted bool) {
+	c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_TrustCompactors{TrustCompactors: trusted}})
+}
+
+func TestAMergeThatNoWriterCanCheckLandsOnceItsCompactorsAreTrusted(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.mergeTwoPoints(toy{}, nil)
+		time.Sleep(time.Minute)
+		c.equal("files", len(c.files("raw")), 2)
+		c.trustCompactors(true)
+		time.Sleep(time.Minute)
+		c.equal("files, once they are trusted", len(c.files("raw")), 1)
+		c.equal("the tables that are named as not merged", len(c.view().Jobs().Unmerged()), 0)
+	})
+}
+
+// stalling calls a function before each rewrite.
+type stalling struct {
+	toy
+	before func()
+}
+
+func (x stalling) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	x.before()
+	return x.toy.Rewrite(ctx, objects, inputs)
+}
+
+func TestAMergeWhoseTrustEndsAfterItsClaimDoesNotLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.trustCompactors(true)
+		c.mergeTwoPoints(stalling{before: func() { c.trustCompactors(false) }}, nil)
+		time.Sleep(time.Minute)
+		c.equal("files", len(c.files("raw")), 2)
+	})
+}
+
+func TestTrustSparesNoMergeACheckThatAWriterCanMake(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.trustCompactors(true)
+		c.mergeTwoPoints(inflater{}, comparingToy{})
+		time.Sleep(time.Minute)
+		c.equal("values", fmt.Sprint(c.values("raw")), "[1 2]")
 	})
 }
 
@@ -182,7 +228,7 @@ type slowWriter struct {
 }
 
 func (w *slowWriter) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	if _, end := landingOf(command); end != nil {
+	if _, work := workOf(command); work.GetEnd().GetResult() != nil {
 		if w.first.CompareAndSwap(nil, &command); !slices.Equal(*w.first.Load(), command) || w.times.Add(1) < 4 {
 			return model.Position{}, errors.Join(errLost, machine.System().Sleep(ctx, 10*time.Second))
 		}

@@ -18,7 +18,8 @@ import (
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
-//	addition  identity, key, shard, rows, bytes, meta; from level 3 on, stripes and, unless those are 0, their tag
+//	addition  identity, key, shard, rows, bytes, meta; from level 3 on, stripes and, unless those are 0, their tag;
+//	          from level 5 on, number of gaps, those spans
 //	removal   identity, number of pending deletes, their ids, number of expired spans, those spans
 //
 // A removal has no key: what is deleted is always what the catalog holds.
@@ -29,7 +30,8 @@ const (
 
 func encodeChange(c model.Change, takenBack uint64) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	modern := c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
+	gapped := slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
+	modern := gapped || c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
 		data[1] = byte(formatOf(level.Three))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(c.NotAfter)), uint64(len(c.Origins)))
@@ -37,9 +39,12 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 			data = appendText(appendText(data, table), c.Origins[table])
 		}
 	}
-	if c.AsOf != 0 {
+	if gapped || c.AsOf != 0 {
 		data[1] = byte(formatOf(level.Four))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, c.AsOf), takenBack)
+	}
+	if gapped {
+		data[1] = byte(formatOf(level.Five))
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -51,6 +56,9 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 		} else if modern {
 			data = append(data, 0)
 		}
+		if gapped {
+			data = appendSpans(data, f.Gaps)
+		}
 	}
 	for i := range c.Remove {
 		f := &c.Remove[i]
@@ -58,10 +66,7 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 		for _, d := range f.PendingDeletes {
 			data = append(data, d.ID[:]...)
 		}
-		data = binary.AppendUvarint(data, uint64(len(f.Expired)))
-		for _, span := range f.Expired {
-			data = appendSpan(data, span)
-		}
+		data = appendSpans(data, f.Expired)
 	}
 	return data
 }
@@ -72,6 +77,14 @@ func appendIdentity(data []byte, f *model.File) []byte {
 
 func appendSpan(data []byte, span model.Span) []byte {
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(span.Min)), uint64(span.Max-span.Min))
+}
+
+func appendSpans(data []byte, spans []model.Span) []byte {
+	data = binary.AppendUvarint(data, uint64(len(spans)))
+	for _, span := range spans {
+		data = appendSpan(data, span)
+	}
+	return data
 }
 
 func appendText[T string | []byte](data []byte, text T) []byte {
@@ -85,7 +98,7 @@ type encodedChange struct {
 	rest   []byte
 }
 
-var changeFormats = []uint32{level1Format, formatOf(level.Three), formatOf(level.Four)}
+var changeFormats = []uint32{level1Format, formatOf(level.Three), formatOf(level.Four), formatOf(level.Five)}
 
 func cutChange(data []byte) (c encodedChange, ok bool) {
 	if len(data) < 2+len(c.id) || data[0] != 0 || !slices.Contains(changeFormats, uint32(data[1])) {
@@ -114,14 +127,15 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, takenBack, ok b
 			if encoded.format != level1Format {
 				f.Striping = d.striping()
 			}
+			if encoded.format >= formatOf(level.Five) {
+				f.Gaps = d.spans()
+			}
 			continue
 		}
 		for range d.count(len(model.ID{})) {
 			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: d.id()})
 		}
-		for range d.count(minSpanBytes) {
-			f.Expired = append(f.Expired, d.span())
-		}
+		f.Expired = d.spans()
 	}
 	c.Add, c.Remove = d.files[:added], d.files[added:]
 	return c, takenBack, !d.failed && d.at == len(d.data)
@@ -184,6 +198,13 @@ func (d *decoder) id() model.ID { return model.ID(d.fixed(len(model.ID{}))) }
 func (d *decoder) span() model.Span {
 	start := int64(binary.LittleEndian.Uint64(d.fixed(8)))
 	return model.Span{Min: start, Max: start + int64(d.number())}
+}
+
+func (d *decoder) spans() (spans []model.Span) {
+	for range d.count(minSpanBytes) {
+		spans = append(spans, d.span())
+	}
+	return spans
 }
 
 func (d *decoder) string() string {

@@ -40,7 +40,7 @@ func (s *State) commit(encoded encodedChange) error {
 		live.PendingDeletes, live.Expired = named.PendingDeletes, named.Expired
 		change.Remove[i] = live
 	}
-	if err := s.jobs.CheckOrigins(change.Origins, s.Level()); err != nil {
+	if err := s.jobs.CheckOrigins(change.Origins); err != nil {
 		return err
 	}
 	env := s.env()
@@ -55,7 +55,7 @@ func (s *State) commit(encoded encodedChange) error {
 		s.ids.use(change.Add[i].ID)
 	}
 	s.catalog.Swap(change.Add, change.Remove)
-	s.jobs.RecordOrigins(change.Origins)
+	s.jobs.RecordOrigins(change.Origins, change.AsOf)
 	s.jobs.Record(change.Add, change.Remove, env)
 	return nil
 }

@@ -77,6 +77,7 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 	if err != nil {
 		return nil, err
 	}
+	maintenance.SetLevel(members.Level)
 	return &State{
 		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
 		roster:   members,

@@ -31,7 +31,7 @@ func (s *State) Stay(holds []*logpb.Hold) {
 func (s *State) InheritOrigins(later *View, dropped map[string]bool) {
 	for table := range later.jobs.Tables() {
 		if table.Origin != "" && !dropped[table.Name] && s.Level() >= level.Three && s.jobs.Table(table.Name).Origin == "" {
-			s.jobs.RecordOrigins(map[string]string{table.Name: table.Origin})
+			s.jobs.RecordOrigins(map[string]string{table.Name: table.Origin}, 0)
 		}
 	}
 }

@@ -15,3 +15,7 @@ Otherwise it closes the claim, opens one of its own, and makes the merge. That n
 **Still open** (`TestWritersThatOwnNoneOfAMergeLetNoForgedValueLand`). Writers that own none of the inputs can neither check the merge nor make it. The documents let such a program merge, so its compactors are trusted.
 
 **Tests.** `TestAnExecutorThatCannotCompareLetsNoForgedValueLand`, `TestAWriterMakesOnlyTheMergesThatItCannotCheck`.
+
+**Later.** From level 5 a merge that no writer can read is refused, unless an administrator trusts the table's compactors. A writer that cannot read a claim's files asks its peers,
+and if none can it refuses the claim and notes the table in the log, so that every node's status names it. The landing is checked too, since a claim names only a span.
+A note in the refusing writer's memory would have shown on that writer alone. `TestWritersThatOwnNoneOfAMergeLetNoForgedValueLand` now passes.

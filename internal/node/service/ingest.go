@@ -61,9 +61,12 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 	}
 	// A retry gets its first answer, although its objects may have been merged away since.
 	if !view.Answered(change.ID) {
-		owned, err := screen(view, s.executor, change)
+		owned, begun, err := screen(view, s.executor, change)
 		if err == nil {
 			err = s.inspectAll(ctx, owned)
+		}
+		if err == nil {
+			err = s.noteForeign(ctx, view, begun)
 		}
 		if err != nil {
 			return model.Position{}, err
@@ -73,24 +76,27 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 }
 
 // screen refuses the files that have no place in their tables. It returns those that the executor
-// would read, which only their objects can vouch for.
-func screen(view *state.View, executor model.Executor, change model.Change) (owned []model.File, err error) {
+// would read, which only their objects can vouch for, and the empty tables that get one which it would not.
+func screen(view *state.View, executor model.Executor, change model.Change) (owned []model.File, begun []string, err error) {
 	takesForeign := map[string]bool{}
 	for _, file := range change.Add {
 		switch {
 		case file.Shard == model.RollupShard:
-			return nil, model.Refuse(model.Denied, "file %s is in the shard %q, to which only a rollup or an administrator may add", file.ID, file.Shard)
+			return nil, nil, model.Refuse(model.Denied, "file %s is in the shard %q, to which only a rollup or an administrator may add", file.ID, file.Shard)
 		case executor == nil:
 		case executor.Owns(file):
 			owned = append(owned, file)
 		case !takesForeign[file.Table]:
 			if err := checkTakesForeign(view, executor, file, change.Origins[file.Table]); err != nil {
-				return nil, err
+				return nil, nil, err
+			}
+			if _, found := firstFile(view, file.Table); !found && !view.Jobs().Table(file.Table).Foreign {
+				begun = append(begun, file.Table)
 			}
 			takesForeign[file.Table] = true
 		}
 	}
-	return owned, nil
+	return owned, begun, nil
 }
 
 // checkTakesForeign keeps a file that the executor cannot read out of a table that the executor does

@@ -123,6 +123,11 @@ func (s Maintenance) SetStripe(ctx context.Context, req *connect.Request[api.Set
 	return ordered(s.order(ctx, req.Msg.Id, &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_StripeTag{StripeTag: req.Msg.Tag}}))
 }
 
+// TrustCompactors implements api.MaintenanceServiceHandler.
+func (s Maintenance) TrustCompactors(ctx context.Context, req *connect.Request[api.TrustCompactorsRequest]) (*connect.Response[api.OrderResponse], error) {
+	return ordered(s.order(ctx, req.Msg.Id, &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_TrustCompactors{TrustCompactors: !req.Msg.Revoke}}))
+}
+
 // ClearPolicy implements api.MaintenanceServiceHandler.
 func (s Maintenance) ClearPolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
 	return s.changePolicy(ctx, req.Msg, func(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Clear{Clear: kind} })
@@ -164,6 +169,9 @@ func (s Maintenance) ListPolicies(ctx context.Context, req *connect.Request[api.
 		for _, t := range tables {
 			if t.Origin != "" {
 				res.Origins[t.Name] = t.Origin
+			}
+			if t.TrustsCompactors {
+				res.TrustedCompactors = append(res.TrustedCompactors, t.Name)
 			}
 			if t.StripeTag != "" {
 				res.Stripes = append(res.Stripes, &api.Stripe{Table: t.Name, Tag: t.StripeTag})

@@ -25,6 +25,11 @@ func DescribeOrder(order *logpb.Order) string {
 		return "pause " + namePolicy(action.Pause, order.Into)
 	case *logpb.Order_Resume:
 		return "resume " + namePolicy(action.Resume, order.Into)
+	case *logpb.Order_TrustCompactors:
+		if action.TrustCompactors {
+			return "trust compactors"
+		}
+		return "stop trusting compactors"
 	case *logpb.Order_StripeTag:
 		return fmt.Sprintf("stripe by %q", action.StripeTag)
 	case *logpb.Order_Delete:

@@ -47,6 +47,8 @@ const (
 	collectionLate   = "collection_late"
 	sweepHeld        = "sweep_held"
 	clockBehind      = "clock_behind"
+	mergesRefused    = "merges_refused"
+	manyTables       = "many_tables"
 	mixedTable       = "mixed_table"
 	clockWrong       = "clock_wrong"
 	settingsDiffer   = "settings_differ"
@@ -56,7 +58,7 @@ const (
 
 var problemKinds = []string{
 	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost, mergesBehind, memoryShort,
-	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
+	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -69,6 +71,7 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
 	if view := m.node.Replica().View(); view != nil {
 		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
+		status.Problems = append(status.Problems, tableProblems(view.Jobs())...)
 	}
 	if m.node.Budget().Cramped() {
 		(*problems)(&status.Problems).add(memoryShort, "The catalog leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)

@@ -149,6 +149,7 @@ type JobsCommand struct {
 	//	*JobsCommand_End
 	//	*JobsCommand_Halt_
 	//	*JobsCommand_Ends_
+	//	*JobsCommand_Note_
 	Change        isJobsCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,6 +246,15 @@ func (x *JobsCommand) GetEnds() *JobsCommand_Ends {
 	return nil
 }
 
+func (x *JobsCommand) GetNote() *JobsCommand_Note {
+	if x != nil {
+		if x, ok := x.Change.(*JobsCommand_Note_); ok {
+			return x.Note
+		}
+	}
+	return nil
+}
+
 type isJobsCommand_Change interface {
 	isJobsCommand_Change()
 }
@@ -274,6 +284,10 @@ type JobsCommand_Ends_ struct {
 	Ends *JobsCommand_Ends `protobuf:"bytes,6,opt,name=ends,proto3,oneof"`
 }
 
+type JobsCommand_Note_ struct {
+	Note *JobsCommand_Note `protobuf:"bytes,70,opt,name=note,proto3,oneof"`
+}
+
 func (*JobsCommand_Order) isJobsCommand_Change() {}
 
 func (*JobsCommand_Intent) isJobsCommand_Change() {}
@@ -285,6 +299,8 @@ func (*JobsCommand_End) isJobsCommand_Change() {}
 func (*JobsCommand_Halt_) isJobsCommand_Change() {}
 
 func (*JobsCommand_Ends_) isJobsCommand_Change() {}
+
+func (*JobsCommand_Note_) isJobsCommand_Change() {}
 
 // Order is what an operator asks for.
 type Order struct {
@@ -316,6 +332,7 @@ type Order struct {
 	//	*Order_TookBack
 	//	*Order_Transferred
 	//	*Order_Removes
+	//	*Order_TrustCompactors
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -573,6 +590,15 @@ func (x *Order) GetRemoves() string {
 	return ""
 }
 
+func (x *Order) GetTrustCompactors() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Order_TrustCompactors); ok {
+			return x.TrustCompactors
+		}
+	}
+	return false
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -694,6 +720,11 @@ type Order_Removes struct {
 	Removes string `protobuf:"bytes,61,opt,name=removes,proto3,oneof"`
 }
 
+type Order_TrustCompactors struct {
+	// Whether merges of the table may land that no writer can check.
+	TrustCompactors bool `protobuf:"varint,90,opt,name=trust_compactors,json=trustCompactors,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -735,6 +766,8 @@ func (*Order_TookBack) isOrder_Action() {}
 func (*Order_Transferred) isOrder_Action() {}
 
 func (*Order_Removes) isOrder_Action() {}
+
+func (*Order_TrustCompactors) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2336,7 +2369,9 @@ type JobsState struct {
 	// Unless it is zero, any table may have lost rows up to this time, below level 4, of which no trace is left.
 	UntracedUntil int64 `protobuf:"varint,56,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
 	// Unless it is zero, a rollup's windows before this time may stem from below level 3.
-	RoundedUntil  int64 `protobuf:"varint,61,opt,name=rounded_until,json=roundedUntil,proto3" json:"rounded_until,omitempty"`
+	RoundedUntil int64 `protobuf:"varint,61,opt,name=rounded_until,json=roundedUntil,proto3" json:"rounded_until,omitempty"`
+	// The tables whose latest merge was refused, since no writer could check it.
+	Unmerged      []string `protobuf:"bytes,90,rep,name=unmerged,proto3" json:"unmerged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2504,6 +2539,13 @@ func (x *JobsState) GetRoundedUntil() int64 {
 	return 0
 }
 
+func (x *JobsState) GetUnmerged() []string {
+	if x != nil {
+		return x.Unmerged
+	}
+	return nil
+}
+
 type TableChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []*TableRecord         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -2569,10 +2611,12 @@ type TableRecord struct {
 	// The time before any that a client has changed since the restore, if windows of its rollups can be taken back.
 	Untouched []*Stretch `protobuf:"bytes,56,rep,name=untouched,proto3" json:"untouched,omitempty"`
 	// Retention waits where the table is unchecked.
-	AwaitsTakeBack bool           `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
-	Reserved       []*Reservation `protobuf:"bytes,58,rep,name=reserved,proto3" json:"reserved,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	AwaitsTakeBack   bool           `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
+	Reserved         []*Reservation `protobuf:"bytes,58,rep,name=reserved,proto3" json:"reserved,omitempty"`
+	TrustsCompactors bool           `protobuf:"varint,90,opt,name=trusts_compactors,json=trustsCompactors,proto3" json:"trusts_compactors,omitempty"`
+	Foreign          bool           `protobuf:"varint,91,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -2708,6 +2752,20 @@ func (x *TableRecord) GetReserved() []*Reservation {
 		return x.Reserved
 	}
 	return nil
+}
+
+func (x *TableRecord) GetTrustsCompactors() bool {
+	if x != nil {
+		return x.TrustsCompactors
+	}
+	return false
+}
+
+func (x *TableRecord) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 // StandingDelete takes its series from some windows of a rollup whenever they land.
@@ -3169,6 +3227,61 @@ func (x *TableState) GetUncounted() uint64 {
 	return 0
 }
 
+// Note is what a writer has found out about tables with its executor, which the state cannot ask.
+type JobsCommand_Note struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ingest right begins these with files that the executor does not own.
+	Foreign []string `protobuf:"bytes,1,rep,name=foreign,proto3" json:"foreign,omitempty"`
+	// A merge in this table was refused, since no writer could check it.
+	Unchecked     string `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsCommand_Note) Reset() {
+	*x = JobsCommand_Note{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsCommand_Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsCommand_Note) ProtoMessage() {}
+
+func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsCommand_Note.ProtoReflect.Descriptor instead.
+func (*JobsCommand_Note) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *JobsCommand_Note) GetForeign() []string {
+	if x != nil {
+		return x.Foreign
+	}
+	return nil
+}
+
+func (x *JobsCommand_Note) GetUnchecked() string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return ""
+}
+
 // Ends closes many of the leader's jobs. One that is refused stays open, and spoils no other.
 type JobsCommand_Ends struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3179,7 +3292,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3304,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3317,7 @@ func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Ends.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Ends) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *JobsCommand_Ends) GetEnds() []*JobEnd {
@@ -3225,7 +3338,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3350,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3363,7 @@ func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Halt.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Halt) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *JobsCommand_Halt) GetTerm() uint64 {
@@ -3277,7 +3390,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3402,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3448,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3460,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3528,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3540,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3582,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3594,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3635,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3647,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3700,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3712,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3795,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3807,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3847,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3859,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,20 +3893,24 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xa9\x03\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xa1\x04\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.keelson.log.v1.JobH\x00R\x05claim\x12*\n" +
 	"\x03end\x18\x04 \x01(\v2\x16.keelson.log.v1.JobEndH\x00R\x03end\x126\n" +
 	"\x04halt\x18\x05 \x01(\v2 .keelson.log.v1.JobsCommand.HaltH\x00R\x04halt\x126\n" +
-	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x1a2\n" +
+	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x126\n" +
+	"\x04note\x18F \x01(\v2 .keelson.log.v1.JobsCommand.NoteH\x00R\x04note\x1a>\n" +
+	"\x04Note\x12\x18\n" +
+	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x1c\n" +
+	"\tunchecked\x18\x02 \x01(\tR\tunchecked\x1a2\n" +
 	"\x04Ends\x12*\n" +
 	"\x04ends\x18\x01 \x03(\v2\x16.keelson.log.v1.JobEndR\x04ends\x1a2\n" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xa3\b\n" +
+	"\x06change\"\xd0\b\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3822,7 +3939,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"leftBehind\x12\x1d\n" +
 	"\ttook_back\x187 \x01(\bH\x00R\btookBack\x12\"\n" +
 	"\vtransferred\x18< \x01(\x04H\x00R\vtransferred\x12\x1a\n" +
-	"\aremoves\x18= \x01(\tH\x00R\aremoves\x12\x12\n" +
+	"\aremoves\x18= \x01(\tH\x00R\aremoves\x12+\n" +
+	"\x10trust_compactors\x18Z \x01(\bH\x00R\x0ftrustCompactors\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -4026,7 +4144,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x8a\a\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xa6\a\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -4047,14 +4165,15 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12:\n" +
 	"\bstanding\x18A \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12%\n" +
 	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x12#\n" +
-	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x1a/\n" +
+	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x12\x1a\n" +
+	"\bunmerged\x18Z \x03(\tR\bunmerged\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xfa\x04\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc1\x05\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -4071,7 +4190,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tunchecked\x187 \x03(\v2\x17.keelson.log.v1.StretchR\tunchecked\x125\n" +
 	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\x12(\n" +
 	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\x127\n" +
-	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\"\x85\x01\n" +
+	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\x12+\n" +
+	"\x11trusts_compactors\x18Z \x01(\bR\x10trustsCompactors\x12\x18\n" +
+	"\aforeign\x18[ \x01(\bR\aforeign\"\x85\x01\n" +
 	"\x0eStandingDelete\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x16\n" +
@@ -4136,7 +4257,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -4164,107 +4285,109 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*RollupRecord)(nil),      // 23: keelson.log.v1.RollupRecord
 	(*Stretch)(nil),           // 24: keelson.log.v1.Stretch
 	(*TableState)(nil),        // 25: keelson.log.v1.TableState
-	(*JobsCommand_Ends)(nil),  // 26: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),  // 27: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),     // 28: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),      // 29: keelson.log.v1.Erasure.Part
-	(*JobResult_Removal)(nil), // 30: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 31: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 32: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 33: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 34: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 35: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 36: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 37: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 38: keelson.log.v1.Priority
-	(*Collection)(nil),        // 39: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 40: keelson.log.v1.Requeued
+	(*JobsCommand_Note)(nil),  // 26: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),  // 27: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),  // 28: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),     // 29: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),      // 30: keelson.log.v1.Erasure.Part
+	(*JobResult_Removal)(nil), // 31: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 32: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 33: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 34: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),        // 35: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 36: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 37: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 38: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 39: keelson.log.v1.Priority
+	(*Collection)(nil),        // 40: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 41: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	9,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	10, // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	11, // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	27, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	26, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	6,  // 6: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
-	0,  // 7: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
-	0,  // 8: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
-	0,  // 9: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	7,  // 10: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	36, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	37, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
-	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	32, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	38, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
-	4,  // 16: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
-	4,  // 17: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	0,  // 18: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	28, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,  // 20: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	5,  // 21: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	7,  // 22: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	29, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10, // 24: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 25: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	39, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	5,  // 27: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	12, // 28: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	32, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	32, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	33, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	13, // 32: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	32, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	30, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	31, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	10, // 36: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 37: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	5,  // 38: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	34, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	25, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 41: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 42: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 43: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 44: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	35, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 46: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	36, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	40, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 49: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	21, // 50: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	20, // 51: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 52: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 53: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	24, // 54: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	23, // 55: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	24, // 56: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	24, // 57: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	24, // 58: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	22, // 59: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	7,  // 60: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	24, // 61: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	6,  // 62: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	24, // 63: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	24, // 64: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	24, // 65: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	24, // 66: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	24, // 67: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	24, // 68: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	24, // 69: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 70: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 71: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 72: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 73: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	24, // 74: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	24, // 75: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	24, // 76: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 77: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 78: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	28, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	27, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	26, // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	6,  // 7: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
+	0,  // 8: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
+	0,  // 9: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
+	0,  // 10: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
+	7,  // 11: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	37, // 12: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	38, // 13: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	4,  // 14: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
+	33, // 15: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	39, // 16: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	4,  // 17: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
+	4,  // 18: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
+	0,  // 19: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	29, // 20: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,  // 21: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	5,  // 22: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	7,  // 23: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	30, // 24: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10, // 25: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 26: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	40, // 27: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	5,  // 28: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	12, // 29: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	33, // 30: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	33, // 31: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	34, // 32: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	13, // 33: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	33, // 34: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	31, // 35: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	32, // 36: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	10, // 37: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 38: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 39: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	35, // 40: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	25, // 41: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 42: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 43: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 44: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 45: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	36, // 46: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 47: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	37, // 48: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	41, // 49: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 50: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	21, // 51: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	20, // 52: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 53: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 54: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	24, // 55: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	23, // 56: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	24, // 57: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	24, // 58: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	24, // 59: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	22, // 60: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	7,  // 61: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	24, // 62: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	6,  // 63: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	24, // 64: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	24, // 65: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	24, // 66: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	24, // 67: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	24, // 68: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	24, // 69: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	24, // 70: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 71: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 72: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 73: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 74: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	24, // 75: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	24, // 76: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	24, // 77: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 78: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 79: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -4281,6 +4404,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*JobsCommand_End)(nil),
 		(*JobsCommand_Halt_)(nil),
 		(*JobsCommand_Ends_)(nil),
+		(*JobsCommand_Note_)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[1].OneofWrappers = []any{
 		(*Order_Set)(nil),
@@ -4304,6 +4428,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_TookBack)(nil),
 		(*Order_Transferred)(nil),
 		(*Order_Removes)(nil),
+		(*Order_TrustCompactors)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
@@ -4315,7 +4440,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

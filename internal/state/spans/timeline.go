@@ -203,8 +203,7 @@ func (t *Timeline) Blend(change Stretch) {
 	}
 }
 
-// JoinNeighbours widens a span until marking it adds no stretch. The clean windows that it takes
-// in are rolled up once more, which costs time and nothing else.
+// JoinNeighbours widens a span until marking it adds no stretch. It takes in whatever lies between them.
 func (t *Timeline) JoinNeighbours(span model.Span) model.Span {
 	for _, end := range []int64{span.Min, span.Max} {
 		neighbour, found := t.Last(end)

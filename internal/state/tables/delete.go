@@ -321,7 +321,7 @@ func (s *State) owe(r *Tier, change spans.Stretch, env jobs.Env) {
 	for _, part := range held {
 		if part != spans.Nowhere && part.Overlaps(span) {
 			change.Span = spans.Clip(part, span)
-			s.mark(r, change)
+			s.mark(r, change, env)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (s *State) admit(add, _ []model.File, env jobs.Env) error {
 			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil && !env.TakenBack {
 				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 			}
+			if err := s.checkWaiting(&files[i], env.Catalog); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -119,6 +122,7 @@ func (v *View) TakeBackDoor(table string, files jobs.Lister) model.Door {
 func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.Policy {
 	t := v.Table(table)
 	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
+	policy.Full = v.checkOriginRoom(table) != nil
 	for r := range v.RollupsOf(table) {
 		if r.Cleared {
 			continue
@@ -181,14 +185,6 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		s.tidy(name, env)
 	}
 	s.lose(lost, env)
-}
-
-func (s *State) markAbove(f *model.File, env jobs.Env) {
-	change := changeAt(f.Span, env)
-	change.Striping = f.Striping
-	for r := range s.RollupsOf(f.Table) {
-		s.mark(r, change)
-	}
 }
 
 // thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared

@@ -126,6 +126,6 @@ func (s *State) repair(r *Tier, damagedBelow spans.Timeline, lost map[string]spa
 		if !r.Cleared {
 			change.Owed = env.At.Index
 		}
-		s.mark(r, change)
+		s.mark(r, change, env)
 	}
 }

@@ -136,6 +136,8 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 		return planLoss(order.Table, action.Lost, files)
 	case *logpb.Order_Drop:
 		return v.planDrop(order.Table, action.Drop)
+	case *logpb.Order_TrustCompactors:
+		return v.planTrust(order.Table, action.TrustCompactors)
 	case *logpb.Order_StripeTag:
 		if v.Table(order.Table).StripeTag == action.StripeTag {
 			return plan{}, nil

@@ -9,25 +9,47 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// CheckOrigins refuses a change that names another origin for a table than the one that it has.
-func (v *View) CheckOrigins(origins map[string]string, at level.Level) error {
-	for _, table := range inOrder(origins) {
+// CheckOrigins refuses a change that names another origin for a table than the one that it has, or one for
+// which there is no room.
+func (v *View) CheckOrigins(origins map[string]string) error {
+	tables := inOrder(origins)
+	for _, table := range tables {
 		first, named := v.Table(table).Origin, origins[table]
-		if first != "" && first != named && (at < level.Four || !narrows(named, first) && !narrows(first, named)) {
+		if first != "" && first != named && (v.level < level.Four || !narrows(named, first) && !narrows(first, named)) {
 			return model.Refuse(model.Precondition, "table %q takes rows from %s, and not from %s", table, first, named)
 		}
+	}
+	return v.checkOriginRoom(tables...)
+}
+
+// checkOriginRoom gives the reason Precondition, since waiting would not help.
+func (v *View) checkOriginRoom(tables ...string) error {
+	if v.level < level.Five {
+		return nil
+	}
+	if err := v.checkIngestRoom(tables...); err != nil {
+		return model.Refuse(model.Precondition, "%v", err)
 	}
 	return nil
 }
 
-// RecordOrigins notes those of a change that has been applied. The limit on tables does not apply,
-// as it does not to the catalog's: reaching it must not stop ingest.
-func (s *State) RecordOrigins(origins map[string]string) {
+// RecordOrigins notes those of a change that has been applied. They stand where its rows do, at its AsOf, so a drop
+// that has overtaken the change takes both.
+func (s *State) RecordOrigins(origins map[string]string, asOf uint64) {
 	for _, table := range inOrder(origins) {
-		if first := s.Table(table).Origin; first != origins[table] && !narrows(first, origins[table]) {
-			s.edit(strings.Clone(table)).Origin = strings.Clone(origins[table]) // they are slices of the whole change
+		t := s.Table(table)
+		if t.Origin == origins[table] || narrows(t.Origin, origins[table]) || s.level >= level.Five && asOf != 0 && t.emptiedAfter(asOf) {
+			continue
 		}
+		s.edit(strings.Clone(table)).Origin = strings.Clone(origins[table]) // they are slices of the whole change
 	}
+}
+
+// emptiedAfter reports whether a pending delete takes every row that is as old as an index, as a drop does.
+func (t *Table) emptiedAfter(index uint64) bool {
+	return slices.ContainsFunc(t.deletesAfter(index), func(d PendingDelete) bool {
+		return d.Span == model.AllTime() && len(d.Tags) == 0 && d.Shard == nil && d.Striping.All()
+	})
 }
 
 func narrows(origin, wider string) bool { return strings.HasPrefix(origin, wider+"&") }

@@ -331,7 +331,7 @@ func (m *mending) thawEmpty(r *Tier) {
 	for span := range empty.Spans(model.AllTime()) {
 		for _, thawed := range r.frozen.Cut(span) {
 			if waiting := m.shown(files, r.Source, thawed.Span); waiting != spans.Nowhere {
-				m.mark(r, changeAt(waiting, m.env))
+				m.mark(r, changeAt(waiting, m.env), m.env)
 			}
 		}
 	}
@@ -355,12 +355,12 @@ func (m *mending) remakeTaken(r *Tier) {
 	t := m.Table(r.Into)
 	for expired := range t.expired.Spans(model.AllTime()) {
 		for _, waiting := range slices.Collect(r.dirty.Spans(expired)) {
-			m.mark(r, changeAt(waiting, m.env))
+			m.mark(r, changeAt(waiting, m.env), m.env)
 		}
 		for file := range t.visible(m.env.Catalog, r.Into, expired) {
 			span := r.align(spans.Clip(file.Span, expired))
 			r.taken.Cut(span)
-			m.mark(r, changeAt(span, m.env))
+			m.mark(r, changeAt(span, m.env), m.env)
 		}
 	}
 }

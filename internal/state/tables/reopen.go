@@ -106,7 +106,8 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		s.unlink(table, env)
 		s.jobs.ForgetPolicy(jobs.Retention, table, "")
 		t := s.edit(table)
-		t.Retention, t.StripeTag, t.Origin = nil, "", ""
+		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.Foreign = nil, "", "", false, false
+		s.forgetUnmerged(table)
 		t.dropped = !s.trusting
 		t.forgetDrop()
 	}}, v.checkRoomToErase(reaches)

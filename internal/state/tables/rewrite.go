@@ -30,9 +30,10 @@ func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env jobs
 		return err
 	}
 	s.countRemoved(job.Table, result, nil, remove)
+	s.forgetUnmerged(job.Table)
 	// A table that was given no stripe tag takes that of its first merge into stripes. A tag changes no
 	// answer, so that is no more than a compactor's work.
-	if len(add) > 0 && add[0].Striping.Tag != "" && s.Table(job.Table).StripeTag == "" && s.checkRoom(job.Table) == nil {
+	if len(add) > 0 && add[0].Striping.Tag != "" && s.Table(job.Table).StripeTag == "" && s.checkIngestRoom(job.Table) == nil {
 		s.edit(job.Table).StripeTag = strings.Clone(add[0].Striping.Tag)
 	}
 	return nil

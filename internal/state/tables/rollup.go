@@ -172,19 +172,11 @@ func (s *State) deliver(r *Tier, made spans.Stretch, striping model.Striping, en
 		if owed && s.trusting {
 			change.Owed = env.At.Index
 		}
-		if s.mark(above, change); owed && !s.trusting {
+		if s.mark(above, change, env); owed && !s.trusting {
 			change.Span = above.align(made.Span)
 			s.owe(above, change, env)
 		}
 	}
-}
-
-// mayHold reports whether a rollup's target has a file within a span, or an open job may yet land one
-// from what it has read.
-func (v *View) mayHold(r *Tier, span model.Span, files jobs.Lister) bool {
-	return hasFiles(files, r.Into, span) || slices.ContainsFunc(v.Open(), func(job *logpb.Job) bool {
-		return job.Into == r.Into && spans.Of(job).Overlaps(span)
-	})
 }
 
 // earlierRollups returns the rollup files that lie within a job's windows and series, and whether other

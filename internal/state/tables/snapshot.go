@@ -40,6 +40,7 @@ func (v *View) Parts() []cow.Chunk {
 	if !v.early {
 		chunks := v.tables.Chunks(encodeTables)
 		stored.TableChunks, stored.Erasures, stored.Mixed = new(uint32(len(chunks))), v.erasures, v.mixed
+		stored.Unmerged = v.unmerged
 		parts = append(parts, chunks...)
 	}
 	parts[0].Data = cow.Marshal(stored)

@@ -26,6 +26,7 @@ func encodeTables(tables iter.Seq[*Table]) []byte {
 func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.Proto(),
+		TrustsCompactors: t.TrustsCompactors, Foreign: t.Foreign,
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
 	}
@@ -52,7 +53,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
 		return errMissingPart
 	}
-	s.erasures, s.mixed = stored.Erasures, stored.Mixed
+	s.erasures, s.mixed, s.unmerged = stored.Erasures, stored.Mixed, stored.Unmerged
 	for _, table := range stored.Tables {
 		if err := (level2{s}).edit(table.Name).load(table); err != nil {
 			return fmt.Errorf("table %q: %w", table.Name, err)
@@ -73,6 +74,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 
 func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
+	t.TrustsCompactors, t.Foreign = stored.TrustsCompactors, stored.Foreign
 	t.hiding.load(stored.Deletes, stored.Expired)
 	t.gone.Load(stored.Gone)
 	t.unchecked.Load(stored.Unchecked)

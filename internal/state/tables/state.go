@@ -20,15 +20,11 @@ const (
 	MaxDeletes = 1024
 	// MaxErasures bounds the deletes that have not finished, in all tables.
 	MaxErasures = 16_384
-	// MaxTables bounds the tables that have a policy, a rollup's rows or a pending delete. It lets 100,000
-	// tables have three rollups each.
-	MaxTables = 400_000
 	// MaxRollups bounds the rollups above one table, at every height.
 	MaxRollups = 32
 
 	// maxPending leaves room beside the users' deletes for the revisions by which rollups land.
-	maxPending   = 2 * MaxDeletes
-	maxStretches = 16_384
+	maxPending = 2 * MaxDeletes
 )
 
 // View is the state at one index. It never changes.
@@ -36,6 +32,8 @@ type View struct {
 	jobs.Board
 	garbage.Bin
 
+	// level is the cluster's. It is stored with the roster.
+	level  level.Level
 	tables cow.Directory[Table]
 	// early is set below level 3. The tables are then a mirror of old.
 	early bool
@@ -54,6 +52,8 @@ type View struct {
 	// erasures holds the users' deletes that have not finished.
 	erasures []*logpb.Erasure
 	mixed    []string
+	// unmerged is as in Unmerged.
+	unmerged []string
 	standing []*logpb.StandingDelete
 }
 
@@ -69,10 +69,13 @@ type State struct {
 
 // New returns the state of a new cluster.
 func New(at level.Level) *State {
-	s := &State{View: View{early: at < level.Three, trusting: at < level.Four}}
+	s := &State{View: View{level: at, early: at < level.Three, trusting: at < level.Four}}
 	s.jobs, s.garbage = jobs.State{Board: &s.Board}, garbage.New(&s.Bin, &s.Board)
 	return s
 }
+
+// SetLevel tells a state that has been loaded or raised the cluster's level.
+func (s *State) SetLevel(at level.Level) { s.level = at }
 
 // Garbage returns what changes the garbage, for the steps that concern no table.
 func (s *State) Garbage() *garbage.State { return &s.garbage }
@@ -127,6 +130,8 @@ func (s *State) Apply(command *logpb.JobsCommand, env jobs.Env) error {
 			_ = s.end(end, env) // the leader sees that the job is still open
 		}
 		return nil
+	case *logpb.JobsCommand_Note_:
+		return s.takeNote(change.Note)
 	case *logpb.JobsCommand_Halt_:
 		return s.jobs.SetHalt(change.Halt, env)
 	}

@@ -26,6 +26,10 @@ type Table struct {
 	StripeTag string
 	// Origin names where the table's points come from, so that those of another are not mixed in.
 	Origin string
+	// TrustsCompactors lets a merge land that no writer can check.
+	TrustsCompactors bool
+	// Foreign is set once the ingest right has begun the table with a file that the writers cannot read.
+	Foreign bool
 	hiding
 	// gone holds the times at which a raw table has lost rows, other than by a delete. If dropped is set it has lost
 	// none since its drop, and they matter only to the rollups that have outlived that.
@@ -99,15 +103,6 @@ func (s *State) touch(name string) {
 	}
 }
 
-// checkRoom refuses to know of more tables than the limit.
-func (v *View) checkRoom(names ...string) error {
-	unknown := slices.DeleteFunc(names, func(name string) bool { return v.Table(name) != blank })
-	if len(unknown) > 0 && v.TableCount()+len(unknown) > MaxTables {
-		return model.Refuse(model.Overloaded, "%d tables have policies or pending deletes, and the limit is %d: drop some", v.TableCount(), MaxTables)
-	}
-	return nil
-}
-
 // tidy forgets what no longer bears on any row: a cleared rollup that has none, and then a table about
 // which there is nothing to remember.
 func (s *State) tidy(name string, env jobs.Env) {
@@ -116,7 +111,8 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
 		return
 	}
-	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors && !t.Foreign &&
+		t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
 	if t.Rollup == nil && !unused {
 		return
 	}

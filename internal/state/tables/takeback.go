@@ -191,6 +191,6 @@ func (s *State) replaceWindows(r *Tier, files []model.File, env jobs.Env) {
 	s.freeze(r, span, env)
 	s.gotRows(r, span, false)
 	for above := range s.RollupsOf(r.Into) {
-		s.mark(above, changeAt(span, env))
+		s.mark(above, changeAt(span, env), env)
 	}
 }

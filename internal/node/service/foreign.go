@@ -1,0 +1,54 @@
+package service
+
+import (
+	"context"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The ingest right may begin a table with files that the database cannot read. Rows that the database took beside
+// those could be neither queried nor rolled up. So a table belongs to whichever of the two comes first, as it does
+// to its first origin. An administrator, who can take a file back, may still mix them.
+
+// noteForeign records that the ingest right is about to begin some tables. The change has not been proposed yet,
+// so every error is a refusal.
+func (s *Service) noteForeign(ctx context.Context, view *state.View, tables []string) error {
+	if len(tables) == 0 || view.Level() < level.Five {
+		return nil
+	}
+	note := &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Foreign: tables}}}
+	command, err := state.EncodeJobs(model.NewIDAt(s.Now()), note)
+	if err == nil {
+		_, err = s.consensus.Propose(ctx, command)
+	}
+	if err != nil && model.ReasonOf(err) == "" {
+		return model.Refuse(model.NoMajority, "the change's new tables could not be recorded: %v", err)
+	}
+	return err
+}
+
+// holdsForeign reports whether a table that the ingest right began still has such files.
+func (s *Service) holdsForeign(view *state.View, table string) bool {
+	if s.executor == nil || !view.Jobs().Table(table).Foreign {
+		return false
+	}
+	first, found := firstFile(view, table)
+	return found && !s.executor.Owns(first)
+}
+
+func firstFile(view *state.View, table string) (_ model.File, found bool) {
+	for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		return file, true
+	}
+	return model.File{}, false
+}
+
+// foreignDoor is closed at all times, for the table that it names.
+type foreignDoor string
+
+func (table foreignDoor) Closed(span model.Span) (model.Span, error) {
+	return span, model.Refuse(model.Precondition, "table %q holds another program's files, beside which no row could be queried: use another name, or drop the table", string(table))
+}

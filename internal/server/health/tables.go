@@ -1,0 +1,18 @@
+package health
+
+import "github.com/tidewell-grid/keelson/internal/state/tables"
+
+// tableNotice is the count of tables from which the limit on new ones is announced.
+const tableNotice = tables.MaxIngestTables * 9 / 10
+
+func tableProblems(work *tables.View) (found problems) {
+	for _, table := range work.Unmerged()[:min(len(work.Unmerged()), maxNamed)] {
+		found.add(mergesRefused, "Table %q is not merged, because no writer can read its files and so check a compactor's work. "+
+			"Give the writers that executor, or run `keelson policy trust-compactors` for the table.", table)
+	}
+	if work.TableCount() >= tableNotice {
+		found.add(manyTables, "%d tables have an origin, a policy or a pending delete. From %d on, a write that names a bucket for a new table is refused. "+
+			"Look for a client that puts ids into its measurements' names, and drop those tables.", work.TableCount(), tables.MaxIngestTables)
+	}
+	return found
+}
