@@ -13,6 +13,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+type windOnly struct{ counting }
+
+func (windOnly) Owns(file model.File) bool { return file.Table == "wind" }
+
 // merging is an executor that merges whatever it is offered.
 type merging struct{ counting }
 
@@ -23,7 +27,7 @@ func (merging) Rewrite(_ context.Context, _ model.Objects, inputs []model.File) 
 }
 
 func TestStatusNamesATableWhoseMergesNoWriterCanCheckUntilItsCompactorsAreTrusted(t *testing.T) {
-	m := startMaintained(t, nil, nil, nil)
+	m := startMaintained(t, windOnly{}, windOnly{}, windOnly{})
 	config := loneWriter()
 	config.Name, config.Role, config.Bucket, config.ExpectWriters = "c0", model.Compactor, m.bucket, 0
 	compactor, err := keelson.Open(t.Context(), config)

@@ -228,7 +228,8 @@ func TestAForeignFileInANewTableFailsNoQueryOfLaterPoints(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, TLS: true})
 	const line = "wind power=1 1000000000"
 	file := foreignFile("wind", time.Unix(1, 0))
-	_, err := c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(file))
+	ingester := c.tokenClient(model.IngestRight, c.leader())
+	_, err := ingester.Commit(c.ctx(), adding(file))
 	c.check(err)
 	if err := c.postLines(c.ctx(), c.leader(), line); err == nil || !strings.Contains(err.Error(), "another program's files") {
 		t.Fatalf("the write ended with %v", err)
@@ -238,7 +239,7 @@ func TestAForeignFileInANewTableFailsNoQueryOfLaterPoints(t *testing.T) {
 	for range 2 {
 		c.check(c.postLines(c.ctx(), c.leader(), line))
 	}
-	_, err = c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(foreignFile("wind", time.Unix(1, 0))))
+	_, err = ingester.Commit(c.ctx(), adding(foreignFile("wind", time.Unix(1, 0))))
 	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Denied {
 		t.Errorf("another such file got %v", err)
 	}

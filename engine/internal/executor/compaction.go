@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -13,7 +14,6 @@ import (
 // Compaction merges small files within slots of time that widen as they end, and shares their series
 // out over as many files as they can fill. A busy table is split into all of its stripes by its first
 // merge, and each stripe reaches full size in its second. A quiet table stays in one file a slot.
-var slotWidths = []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute, time.Hour, model.MergeDay, model.MergeMonth}
 
 const (
 	// The most that one merge reads. A file with a quarter of the bytes or rows is of full size.
@@ -74,18 +74,12 @@ func (p picker) pick() model.Merge {
 	return model.Merge{}
 }
 
-// widths stops short of the retention. A file leaves the bucket with its newest row, so a wide one would outlive it.
 func (p picker) widths() []time.Duration {
-	for i, width := range slotWidths {
-		share := time.Duration(2)
-		if width > time.Hour {
-			share = 8
-		}
-		if p.plain && width > time.Hour || p.Now.Add(-share*width).UnixNano() < p.cutoff {
-			return slotWidths[:i]
-		}
+	widths := host.SlotWidths(p.Now, p.cutoff)
+	if wide := slices.Index(widths, model.MergeDay); p.plain && wide >= 0 {
+		return widths[:wide]
 	}
-	return slotWidths
+	return widths
 }
 
 // slots groups the files that are no longer than the width by the slot in which they begin.

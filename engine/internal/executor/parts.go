@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -61,7 +62,7 @@ func (p *parts) cuts(times []int64) []int64 {
 		hull = model.Span{Min: min(hull.Min, file.Span.Min), Max: max(hull.Max, file.Span.Max)}
 	}
 	pieces := bytesOf(p.inputs) / uint64(len(p.outputs)) / pieceBytes
-	for _, width := range slotWidths {
+	for _, width := range host.AllSlotWidths {
 		if pieces > 1 && uint64(hull.Max-hull.Min)/uint64(width) < pieces {
 			return points.WindowStarts(times, width, int(pieces)+1)
 		}

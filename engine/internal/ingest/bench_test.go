@@ -49,7 +49,7 @@ func BenchmarkIngest(b *testing.B) {
 		var objects []tableObject
 		enginetest.TimePerPoint(b, flushPosts*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
 			tables, _ := standing(txn.Draft{}, parsedAll(b, n, texts))
-			objects, err = encode(b.Context(), tables, 1, nil, filesPerFlush, n.Policy)
+			objects, err = encode(b.Context(), tables, 1, nil, filesPerFlush, n)
 			return err
 		})
 		b.ReportMetric(float64(len(objects[0].Body))/flushPosts/turbines.PointsPerPost, "stored-B/point")

@@ -61,13 +61,14 @@ func TestAWideFlushHasFewerFilesAndEndsAtItsDeadline(t *testing.T) {
 			t.Errorf("%d tables of %d fields get %d files each, not %d", c.tables, len(c.piles[0].Columns), got, c.files)
 		}
 	}
-	if cuts := cutsFor([]int64{-1 << 62, -1, 0, 1 << 62}, model.Policy{}, 1); len(cuts) > 0 {
+	one := layout{files: 1}
+	if cuts := one.cuts(one.occupiedBy([]int64{-1 << 62, -1, 0, 1 << 62}), 4); len(cuts) > 0 {
 		t.Errorf("one file is cut at %v", cuts)
 	}
 	late, end := context.WithCancel(t.Context())
 	end()
 	point := &points.Pile{Vectors: points.Vectors{Times: []int64{1}}}
-	if _, err := encode(late, map[string][]*points.Pile{"m": {point}}, 1, nil, 1, newFakeNode().Policy); !errors.Is(err, context.Canceled) {
+	if _, err := encode(late, map[string][]*points.Pile{"m": {point}}, 1, nil, 1, newFakeNode()); !errors.Is(err, context.Canceled) {
 		t.Errorf("past its deadline: %v", err)
 	}
 }

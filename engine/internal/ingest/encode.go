@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -29,34 +30,50 @@ func filesPerTable(tables map[string][]*points.Pile, files int) int {
 
 type tableObject struct {
 	table, stripeTag string
+	gaps             []model.Span
 	model.Output
 }
 
+// errTooSparse is also the reason to save several writes apart.
+var errTooSparse = sparseError{}
+
+type sparseError struct{}
+
+func (sparseError) Error() string {
+	return fmt.Sprintf("the points leave over %d gaps between the windows of their rollups: split the body into several requests", model.MaxChangeGaps)
+}
+
+func (sparseError) Unwrap() error { return txn.ErrNotTogether }
+
 // encode returns files that share no point, as files that will have one log index must. Their rows
 // carry the version, unless it is zero.
-func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
-	limit := filesPerTable(tables, files)
+func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, catalog host.Catalog) (objects []tableObject, err error) {
+	l, gaps := layout{now: catalog.Now(), files: filesPerTable(tables, files), namesGaps: catalog.Level() >= host.GapLevel}, 0
 	for table, piles := range tables {
-		policy := policyOf(table)
 		var flush parquetfile.Flush
 		if version != 0 {
 			flush = parquetfile.Flush{Index: version, Origin: origins[table]}
 		}
-		outputs, err := encodeTable(ctx, table, piles, flush, policy, limit)
+		l.policy = catalog.Policy(table)
+		ofTable, err := encodeTable(ctx, table, piles, flush, l)
 		if err != nil {
 			return nil, fmt.Errorf("table %q: %w", table, err)
 		}
-		for _, output := range outputs {
-			objects = append(objects, tableObject{table, policy.StripeTag, output})
+		for _, object := range ofTable {
+			gaps += len(object.gaps)
+		}
+		if objects = append(objects, ofTable...); gaps > model.MaxChangeGaps {
+			return nil, errTooSparse
 		}
 	}
 	return objects, nil
 }
 
 // encodeTable holds several writes together to the limits that the parser has held each one to.
-func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush parquetfile.Flush, policy model.Policy, limit int) (outputs []model.Output, err error) {
+func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush parquetfile.Flush, l layout) (objects []tableObject, err error) {
 	all := points.Join(piles)
-	sorted := all.Sort(points.Order{Within: model.AllTime(), Cuts: cutsFor(all.Times, policy, limit), StripeTag: policy.StripeTag})
+	windows := l.occupiedBy(all.Times)
+	sorted := all.Sort(points.Order{Within: model.AllTime(), Cuts: l.cuts(windows, len(all.Times)), StripeTag: l.policy.StripeTag})
 	for part := range sorted.Stretches(func(model.Stripes) int { return 0 }) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -71,7 +88,7 @@ func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush 
 			return nil, err
 		}
 		output.Stripes = part.Stripes
-		outputs = append(outputs, output)
+		objects = append(objects, tableObject{table, l.policy.StripeTag, l.gaps(windows, output.Span), output})
 	}
-	return outputs, nil
+	return objects, nil
 }

@@ -73,7 +73,7 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 
 func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
 	objects, err := cores.Do(ctx, f.catalog.Resources().Cores(model.FlushWork), func() ([]tableObject, error) {
-		return encode(ctx, tables, version, origins, f.rounds.files(), f.catalog.Policy)
+		return encode(ctx, tables, version, origins, f.rounds.files(), f.catalog)
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("nothing was written: %w", err)
@@ -127,7 +127,7 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (attempts []mo
 	for attempt := 1; ; attempt++ {
 		id := model.NewIDAt(f.catalog.Now())
 		file := object.File(id, host.ObjectKey(f.catalog, object.table, id), object.table)
-		file.Striping = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}
+		file.Striping, file.Gaps = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}, object.gaps
 		attempts = append(attempts, file)
 		began := time.Now()
 		err := f.objects.Upload(ctx, file.Key, object.Body)

@@ -24,11 +24,9 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 	var wrong error
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
-		var text []byte
 		for hour := range files {
-			text = fmt.Appendf(text, "m f=1 %d\n", time.Duration(hour)*time.Hour)
+			n.MustLoad(t, fmt.Sprintf("m f=1 %d", time.Duration(hour)*time.Hour))
 		}
-		n.MustWrite(t, string(text))
 		slots := make(chan struct{}, fewReads)
 		slow := enginetest.ObjectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 			slots <- struct{}{}

@@ -65,12 +65,8 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 2 * fewFiles
 		n := newFakeNode()
-		for first := 0; first < files; first += fewFiles {
-			var lines strings.Builder
-			for hour := range fewFiles {
-				fmt.Fprintf(&lines, "wind kw=1 %d\n", time.Duration(first+hour)*time.Hour)
-			}
-			n.MustWrite(t, lines.String())
+		for hour := range files {
+			n.MustLoad(t, fmt.Sprintf("wind kw=1 %d", time.Duration(hour)*time.Hour))
 		}
 		listed := n.FilesOf("wind", model.AllTime())
 		if got := n.Total(t, "wind", "kw"); len(listed) != files || got.Count != files {

@@ -121,7 +121,7 @@ var plants = []plant{
 	}},
 
 	{"a late point makes one stripe of a window that has lost the others", uncounted, []edit{
-		{rules + "tier.go", "change.Striping = model.Striping{} //", "//"},
+		{rules + "dirty.go", "change.Striping = model.Striping{} //", "//"},
 	}},
 	{"a raw table forgets where it has lost rows", uncounted, []edit{
 		{rules + "whole.go", "s.markGone(table, rows)", ""},

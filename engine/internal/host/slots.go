@@ -1,0 +1,25 @@
+package host
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// AllSlotWidths holds the spans of time that files are made for, narrowest first. Each divides the next.
+var AllSlotWidths = []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute, time.Hour, model.MergeDay, model.MergeMonth}
+
+// SlotWidths returns those that stop short of a table's retention. A file leaves the bucket with its newest row,
+// so a wide one would outlive it.
+func SlotWidths(now time.Time, cutoff int64) []time.Duration {
+	for i, width := range AllSlotWidths {
+		share := time.Duration(2)
+		if width > time.Hour {
+			share = 8
+		}
+		if now.Add(-share*width).UnixNano() < cutoff {
+			return AllSlotWidths[:i]
+		}
+	}
+	return AllSlotWidths
+}
