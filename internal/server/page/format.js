@@ -72,5 +72,5 @@ export function span(start = "", end = "") {
   const endless = end.startsWith("2262-04-11");
   if (start.startsWith("1677-09-21")) return endless ? "all time" : `up to ${whole(end)}`;
   if (endless) return `from ${whole(start)}`;
-  return end ? `${whole(start)} +${exactly(between(start, end) + 0.001)}` : whole(start); // The end is the last instant covered.
+  return end ? `${whole(start)} +${exactly(Math.round(between(start, end)) || between(start, end) + 0.001)}` : whole(start); // The end is the last instant covered.
 }
