@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -126,13 +127,13 @@ func (c Config) newBudget() (*budget.Budget, error) {
 }
 
 // member describes the node on a real machine. Its address and network are known only once it listens.
-func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
+func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica.Replica) node.Config {
 	return node.Config{
 		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
-		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(), BucketFaults: store.Faults,
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Place: store.Place(), BucketFaults: store.Faults,
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,7 +35,7 @@ type Node struct {
 	budget    *budget.Budget
 	listener  net.Listener
 	store     *bucket.S3
-	files     *hedge.Files
+	transfers transfer.Store
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service
@@ -61,14 +61,15 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, lines: lines, replica: replica.New(), files: hedge.NewFiles(machine.System())}
+	n := &Node{config: config, lines: lines, replica: replica.New()}
 	if n.budget, err = config.newBudget(); err != nil {
 		return nil, err
 	}
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
-	member := config.member(n.store, n.replica)
+	n.transfers = transfer.New(machine.System(), n.store, bucket.Connections())
+	member := config.member(n.store, n.transfers, n.replica)
 	// Until it listens, clients are turned away at once instead of waiting out the bucket.
 	if member.Probed, err = node.Probe(ctx, member); err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", config.Bucket, err)
@@ -103,7 +104,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.arrivals = &relay.Arrivals{Now: n.service.Now}
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
-		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Traffic: n.store, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), Traffic: traffic{n.store, n.transfers}, Credentials: credentials, Logger: c.Logger,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))
 	return nil
@@ -127,17 +128,17 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite})
+		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: executor, Fenced: n.service.CountFencedWrite})
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)
 	if n.config.Role == model.Writer {
 		group.Go(func() error {
-			discovery.KeepTryingLedger(member, machine.System(), n.store, n.config.Name, n.replica.Roster)
+			discovery.KeepTryingLedger(member, machine.System(), n.transfers.Once(), n.config.Name, n.replica.Roster)
 			return nil
 		})
 		group.Go(func() error {
-			maintenance.KeepTryingUploads(member, machine.System(), n.store, n.replica, executor)
+			maintenance.KeepTryingUploads(member, machine.System(), n.transfers.Once(), n.replica, executor)
 			return nil
 		})
 	}

@@ -3,38 +3,39 @@ package keelson
 import (
 	"context"
 	"errors"
-	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Objects is a database's access to the bucket, with keys relative to its prefix. It can neither
-// overwrite nor delete: only the fenced path removes an object. A request that is slow or lost is sent again
-// beside the first.
+// Objects is a database's access to the bucket, with keys relative to its prefix. It can neither overwrite nor
+// delete: only the fenced path removes an object. Its requests wait in the node's queue, where folders take turns.
+// One that fails or seems lost is sent again, so a caller should not repeat a call at once.
 type Objects struct {
-	store         bucket.Store
-	files         *hedge.Files
-	confirmEpoch  func(context.Context) error
-	suspectBucket func()
+	reads, uploads transfer.Store
+	confirmEpoch   func(context.Context) error
+	suspectBucket  func()
 }
 
 // Objects returns the node's access to the bucket.
 func (n *Node) Objects() Objects {
-	return Objects{n.store, n.files, n.consensus.ConfirmEpoch, n.consensus.SuspectBucket}
+	return Objects{n.transfers.As(transfer.Query), n.transfers.As(transfer.Ingest), n.consensus.ConfirmEpoch, n.consensus.SuspectBucket}
 }
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
-	body, _, err := o.files.Get(bucket.ForDatabase(ctx), o.store, key)
-	return body, o.noted(nameMissing(key, err))
+	body, _, err := o.reads.Get(ctx, key)
+	return body, o.noted(transfer.NameMissing(key, err))
 }
 
 // GetRange reads part of an object, and less if the object ends first. The error wraps
 // model.ErrNoObject if it has gone.
 func (o Objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	body, err := o.files.GetRange(bucket.ForDatabase(ctx), unhedged{o.store}, key, offset, length)
+	body, err := o.reads.Objects().GetRange(ctx, key, offset, length)
 	return body, o.noted(err)
 }
 
@@ -55,24 +56,30 @@ func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if err := o.confirmEpoch(ctx); err != nil {
 		return err
 	}
-	return o.files.Upload(ctx, o.store, key, body)
-}
-
-// UploadsAtOnce returns how many uploads the process's limit on open files allows a node. Further ones wait, so work
-// that needs many of them by a deadline should take turns.
-func UploadsAtOnce() int { return bucket.UploadsAtOnce() }
-
-// unhedged is the bucket for those that send their reads again themselves.
-type unhedged struct{ store bucket.Store }
-
-func (u unhedged) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	body, err := u.store.GetRange(ctx, key, offset, length)
-	return body, nameMissing(key, err)
-}
-
-func nameMissing(key string, err error) error {
-	if errors.Is(err, bucket.ErrNotFound) {
-		return fmt.Errorf("%s: %w", key, model.ErrNoObject)
-	}
+	_, err := o.uploads.Create(ctx, key, body)
 	return err
+}
+
+// UploadWait estimates how long the last of so many further uploads would wait in the node's queue, so that a database
+// can refuse a write which it could not save in time. If throttled is set, the store takes only so many uploads a
+// second, and fewer and larger files would save more.
+func (o Objects) UploadWait(uploads int) (wait time.Duration, throttled bool) {
+	return o.uploads.UploadWait(uploads)
+}
+
+// UploadsAtOnce returns how many uploads the process's limit on open files allows a node, and as many reads. Further
+// ones wait, so work that needs many of them by a deadline should take turns.
+func UploadsAtOnce() int { return transfer.AtOnce(bucket.Connections()) }
+
+// traffic tells the server how the node's requests to the bucket go.
+type traffic struct {
+	store *bucket.S3
+	queue transfer.Store
+}
+
+func (t traffic) Failure() error     { return t.store.Failure() }
+func (t traffic) Throttling() string { return t.queue.Throttling() }
+
+func (t traffic) Collectors() []prometheus.Collector {
+	return append(t.queue.Collectors(), t.store.Collector())
 }

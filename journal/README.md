@@ -59,6 +59,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 
 ## Overload
 
+- [One way to the bucket](transfer.md)
 - [Load follows health](load-follows-health.md)
 - [Tables take turns at a compactor](merge-turns.md)
 

@@ -114,7 +114,7 @@ func TestSlowWorkThatProgressesIsNotBehind(t *testing.T) {
 		})
 	}
 	t.Run("in a queue", func(t *testing.T) { play(t, 0, healthy) })
-	t.Run("after one failure", func(t *testing.T) { play(t, 2, on("range data", once(failWith(errLost)))) })
+	t.Run("after one failure", func(t *testing.T) { play(t, 2, on("range data", once(failWith(bucket.ErrDenied)))) })
 }
 
 // rolling is an executor that does something before each rollup.

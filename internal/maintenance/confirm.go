@@ -92,7 +92,7 @@ func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.
 	err = machine.Each(d.Runtime, m.outputs, func(_ int, file model.File) error {
 		err := CheckSize(quick, noting{d.Bucket, unread}, file)
 		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!foreign || d.owns(file)) {
-			err = confirmer.Confirm(quick, noting{d.Objects, unread}, file)
+			err = confirmer.Confirm(quick, noting{d.Bucket.Objects(), unread}, file)
 		}
 		return err
 	})

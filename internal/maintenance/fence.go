@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 const (
@@ -36,7 +37,7 @@ type fence struct {
 	term     Term
 	nonce    uint64
 	progress *progress
-	// head is hedged. A swap that loses to its own copy is recognised by the read that follows.
+	// head is of the class Control. A swap that loses to its own copy is recognised by the read that follows.
 	head bucket.Store
 	// passed is the index of the latest intent that the head has named.
 	passed atomic.Uint64
@@ -57,7 +58,7 @@ type fence struct {
 
 func newFence(w *Runner, term Term, progress *progress) *fence {
 	return &fence{
-		Deps: w.deps, term: term, progress: progress, head: w.head, peek: w.peeked.Swap(nil),
+		Deps: w.deps, term: term, progress: progress, head: w.deps.Bucket.As(transfer.Control), peek: w.peeked.Swap(nil),
 		nonce: random(w.deps.Runtime), turn: w.deps.Runtime.NewSemaphore(1), patience: minPatience,
 	}
 }

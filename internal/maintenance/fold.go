@@ -67,7 +67,7 @@ func (f *fold) GetRange(ctx context.Context, key string, offset, length int64) (
 	if objects := f.objects.Load(); objects != nil {
 		return (*objects).GetRange(ctx, key, offset, length)
 	}
-	return f.files.GetRange(ctx, f.Objects, key, offset, length)
+	return f.Bucket.Objects().GetRange(ctx, key, offset, length)
 }
 
 func (f *fold) run(ctx context.Context) {

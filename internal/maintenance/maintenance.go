@@ -26,7 +26,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,12 +34,12 @@ import (
 type Deps struct {
 	Node    string
 	Replica Replica
-	Bucket  bucket.Store
+	// Bucket is the node's queue, of any class.
+	Bucket transfer.Store
 	// Probed is set if Bucket has passed bucket.Probe. Otherwise no work is done until it has.
 	Probed bool
-	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
+	// Executor is nil on a node that can read no file.
 	Executor model.Executor
-	Objects  model.Objects
 	// Resources sizes the work, and defaults to a modest budget. Only the executor waits for it, since a simulator
 	// could not see that wait.
 	Resources model.Resources

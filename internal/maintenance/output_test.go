@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 func TestAJobsUploadGetsNoCopyWhileItsBytesLeave(t *testing.T) {
@@ -20,7 +19,7 @@ func TestAJobsUploadGetsNoCopyWhileItsBytesLeave(t *testing.T) {
 				if op == "create" && strings.HasPrefix(key, "data/") {
 					sent.Add(1)
 					for i := 0; i < 200 && machine.Sleep(ctx, 50*time.Millisecond); i++ {
-						bucket.Arrivals(ctx).Add(25_000)
+						movedBy(ctx).Add(25_000)
 					}
 				}
 				return call()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 // peek is a read of the head that began during an election, so that the winner need not start with one. It is
@@ -26,7 +27,7 @@ func (w *Runner) Peek(ctx context.Context) {
 	p := &peek{began: w.deps.Runtime.Now(), done: w.deps.Runtime.NewSignal()}
 	defer p.done.Raise()
 	w.peeked.Store(p)
-	p.head, p.etag, p.err = layout.ReadHead(ctx, w.head)
+	p.head, p.etag, p.err = layout.ReadHead(ctx, w.deps.Bucket.As(transfer.Control))
 }
 
 // result finds nothing in a peek that is nil, has failed, or is of an earlier election.

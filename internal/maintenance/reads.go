@@ -15,7 +15,7 @@ type watchedObjects struct {
 
 func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
-	data, err := o.worker.files.GetRange(ctx, o.worker.Objects, key, offset, length)
+	data, err := o.worker.Bucket.For(o.step.job.GetTable()).Objects().GetRange(ctx, key, offset, length)
 	if err == nil {
 		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
 	}

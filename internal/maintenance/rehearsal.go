@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 // maxTriedSeals bounds the reserved keys that one rehearsal writes to.
@@ -29,7 +28,9 @@ type rehearsal struct {
 	// gated is set once the gate has been passed, and gateWrites once the head has been read.
 	gated      bool
 	gateWrites atomic.Pointer[[]object]
-	throttled  *throttling
+	// repeats counts the requests of its runs that have failed, and throttled is set once the store has turned one away.
+	repeats   atomic.Int64
+	throttled atomic.Bool
 	// width is how many runs the next round has. Offers stand in for those that do not fit in memory: each only
 	// tries the job's keys.
 	width, offers int
@@ -37,36 +38,23 @@ type rehearsal struct {
 
 func (w *Runner) newRehearsal() *rehearsal {
 	deps := w.deps
-	throttled := new(throttling)
-	deps.Bucket, deps.Fenced = harmless{deps.Bucket, throttled}, nil
-	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, throttled: throttled, width: narrow}
-	r.rehearses, r.callLimit, r.Objects = true, trialLimit, countedReads{r.Objects, r.repeats, throttled}
+	deps.Fenced = nil
+	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, width: narrow}
+	r.rehearses, r.callLimit, r.Bucket = true, trialLimit, r.counting(&r.repeats)
 	return r
 }
 
-// throttling is set once the store has turned a call away.
-type throttling struct{ atomic.Bool }
-
-func (t *throttling) note(err error) error {
-	if errors.Is(err, bucket.ErrThrottled) {
-		t.Store(true)
-	}
-	return err
-}
-
-// countedReads counts the reads that fail. They are sent again, so a throttled run would otherwise look spotless.
-type countedReads struct {
-	model.Objects
-	failed    *atomic.Int64
-	throttled *throttling
-}
-
-func (c countedReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	data, err := c.Objects.GetRange(bucket.ForTrial(ctx), key, offset, length)
-	if err != nil && ctx.Err() == nil {
-		c.failed.Add(1)
-	}
-	return data, c.throttled.note(err)
+// counting returns a bucket that counts the requests which fail. They are sent again, so a throttled run would
+// otherwise look spotless. A denial is not, and fails its run.
+func (r *rehearsal) counting(failed *atomic.Int64) transfer.Store {
+	return r.Bucket.As(transfer.Trial).Watch(func(err error) {
+		if errors.Is(err, bucket.ErrThrottled) {
+			r.throttled.Store(true)
+		}
+		if err != nil && !bucket.IsRefusal(err) {
+			failed.Add(1)
+		}
+	})
 }
 
 // A round's runs go side by side, so that a slow bucket costs its time once. The first round is narrow. If all
@@ -105,7 +93,8 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	var gate error
 	runs, offers := make([]error, r.width), make([]error, r.offers)
 	offerer := r.worker
-	offerer.repeats = new(atomic.Int64)
+	var offerRepeats atomic.Int64
+	offerer.Bucket = r.counting(&offerRepeats)
 	tasks := r.Runtime.NewGroup()
 	start := func(result *error, do func() error) {
 		tasks.Go(func() {
@@ -127,7 +116,7 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	r.gated = job == nil || gate == nil
 	got = tallyOf(runs, int(r.repeats.Swap(0)), gate)
 	// An offer skips most of the job, so it must not speak for a writer whose runs fail at the rest.
-	if offered := tallyOf(offers, int(offerer.repeats.Load()), nil); got.succeeded == got.runs || got.denied > 0 && offered.denied > 0 {
+	if offered := tallyOf(offers, int(offerRepeats.Load()), nil); got.succeeded == got.runs || got.denied > 0 && offered.denied > 0 {
 		offered.failed = min(offered.failed, offered.runs)
 		got = got.plus(offered)
 	}
@@ -226,48 +215,4 @@ func emptyObjects(job *logpb.Job) (objects []object) {
 		objects = append(objects, object{key: key})
 	}
 	return objects
-}
-
-// maxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
-const maxOffered = 1 << 20
-
-// harmless is a bucket whose writes and deletes are sent, and change nothing. The store answers them
-// as it would the real ones, if this node lacks the right or the route. It does not embed the Store,
-// so that no new way to write can pass through it unnoticed.
-type harmless struct {
-	store     bucket.Store
-	throttled *throttling
-}
-
-func (h harmless) Get(ctx context.Context, key string) ([]byte, string, error) {
-	body, etag, err := h.store.Get(ctx, key)
-	return body, etag, h.throttled.note(err)
-}
-
-func (h harmless) Time() time.Time { return h.store.Time() }
-
-func (h harmless) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	return h.store.GetRange(ctx, key, offset, length)
-}
-
-func (h harmless) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	page, more, err := h.store.List(ctx, prefix, after)
-	return page, more, h.throttled.note(err)
-}
-
-func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (string, error) {
-	return h.Create(ctx, key, body)
-}
-
-func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
-	return bucket.NoETag, h.throttled.note(bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)]))
-}
-
-// Delete takes no condition, so it names a key beside each of the real ones.
-func (h harmless) Delete(ctx context.Context, keys []string) error {
-	keys = slices.Clone(keys)
-	for i := range keys {
-		keys[i] += bucket.TrialSuffix
-	}
-	return h.throttled.note(h.store.Delete(ctx, keys))
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -294,7 +295,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 		o(n)
 	}
 	n.runner = NewRunner(Deps{
-		Node: name, Replica: c.replica, Bucket: n, Probed: !n.unprobed, Objects: n, Executor: n.executor, Runtime: machine.System(),
+		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n)}}, 4096), Probed: !n.unprobed, Executor: n.executor, Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
@@ -455,5 +456,16 @@ func (n *node) List(ctx context.Context, prefix, after string) (page []bucket.Ob
 	err = n.through(ctx, "list", prefix, func() (err error) { page, more, err = n.c.store.List(n.c.ctx, prefix, after); return err })
 	return page, more, err
 }
+
+// wire lets a fault move a request's bytes, by movedBy.
+type wire struct{ bucket.Client }
+
+type movedKey struct{}
+
+func (w wire) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	return w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r)
+}
+
+func movedBy(ctx context.Context) *atomic.Int64 { return ctx.Value(movedKey{}).(*atomic.Int64) }
 
 func (n *node) Time() time.Time { return n.c.store.Time() }

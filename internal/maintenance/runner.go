@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 const (
@@ -31,9 +31,7 @@ type Runner struct {
 	leading     atomic.Pointer[progress]
 	trials      trials
 	comparisons *comparisons
-	// head is the way to the head, which remembers from term to term how long its calls take.
-	head   bucket.Store
-	peeked atomic.Pointer[peek]
+	peeked      atomic.Pointer[peek]
 }
 
 // NewRunner starts nothing.
@@ -41,7 +39,8 @@ func NewRunner(deps Deps) *Runner {
 	if deps.Resources == nil {
 		deps.Resources = budget.New(budget.Config{})
 	}
-	w := &Runner{deps: deps, calls: newCalls(), head: hedge.New(deps.Runtime, deps.Bucket)}
+	deps.Bucket = deps.Bucket.As(transfer.Maintenance)
+	w := &Runner{deps: deps, calls: newCalls()}
 	w.comparisons = newComparisons(deps, w.calls)
 	w.probed.Store(deps.Probed)
 	return w
@@ -117,7 +116,7 @@ func (w *Runner) probe(ctx context.Context) error {
 	// A probe has many requests, and waits for each. A second one gets past a request that was lost.
 	hedging := machine.Hedging{Delay: probeTime + stallAfter, Most: 2, Settles: func(err error) bool { return errors.Is(err, bucket.ErrUnfit) }}
 	_, err := machine.Hedge(ctx, w.deps.Runtime, hedging, func(ctx context.Context, _ int) (none struct{}, _ error) {
-		return none, bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket, w.deps.Node)
+		return none, bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket.As(transfer.Control).Once(), w.deps.Node)
 	})
 	if err == nil {
 		w.probed.Store(true)

@@ -215,7 +215,7 @@ func TestLargeOutputsAreUploadedWhileTheJobRuns(t *testing.T) {
 		scenario(t, func(c *cluster) {
 			var attempts atomic.Int64
 			start(c, func() error { return nil }, on("create data", func(_ context.Context, call func() error) error {
-				if attempts.Add(1) <= 2*createAttempts {
+				if attempts.Add(1) <= 8 {
 					return errLost
 				}
 				return call()

@@ -260,5 +260,9 @@ func (l watchedLister) List(ctx context.Context, prefix, after string) ([]bucket
 			most = timers.SlowestListing
 		}
 	}
-	return bucket.ListPatiently(ctx, l.Runtime, l.Bucket, prefix, after, maxPatience, most, func() { step.advance(0) })
+	return l.Bucket.Within(most).Watch(func(err error) {
+		if err == nil { // It may have passed an empty page, and go on.
+			step.advance(0)
+		}
+	}).List(ctx, prefix, after)
 }

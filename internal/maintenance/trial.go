@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 // A trial asks whether another writer would get done what the leader does not. A follower rehearses the
@@ -145,7 +146,7 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 	r := w.newRehearsal()
 	if u.job == nil {
 		reading, cancel := r.Runtime.WithTimeout(ctx, stallAfter)
-		w.trials.head, _, _ = layout.ReadHead(reading, w.head) // If that fails, so does the rehearsal.
+		w.trials.head, _, _ = layout.ReadHead(reading, w.deps.Bucket.As(transfer.Control)) // If that fails, so does the rehearsal.
 		if cancel(); gateIsOpen(w.trials.head, r.Replica.View()) {
 			return got, 0
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/oklog/ulid/v2"
@@ -18,7 +17,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,14 +32,7 @@ type worker struct {
 	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
-	// files sends the executor's reads.
-	files *hedge.Files
-	// usualWrite is what an upload takes beyond the time for its bytes.
-	usualWrite *machine.Usual
-	// repeats counts the attempts to read or upload that have met an error.
-	repeats *atomic.Int64
-	// rehearses is set if a denial is what it is there to find, and so ends an upload. Real work waits for
-	// the copies that are under way, or it could not tell that none has landed.
+	// rehearses is set in a trial, which is there to find a denial and so is not held up by one.
 	rehearses bool
 	// ends is nil but on a leader.
 	ends *ends
@@ -52,7 +43,6 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[string]*ownedJob{}}, log: log, progress: newProgress(deps.Runtime),
-		files: hedge.NewFiles(deps.Runtime), usualWrite: new(machine.Usual), repeats: new(atomic.Int64),
 		calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 const (
@@ -110,7 +111,7 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, layout.ErrHeadDamaged):
 		return nil, err
 	}
-	switch manifest, err := checkpoint.Newest(ctx, n.cfg.Bucket, checkpoint.AnyEpoch); {
+	switch manifest, err := checkpoint.Newest(ctx, n.cfg.Bucket.As(transfer.Archive), checkpoint.AnyEpoch); {
 	case err == nil:
 		members := manifest.Summary().GetRoster()
 		clusters = append(clusters, discovery.Cluster{ID: members.GetCluster(), Epoch: members.GetEpoch()})

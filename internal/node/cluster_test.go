@@ -28,6 +28,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -125,7 +126,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: nodesBucket{c.bucket, c, name}, Place: c.place, Uptime: c.uptime,
+		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: transfer.New(machine.System(), nodesBucket{c.bucket, c, name}, 256), Place: c.place, Uptime: c.uptime,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})
 	if err != nil {

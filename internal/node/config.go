@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -55,7 +56,8 @@ type Config struct {
 	Runtime machine.Runtime
 	Disk    disk.FS
 	Network peer.Network
-	Bucket  bucket.Store
+	// Bucket is the queue in front of the store, of the class Control.
+	Bucket transfer.Store
 	// Place is where Bucket is.
 	Place bucket.Place
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -188,7 +189,7 @@ func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder ros
 	if claim.Seed == "" {
 		return state.New(members), nil
 	}
-	restored, err := checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Seed)
+	restored, err := checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket.As(transfer.Archive), claim.Seed)
 	if err == nil {
 		restored.Refound(members)
 	}

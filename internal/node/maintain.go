@@ -19,9 +19,8 @@ const (
 
 // Database is what maintenance needs from the database that embeds the node.
 type Database struct {
-	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
+	// Executor is nil on a node that can read no file.
 	Executor model.Executor
-	Objects  model.Objects
 	// Resources is as in maintenance.Deps.
 	Resources model.Resources
 	// Fenced, unless it is nil, is told of each write that is refused because its job or term has ended.
@@ -43,7 +42,7 @@ type maintainer struct {
 func newMaintainer(n *Node, database Database) *maintainer {
 	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
 		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
-		Resources: database.Resources, Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
+		Resources: database.Resources, Executor: database.Executor, Fenced: database.Fenced,
 		Backlog: func(files int) { n.backlog.Store(int64(files)) },
 	})}
 	if database.Executor != nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,7 +35,7 @@ type Node struct {
 	cfg Config
 	dir directory
 	// records is the bucket for the claim, the witnesses and the ledger.
-	records hedge.Store
+	records transfer.Store
 	// amending guards the stored identity.
 	amending machine.Semaphore
 	// doubt is nil unless the bucket may be a copy.
@@ -72,7 +72,7 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg.withDefaults(), dir: dir, records: hedge.New(cfg.Runtime, cfg.Bucket), amending: cfg.Runtime.NewSemaphore(1)}
+	n := &Node{cfg: cfg.withDefaults(), dir: dir, records: cfg.Bucket.As(transfer.Control), amending: cfg.Runtime.NewSemaphore(1)}
 	_, err = dir.readIdentity(cfg.Name, cfg.Role)
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())

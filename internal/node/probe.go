@@ -22,7 +22,7 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 	}
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, startProbeTimeout)
 	defer cancel()
-	err := bucket.Probe(ctx, cfg.Runtime, cfg.Bucket, cfg.Name)
+	err := bucket.Probe(ctx, cfg.Runtime, cfg.Bucket.Once(), cfg.Name)
 	if errors.Is(err, bucket.ErrUnfit) {
 		return false, err
 	}
@@ -38,7 +38,7 @@ func (n *Node) checkFit(ctx context.Context) error {
 	if n.cfg.Probed {
 		return nil
 	}
-	return bucket.Probe(ctx, n.cfg.Runtime, n.cfg.Bucket, n.cfg.Name)
+	return bucket.Probe(ctx, n.cfg.Runtime, n.cfg.Bucket.Once(), n.cfg.Name)
 }
 
 // probe tries the store until it passes, and fails if this or any later probe finds it unfit.

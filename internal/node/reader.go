@@ -21,8 +21,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -145,7 +145,7 @@ func (r *reader) LoadCheckpoint() {
 		ctx, cancel := context.WithCancelCause(r.ctx)
 		defer cancel(nil)
 		r.group.Go(func() { cancel(r.awaitSilentBucket(ctx)) })
-		store := checkpointStore{r.node.records, hedge.NewFiles(r.cfg.Runtime)}
+		store := r.cfg.Bucket.As(transfer.Archive)
 		loaded, err := checkpoint.LoadBeside(ctx, r.cfg.Runtime, store, r.epoch, r.cfg.Replica.View())
 		if err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
@@ -165,22 +165,10 @@ func (r *reader) awaitSilentBucket(ctx context.Context) error {
 	return nil
 }
 
-// checkpointStore hedges a checkpoint's listing, and its objects, which may be large.
-type checkpointStore struct {
-	hedge.Store
-	files *hedge.Files
-}
-
-func (s checkpointStore) Get(ctx context.Context, key string) ([]byte, string, error) {
-	return s.files.Get(ctx, s.Store.Store, key)
-}
-
 // TestBucket implements learner.World.
 func (r *reader) TestBucket() {
 	r.group.Go(func() {
-		ctx, cancel := r.cfg.Runtime.WithTimeout(r.ctx, learner.TestTimeout)
-		defer cancel()
-		_, err := r.cfg.Bucket.GetRange(ctx, testedKey(r.cfg.Replica.View()), 0, 1)
+		_, err := r.cfg.Bucket.Within(learner.TestTimeout).GetRange(r.ctx, testedKey(r.cfg.Replica.View()), 0, 1)
 		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) || errors.Is(err, bucket.ErrThrottled) {
 			err = nil // The store answers this node as it would any other.
 		}

@@ -18,7 +18,7 @@ func (s *Server) metricsHandler(traffic health.Traffic) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), s.monitor.Collector(), s.served, s.node.Budget())
 	registry.MustRegister(s.node.Collectors()...)
 	if traffic != nil {
-		registry.MustRegister(traffic.Collector())
+		registry.MustRegister(traffic.Collectors()...)
 	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }

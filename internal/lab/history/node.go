@@ -14,6 +14,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
@@ -74,8 +76,8 @@ func (n *node) stop() {
 
 func (n *node) runner(name string) *maintenance.Runner {
 	return maintenance.NewRunner(maintenance.Deps{
-		Node: name, Replica: n.cluster.replica, Bucket: n.work, Probed: true, FoldsAll: true,
-		Executor: n.executor, Objects: objects{n.cluster.store}, Runtime: machine.System(), Logger: n.logger,
+		Node: name, Replica: n.cluster.replica, Bucket: transfer.New(machine.System(), n.work, bucket.Connections()), Probed: true, FoldsAll: true,
+		Executor: n.executor, Runtime: machine.System(), Logger: n.logger,
 	})
 }
 

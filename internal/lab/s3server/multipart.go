@@ -1,7 +1,6 @@
 package s3server
 
 import (
-	"crypto/md5"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/tidewell-grid/keelson/internal/lab/s3server/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 // Keelson never uploads in parts, but the AWS CLI does so by default for any file over 8 MiB.
@@ -128,7 +128,7 @@ func (c completeRequest) choose(uploaded map[int]part) (parts []part, err error)
 }
 
 func multipartETag(parts []part) string {
-	digest := md5.New()
+	digest := bucket.NewMD5()
 	for _, p := range parts {
 		digest.Write(p.md5)
 	}

@@ -1,7 +1,6 @@
 package s3server
 
 import (
-	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -17,6 +16,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 const (
@@ -60,7 +61,7 @@ type checksum struct {
 }
 
 func (r *request) payload(maxBytes int64) (*payload, error) {
-	p := &payload{source: r.Body, remaining: r.ContentLength, md5: md5.New(), header: r.Header}
+	p := &payload{source: r.Body, remaining: r.ContentLength, md5: bucket.NewMD5(), header: r.Header}
 	switch mode := r.Header.Get(payloadHashHeader); mode {
 	case "UNSIGNED-PAYLOAD":
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":

@@ -16,6 +16,9 @@ import (
 // bucketTimeout ends a request whose caller has set no limit of its own.
 const bucketTimeout = 10 * time.Second
 
+// bucketConnections is what a process with 1,024 open files has.
+const bucketConnections = 204
+
 var (
 	errConnection = errors.New("the connection to the bucket failed")
 	errDenied     = bucket.ErrDenied

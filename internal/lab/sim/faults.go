@@ -21,7 +21,7 @@ var faults = []fault{
 	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
 	hangExecutor, failReads, ownNothing, dropExecutor,
 	skewClock, leap,
-	transfer, removeWriter, addWriter, churn, removeReader,
+	transferLead, removeWriter, addWriter, churn, removeReader,
 }
 
 // strike injects faults until the calm. Half of them go to the leader.
@@ -343,7 +343,7 @@ func leap(s *scenario, _ *Node) {
 	}
 }
 
-func transfer(s *scenario, _ *Node) {
+func transferLead(s *scenario, _ *Node) {
 	op := Transfer(pick(s.Cluster, "", s.anyNode().Name, pick(s.Cluster, s.writers()...).Name))
 	s.tracef("fault", "transfer to %q", op.GetTransfer().GetTo())
 	s.anyNode().Submit(op, func(_ model.Position, err error) { s.count("transfer", err) })

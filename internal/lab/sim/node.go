@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -176,7 +177,7 @@ func (p *process) run() (err error) {
 	cfg := node.Config{
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: n.cpuTime, Logger: n.logger,
-		Runtime: p, Disk: p.mount(), Network: p, Bucket: p.bucket(),
+		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
 		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -187,7 +188,7 @@ func (p *process) run() (err error) {
 	if p.member, err = node.Open(cfg); err != nil {
 		return err
 	}
-	database := node.Database{Executor: executor{n}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") }}
+	database := node.Database{Executor: executor{n}, Fenced: func() { c.note(n.Name, "a fenced write is refused") }}
 	if p.noExecutor {
 		database.Executor = nil
 	}

@@ -13,7 +13,9 @@ import (
 // Traffic tells how the node's calls to the bucket go.
 type Traffic interface {
 	Failure() error
-	Collector() prometheus.Collector
+	// Throttling says which requests the store refuses as too many, if any.
+	Throttling() string
+	Collectors() []prometheus.Collector
 }
 
 // Config is what a Monitor looks at.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,20 @@ import (
 
 // Every Store refuses the arguments below before it sends anything, because S3 would give most of
 // them another meaning instead of an error.
+
+func (r Request) check(prefix string) error {
+	switch r.Op {
+	case List:
+		return nil
+	case Delete:
+		return checkBatch(prefix, r.Keys)
+	case GetRange:
+		return cmp.Or(checkRange(r.Offset, r.Length), checkKey(prefix, r.Key))
+	case Swap:
+		return cmp.Or(checkETag(r.ETag), checkKey(prefix, r.Key))
+	}
+	return checkKey(prefix, r.Key)
+}
 
 // errNoETag guards Swap: an empty If-Match is no condition, and "*" matches any version.
 var errNoETag = errors.New("a swap needs the ETag of the version that it replaces")

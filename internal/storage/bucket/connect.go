@@ -5,18 +5,20 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 
 	"github.com/tidewell-grid/keelson/internal/machine/names"
 )
@@ -25,16 +27,30 @@ import (
 const (
 	dialTimeout   = 3 * time.Second
 	answerTimeout = 20 * time.Second // from a request's last byte to the reply's first
-	listTimeout   = time.Minute      // the first attempt at a page, which may have to pass many old versions
 	bodyTimeout   = 5 * time.Second  // between any two bytes of an object
-	callTimeout   = 2 * time.Minute  // any call but a listing, retries and the transfer included
+	callTimeout   = 2 * time.Minute  // any call but a listing, with its body
 	// idleTimeout is short so that we close a pooled connection before the store does. A write
 	// that races with the store's close has an unknown outcome.
 	idleTimeout     = 4 * time.Second
-	idleConnections = 256
-	readAttempts    = 3
-	maxReadBackoff  = 200 * time.Millisecond
+	idleConnections = 1024
 )
+
+// Each request under way holds a connection, and a writer that cannot open a file stops. Clients leave a quarter of
+// the process's descriptors. These parts of the limit stay within that, with room for the disk and the peers.
+const (
+	busyShare = 5
+	idleShare = 64
+)
+
+// Connections returns how many requests the process's limit on open files allows to be under way.
+func Connections() int { return shareOfFiles(busyShare) }
+
+// shareOfFiles returns one part in so many of the process's descriptors.
+func shareOfFiles(parts uint64) int {
+	files := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
+	return int(max(1, min(files.Cur, math.MaxInt32)/parts))
+}
 
 // Config says where a bucket is.
 type Config struct {
@@ -70,33 +86,31 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 			return nil, fmt.Errorf("S3 endpoint %q must have the form http://HOST:PORT or https://HOST", cfg.Endpoint)
 		}
 	}
-	settings, err := config.LoadDefaultConfig(ctx, options...)
+	logger := cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	load := func(ctx context.Context) (aws.Config, error) { return config.LoadDefaultConfig(ctx, options...) }
+	settings, err := load(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS settings: %w", err)
 	}
-	followKeysFile(ctx, &settings)
-	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), location.Prefix)
-	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{followsUploads{readsDates{c, clock}}} }
+	s := &S3{
+		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
+		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
+	}
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	tuned := func(change func(*http.Transport)) func(*s3.Options) {
-		c := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change))
+		c := finishesRequests{readsDates{settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change), s.clock}}
 		return func(o *s3.Options) { o.HTTPClient = c }
 	}
-	client := s3.NewFromConfig(settings, func(o *s3.Options) {
-		o.HTTPClient = wrap(o.HTTPClient)
-		o.APIOptions = append(o.APIOptions, calls.install, refuseForeignReplies)
+	s.Methods, s.patiently = Methods{s}, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 })
+	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
+		o.Credentials = s.keys
+		o.APIOptions = append(o.APIOptions, s.traffic.install, refuseForeignReplies, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})
-	if client.Options().Region == "" {
+	if s.client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
-	reads := newReadSlots()
-	return &S3{
-		client: client, location: location, clock: clock, traffic: calls,
-		uploads: make(slots, UploadsAtOnce()), reads: reads,
-		withinSlots: tuned(func(t *http.Transport) { t.MaxConnsPerHost = cap(reads.all) + cap(reads.spare) }),
-		patiently:   tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 }),
-	}, nil
+	return s, nil
 }
 
 func newHTTPClient() *awshttp.BuildableClient {
@@ -112,30 +126,30 @@ func newHTTPClient() *awshttp.BuildableClient {
 			t.MaxIdleConns = min(idleConnections, shareOfFiles(idleShare))
 			t.MaxIdleConnsPerHost = t.MaxIdleConns
 			t.IdleConnTimeout = idleTimeout
-			t.ResponseHeaderTimeout = answerTimeout
 			// A large body waits for 100 Continue. Sent sooner, it can turn an early 412 into a reset.
 			t.ExpectContinueTimeout = answerTimeout / 2
 		})
 }
 
-// awaitsContinue marks requests as HTTP/1.1. The SDK leaves the version unset, and net/http then
-// sends a body at once in spite of the SDK's Expect: 100-continue.
-type awaitsContinue struct{ s3.HTTPClient }
+// leaveEncodingUnsigned keeps the SDK from setting Accept-Encoding before it signs, since front ends change that header.
+func leaveEncodingUnsigned(stack *middleware.Stack) error {
+	_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	return err
+}
 
-func (c awaitsContinue) Do(r *http.Request) (*http.Response, error) {
+// finishesRequests adds what is not signed.
+type finishesRequests struct{ s3.HTTPClient }
+
+func (c finishesRequests) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Accept-Encoding", "identity")
+	// The SDK leaves the version unset, and net/http then sends a body at once in spite of Expect: 100-continue.
 	r.ProtoMajor, r.ProtoMinor = 1, 1
 	return c.HTTPClient.Do(r)
 }
 
 func tune(o *s3.Options, endpoint string) {
 	o.Logger = logging.Nop{}
-	// AWS_MAX_ATTEMPTS would otherwise override the retryer below.
-	o.RetryMaxAttempts = 0
-	// Its retries have a budget, so a store that throttles gets little more traffic than was asked for.
-	o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
-		r.MaxAttempts = readAttempts
-		r.Backoff = retry.NewExponentialJitterBackoff(maxReadBackoff)
-	})
+	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0 // AWS_MAX_ATTEMPTS would override the retryer.
 	if endpoint != "" {
 		o.BaseEndpoint = &endpoint
 	}

@@ -39,8 +39,8 @@ func partly(version func() string, end func(*http.Request)) http.HandlerFunc {
 
 func TestABodyThatIsCutIsTakenUpWhereItEnded(t *testing.T) {
 	store, _ := scripted(t, partly(func() string { return "0123456789" }, func(*http.Request) {}))
-	wantBody(t, store, "k", "0123456789")
-	if body, err := store.GetRange(t.Context(), "k", 2, 100); string(body) != "23456789" || err != nil {
+	wantBody(t, queued(store), "k", "0123456789")
+	if body, err := queued(store).GetRange(t.Context(), "k", 2, 100); string(body) != "23456789" || err != nil {
 		t.Errorf("got %q, %v", body, err)
 	}
 }
@@ -48,7 +48,7 @@ func TestABodyThatIsCutIsTakenUpWhereItEnded(t *testing.T) {
 func TestABodyIsNeverMadeOfTwoVersions(t *testing.T) {
 	var version atomic.Int32
 	store, _ := scripted(t, partly(func() string { return strings.Repeat(fmt.Sprint(version.Add(1)), 5) }, func(*http.Request) {}))
-	if body, _, err := store.Get(t.Context(), "k"); err == nil {
+	if body, _, err := queued(store).Get(t.Context(), "k"); err == nil {
 		t.Errorf("got %q", body)
 	}
 }
@@ -57,7 +57,7 @@ func TestABodyThatFallsSilentIsTakenUp(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	store, _ := scripted(t, partly(func() string { return "01234" }, func(r *http.Request) { <-r.Context().Done() }))
-	wantBody(t, store, "k", "01234")
+	wantBody(t, queued(store), "k", "01234")
 }
 
 func TestAListingMayTakeLongerThanAnyOtherAnswer(t *testing.T) {
@@ -117,17 +117,29 @@ func TestOnlyTheStoresOwnAnswerShowsThatItWorks(t *testing.T) {
 	}
 }
 
-func TestAReadThatFindsTheRetriesSpentSaysToBackOff(t *testing.T) {
-	store, _ := scripted(t, refuse(http.StatusInternalServerError, "InternalError"))
-	var throttled atomic.Bool
-	_ = machine.Each(machine.System(), make([]int, 200), func(int, int) error {
-		if _, _, err := store.Get(t.Context(), "k"); errors.Is(err, bucket.ErrThrottled) {
-			throttled.Store(true)
-		}
-		return nil
+func TestOnlyTheStoresWordIsThrottling(t *testing.T) {
+	failing, _ := scripted(t, refuse(http.StatusInternalServerError, "InternalError"))
+	closed := httptest.NewServer(nil)
+	closed.Close()
+	for _, store := range []bucket.Store{failing, buckettest.Open(t, bucket.Config{URL: "s3://keelson", Endpoint: closed.URL, Credentials: testKey})} {
+		queue := queued(store)
+		_ = machine.Each(machine.System(), make([]int, 200), func(int, int) error {
+			if _, _, err := queue.Get(t.Context(), "k"); err == nil || errors.Is(err, bucket.ErrThrottled) {
+				t.Errorf("got %v", err)
+			}
+			return nil
+		})
+	}
+}
+
+func TestAReplyThatAFrontEndHasCompressedIsNoObject(t *testing.T) {
+	store, _ := scripted(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"e"`)
+		w.Header().Set("Content-Encoding", "gzip")
+		fmt.Fprint(w, "\x1f\x8b")
 	})
-	if !throttled.Load() {
-		t.Error("no read was told to back off")
+	if body, _, err := store.Get(t.Context(), "k"); err == nil {
+		t.Errorf("got %q", body)
 	}
 }
 

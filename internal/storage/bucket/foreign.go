@@ -37,6 +37,10 @@ func checkResult(result any) error {
 			_ = r.Body.Close()
 			return fmt.Errorf("%w: it has no ETag", errForeignReply)
 		}
+		if encoding := aws.ToString(r.ContentEncoding); slices.Contains([]string{"gzip", "br", "deflate", "zstd"}, encoding) {
+			_ = r.Body.Close()
+			return fmt.Errorf("%w: a front end has compressed it with %s", errForeignReply, encoding)
+		}
 	case *s3.PutObjectOutput:
 		if aws.ToString(r.ETag) == "" {
 			return fmt.Errorf("%w: it has no ETag", errForeignReply)

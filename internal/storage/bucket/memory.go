@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
 	"fmt"
 	"strings"
 	"sync"
@@ -84,7 +83,8 @@ func (m *Memory) Swap(ctx context.Context, key string, body []byte, etag string)
 
 // put stores body if the key's ETag is expected, where an absent key has the empty one.
 func (m *Memory) put(ctx context.Context, key string, body []byte, expected string) (string, error) {
-	next := memoryObject{body: bytes.Clone(body), etag: fmt.Sprintf(`"%x"`, md5.Sum(body)), modified: m.now()}
+	sum, _ := md5Of(bytes.NewReader(body)) // That reader never fails.
+	next := memoryObject{body: bytes.Clone(body), etag: fmt.Sprintf(`"%x"`, sum), modified: m.now()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := cmp.Or(ctx.Err(), checkKey("", key)); err != nil {

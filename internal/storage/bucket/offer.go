@@ -17,6 +17,11 @@ const offerRetry = 500 * time.Millisecond
 // another write of the key is under way. It fails as a real write would if this node lacks the right or the route.
 func Offer(ctx context.Context, store Store, key string, body []byte) error {
 	_, err := store.Swap(ctx, key, body, NoETag)
+	return Offered(key, err)
+}
+
+// Offered turns the outcome of a Swap with NoETag into that of an Offer.
+func Offered(key string, err error) error {
 	if errors.Is(err, ErrPrecondition) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
 		return nil
 	}

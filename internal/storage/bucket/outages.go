@@ -120,7 +120,7 @@ func (t *outages) faults(now time.Time) (uploads, ledger bool) {
 }
 
 // Failure returns the store's last error if every read, or every write, of one kind of object has lately failed.
-func (s *S3) Failure() error { return s.traffic.failure(time.Now()) }
+func (s *S3) Failure() error { return s.keys.explain(s.traffic.failure(time.Now())) }
 
 // Faults reports whether that is so of the uploads of data, and of the calls on the ledger or its last few trials.
 func (s *S3) Faults() (uploads, ledger bool) { return s.traffic.faults(time.Now()) }

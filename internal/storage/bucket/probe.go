@@ -27,8 +27,19 @@ const (
 	throttledAttempts = 6
 	briefPatience     = time.Second
 
-	plainKey, absentKey = "plain", "absent"
-	secondBody          = "the second"
+	plainKey, absentKey, damagedKey = "plain", "absent", "damaged"
+	secondBody                      = "the second"
+)
+
+// flaw is something that the probe does to a write on purpose.
+type flaw uint8
+
+const (
+	noFlaw flaw = iota
+	// lateBody sends the headers ahead of the body.
+	lateBody
+	// wrongSum sends a Content-MD5 that is not the body's, as if that had been damaged on the way.
+	wrongSum
 )
 
 // probe is one examination of a store.
@@ -66,6 +77,7 @@ func (p probe) checkAll(ctx context.Context, etag string) error {
 			return p.checkRefused(ctx, p.prefix+absentKey, etag, "a PUT with If-Match created an object that was absent")
 		},
 		func() error { return p.checkRaces(ctx) },
+		func() error { return p.checkSum(ctx) },
 	})
 	if err == nil && p.Time().IsZero() {
 		err = unfit("it sends no Date, without which no time is safe to delete by")
@@ -109,18 +121,34 @@ func verdictFirst(runtime machine.Runtime, checks []func() error) (found error) 
 }
 
 // write is Replace, repeated while the store throttles. An attempt may so get 412 from an earlier one.
-func (p probe) write(ctx context.Context, key, body, etag string) (string, error) {
+func (p probe) write(ctx context.Context, key, body, etag string, f flaw) (string, error) {
+	request := Request{Op: Swap, Key: key, Body: []byte(body), ETag: etag, flaw: f}
+	if etag == "" {
+		request.Op = Create
+	}
 	for attempt := 1; ; attempt++ {
-		next, err := Replace(ctx, p, key, []byte(body), etag)
+		reply, err := ClientOf(p.Store).Do(ctx, request)
 		if !errors.Is(err, ErrThrottled) || attempt == throttledAttempts || p.runtime.Sleep(ctx, throttledPause) != nil {
-			return next, err
+			return reply.ETag, err
 		}
+	}
+}
+
+// checkSum demands that a damaged upload is refused. Over HTTPS that sum is all that guards one.
+func (p probe) checkSum(ctx context.Context) error {
+	switch _, err := p.write(ctx, p.prefix+damagedKey, "damaged", "", wrongSum); {
+	case err == nil:
+		return unfit("it stored a PUT whose Content-MD5 was not that of its body")
+	case errors.Is(err, errBadRequest):
+		return nil
+	default:
+		return err
 	}
 }
 
 // createFresh creates a key that was never used, and returns its ETag.
 func (p probe) createFresh(ctx context.Context, key, body string) (string, error) {
-	etag, err := p.write(ctx, key, body, "")
+	etag, err := p.write(ctx, key, body, "", noFlaw)
 	if errors.Is(err, ErrPrecondition) {
 		if _, _, err := p.Get(ctx, key); errors.Is(err, ErrNotFound) {
 			return "", unfit("a PUT with If-None-Match: * was refused although its key is absent")
@@ -134,7 +162,7 @@ func (p probe) createFresh(ctx context.Context, key, body string) (string, error
 
 // checkConditions tries both conditions, one request at a time, on an object that has the ETag.
 func (p probe) checkConditions(ctx context.Context, key, etag string) error {
-	next, err := p.write(ctx, key, secondBody, etag)
+	next, err := p.write(ctx, key, secondBody, etag, noFlaw)
 	if errors.Is(err, ErrPrecondition) {
 		if _, current, _ := p.Get(ctx, key); current == etag {
 			return unfit("a PUT with If-Match and the current ETag was refused")
@@ -156,7 +184,7 @@ func (p probe) checkConditions(ctx context.Context, key, etag string) error {
 
 // checkRefused sends a write whose condition does not hold.
 func (p probe) checkRefused(ctx context.Context, key, etag, otherwise string) error {
-	switch _, err := p.write(ctx, key, "refused", etag); {
+	switch _, err := p.write(ctx, key, "refused", etag, noFlaw); {
 	case err == nil:
 		return unfit("it does not honour conditional writes: %s", otherwise)
 	case errors.Is(err, ErrPrecondition), errors.Is(err, ErrNotFound), errors.Is(err, ErrConflict):

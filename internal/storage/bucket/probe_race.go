@@ -54,9 +54,9 @@ func (p probe) checkRaces(ctx context.Context) error {
 // race sends writes at once, of which the condition lets one win at most. It passes only with a
 // winner and a loser, and a store that takes one write a second throttles the losers.
 func (p probe) race(ctx context.Context, key, etag, condition string) error {
-	answers, ctx := make([]error, racers), context.WithValue(ctx, racing{}, true)
+	answers := make([]error, racers)
 	_ = machine.Each(p.runtime, answers, func(i int, _ error) error {
-		_, answers[i] = p.write(ctx, key, strings.Repeat(fmt.Sprint(i), raceBytes), etag)
+		_, answers[i] = p.write(ctx, key, strings.Repeat(fmt.Sprint(i), raceBytes), etag, lateBody)
 		return nil
 	})
 	var won, lost int
@@ -81,31 +81,20 @@ func (p probe) race(ctx context.Context, key, etag, condition string) error {
 	return nil
 }
 
-// racing marks the context of a racer.
-type racing struct{}
-
-// withLateBody sends a racer's headers ahead of its body.
-func withLateBody(ctx context.Context) func(*s3.Options) {
-	return func(o *s3.Options) {
-		if ctx.Value(racing{}) != nil {
-			o.HTTPClient = delaysBodies{o.HTTPClient}
-		}
-	}
-}
-
+// delaysBodies sends a racer's headers ahead of its body.
 type delaysBodies struct{ s3.HTTPClient }
 
 func (c delaysBodies) Do(r *http.Request) (*http.Response, error) {
-	r.Body = lateBody{r.Body, sync.OnceFunc(func() { machine.Sleep(r.Context(), bodyDelay) })}
+	r.Body = delayedBody{r.Body, sync.OnceFunc(func() { machine.Sleep(r.Context(), bodyDelay) })}
 	return c.HTTPClient.Do(r)
 }
 
-type lateBody struct {
+type delayedBody struct {
 	io.ReadCloser
 	wait func()
 }
 
-func (b lateBody) Read(p []byte) (int, error) {
+func (b delayedBody) Read(p []byte) (int, error) {
 	b.wait()
 	return b.ReadCloser.Read(p)
 }

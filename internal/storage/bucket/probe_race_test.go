@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,7 +22,7 @@ func TestARacersBodyComesWellAfterItsStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	began := time.Now()
-	if _, err := store.Create(context.WithValue(t.Context(), racing{}, true), "k", make([]byte, raceBytes)); err != nil {
+	if _, err := store.Do(t.Context(), Request{Op: Create, Key: "k", Body: make([]byte, raceBytes), flaw: lateBody}); err != nil {
 		t.Fatal(err)
 	}
 	if took := (<-bodyCame).Sub(began); took < bodyDelay {

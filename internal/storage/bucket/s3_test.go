@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 var testKey = bucket.Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}
@@ -31,6 +32,11 @@ func scripted(t *testing.T, reply http.HandlerFunc) (bucket.Store, *atomic.Int64
 	}))
 	t.Cleanup(server.Close)
 	return buckettest.Open(t, bucket.Config{URL: "s3://keelson/p", Endpoint: server.URL, Credentials: testKey}), &requests
+}
+
+// queued puts a node's queue in front of a store.
+func queued(store bucket.Store) transfer.Store {
+	return transfer.New(machine.System(), store, 256).As(transfer.Query)
 }
 
 func refuse(status int, code string) http.HandlerFunc {
@@ -111,12 +117,15 @@ func TestWriteIsNotResentWhenPooledConnectionDies(t *testing.T) {
 	}
 }
 
-func TestThrottledReadIsRetriedBrieflyThenReported(t *testing.T) {
+func TestAReadIsSentOnce(t *testing.T) {
+	t.Setenv("AWS_MAX_ATTEMPTS", "5")
 	store, requests := scripted(t, refuse(503, "SlowDown"))
 	_, _, err := store.Get(t.Context(), "k")
 	wantError(t, err, bucket.ErrThrottled)
-	if n := requests.Load(); n != 3 {
-		t.Errorf("the read made %d requests", n)
+	_, _, err = store.List(t.Context(), "", "")
+	wantError(t, err, bucket.ErrThrottled)
+	if n := requests.Load(); n != 2 {
+		t.Errorf("two reads made %d requests", n)
 	}
 }
 
@@ -171,17 +180,21 @@ func TestAPatientListingGoesOnFromItsLastEmptyPage(t *testing.T) {
 			t.Error("it started again")
 			fallthrough
 		case token == "xx" && !failed.Swap(true):
-			refuse(http.StatusForbidden, "AccessDenied")(w, r)
+			refuse(http.StatusInternalServerError, "InternalError")(w, r)
 		case token == "xxx":
 			fmt.Fprint(w, "<ListBucketResult><Contents><Key>p/a</Key></Contents></ListBucketResult>")
 		default:
 			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>%sx</NextContinuationToken></ListBucketResult>", token)
 		}
 	})
-	var empty int
-	page, _, err := bucket.ListPatiently(t.Context(), machine.System(), store, "", "", time.Minute, time.Minute, func() { empty++ })
-	if err != nil || len(page) != 1 || empty != 3 {
-		t.Errorf("got %v, %v after %d empty pages", page, err, empty)
+	var answered atomic.Int32
+	page, _, err := queued(store).Watch(func(err error) {
+		if err == nil {
+			answered.Add(1)
+		}
+	}).List(t.Context(), "", "")
+	if err != nil || len(page) != 1 || answered.Load() != 4 {
+		t.Errorf("got %v, %v after %d pages", page, err, answered.Load())
 	}
 }
 
@@ -251,15 +264,16 @@ func TestSlowRefusalOfALargeWriteIsNotLost(t *testing.T) {
 func TestAStoreThatThrottlesGetsFewRetries(t *testing.T) {
 	store, requests := scripted(t, refuse(http.StatusServiceUnavailable, "SlowDown"))
 	const reads = 300
+	queue := queued(store)
 	var group sync.WaitGroup
 	for range reads {
 		group.Go(func() {
-			if _, _, err := store.Get(t.Context(), "k"); !errors.Is(err, bucket.ErrThrottled) {
+			if _, _, err := queue.Get(t.Context(), "k"); !errors.Is(err, bucket.ErrThrottled) {
 				t.Errorf("got %v", err)
 			}
 		})
 	}
-	if group.Wait(); requests.Load() > reads*3/2 {
+	if group.Wait(); requests.Load() > reads*6/5 {
 		t.Errorf("%d reads took %d requests", reads, requests.Load())
 	}
 }

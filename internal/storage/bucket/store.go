@@ -1,10 +1,11 @@
 // Package bucket is Keelson's view of object storage: the few calls that plain S3 offers, with
-// their outcomes named.
+// their outcomes named. It sends each once, and package transfer decides when.
 package bucket
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -18,6 +19,11 @@ var (
 	// ErrRange means that a range starts at or past the end of its object.
 	ErrRange = errors.New("range is outside the object")
 )
+
+// IsRefusal reports whether an error has one of those outcomes.
+func IsRefusal(err error) bool {
+	return slices.ContainsFunc([]error{ErrNotFound, ErrPrecondition, ErrConflict, ErrDenied, ErrRange}, func(outcome error) bool { return errors.Is(err, outcome) })
+}
 
 // ErrThrottled marks a 503 or 429. It is a reason to back off, not an outcome: S3 does not promise
 // that a request answered with a 5xx had no effect.
@@ -45,8 +51,7 @@ type Object struct {
 	Modified time.Time
 }
 
-// Store is a bucket, with keys relative to its prefix. Every write is conditional and is sent
-// once, because a retry would get 412 from its own success.
+// Store is a bucket, with keys relative to its prefix. Every write is conditional.
 type Store interface {
 	Get(ctx context.Context, key string) (body []byte, etag string, err error)
 	// GetRange returns length bytes, or fewer if the object ends first.

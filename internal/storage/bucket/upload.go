@@ -15,8 +15,11 @@ import (
 // uploadLook is how often an upload's progress is counted.
 const uploadLook = 50 * time.Millisecond
 
-// followsUploads adds to a request's Arrivals as the other end takes its body.
-type followsUploads struct{ s3.HTTPClient }
+// followsUploads counts the bytes of a request's body as the other end takes them.
+type followsUploads struct {
+	s3.HTTPClient
+	moved *atomic.Int64
+}
 
 func (c followsUploads) Do(r *http.Request) (*http.Response, error) {
 	if r.ContentLength <= 0 {
@@ -24,8 +27,7 @@ func (c followsUploads) Do(r *http.Request) (*http.Response, error) {
 	}
 	u, done := &upload{ReadCloser: r.Body, size: r.ContentLength}, make(chan struct{})
 	defer close(done)
-	arrived := Arrivals(r.Context())
-	defer time.AfterFunc(uploadLook, func() { u.follow(arrived, done) }).Stop()
+	defer time.AfterFunc(uploadLook, func() { u.follow(c.moved, done) }).Stop()
 	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: u.use}))
 	r.Body = u
 	return c.HTTPClient.Do(r)

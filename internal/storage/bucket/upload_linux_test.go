@@ -35,7 +35,7 @@ func TestAnUploadCountsOnlyTheBytesThatTheStoreHasTaken(t *testing.T) {
 	server.Start()
 	t.Cleanup(server.Close)
 	store := buckettest.Open(t, bucket.Config{URL: "s3://keelson", Endpoint: server.URL, Credentials: testKey})
-	if _, err := store.Create(bucket.CountingArrivals(t.Context(), &arrived), "k", make([]byte, size)); err != nil {
+	if _, err := store.Do(t.Context(), bucket.Request{Op: bucket.Create, Key: "k", Body: make([]byte, size), Moved: &arrived}); err != nil {
 		t.Fatal(err)
 	}
 }

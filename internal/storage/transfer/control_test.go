@@ -1,4 +1,4 @@
-package hedge_test
+package transfer_test
 
 import (
 	"context"
@@ -9,43 +9,18 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
 
-// store answers its nth request of any kind as a test says.
-type store struct {
-	bucket.Store
-	requests atomic.Int32
-	answer   func(n int32) (after time.Duration, err error)
-}
-
-func (s *store) serve(ctx context.Context) error {
-	after, err := s.answer(s.requests.Add(1))
-	if !machine.Sleep(ctx, after) {
-		return ctx.Err()
-	}
-	return err
-}
-
-func (s *store) Create(ctx context.Context, _ string, _ []byte) (string, error) {
-	return "", s.serve(ctx)
-}
-
-func (s *store) List(ctx context.Context, _, _ string) ([]bucket.Object, bool, error) {
-	return nil, false, s.serve(ctx)
-}
-
-func TestWhatEndsAWrite(t *testing.T) {
-	const lost, slow = time.Hour, 250 * time.Millisecond
+func TestWhatEndsAWriteOfControl(t *testing.T) {
+	const slow = 250 * time.Millisecond
 	type answer struct {
 		after time.Duration
 		err   error
 	}
 	for name, c := range map[string]struct {
 		first, later, want answer
-		requests           int32
+		requests           int64
 	}{
 		"a quick answer":                  {answer{}, answer{}, answer{}, 1},
 		"a refusal is not repeated":       {answer{0, bucket.ErrThrottled}, answer{}, answer{0, bucket.ErrThrottled}, 1},
@@ -58,14 +33,14 @@ func TestWhatEndsAWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := &store{answer: func(n int32) (time.Duration, error) {
+				s := answering(func(n int64) (time.Duration, error) {
 					if n == 1 {
 						return c.first.after, c.first.err
 					}
 					return c.later.after, c.later.err
-				}}
+				})
 				began := time.Now()
-				_, err := hedge.New(machine.System(), s).Create(t.Context(), "key", nil)
+				err := upload(t.Context(), s.behind(few), "key")
 				if took := time.Since(began); !errors.Is(err, c.want.err) || took != c.want.after || s.requests.Load() != c.requests {
 					t.Errorf("got %v after %v and %d requests; want %v after %v and %d", err, took, s.requests.Load(), c.want.err, c.want.after, c.requests)
 				}
@@ -76,10 +51,10 @@ func TestWhatEndsAWrite(t *testing.T) {
 
 func TestAStoreThatIsAlwaysSlowIsHeardAndThenGetsNoCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &store{answer: func(int32) (time.Duration, error) { return 6 * time.Second, nil }}
-		hedged := hedge.New(machine.System(), s)
-		write := func() error { _, err := hedged.Create(t.Context(), "key", nil); return err }
-		list := func() error { _, _, err := hedged.List(t.Context(), "", ""); return err }
+		s := answering(func(int64) (time.Duration, error) { return 6 * time.Second, nil })
+		control := s.behind(few)
+		write := func() error { return upload(t.Context(), control, "key") }
+		list := func() error { _, _, err := control.List(t.Context(), "", ""); return err }
 		_ = write() // It meets the first limit.
 		if err := errors.Join(write(), list()); err != nil {
 			t.Fatal(err)
@@ -91,27 +66,37 @@ func TestAStoreThatIsAlwaysSlowIsHeardAndThenGetsNoCopies(t *testing.T) {
 	})
 }
 
+func TestTheWaitForAListingGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		control := answering(func(int64) (time.Duration, error) { return 45 * time.Second, nil }).behind(few)
+		_, _, _ = control.List(t.Context(), "", "") // It meets the first limit.
+		if _, _, err := control.List(t.Context(), "", ""); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestOnlyAStoreThatStaysSlowDelaysASteadyCopy(t *testing.T) {
 	const interval, late = 250 * time.Millisecond, 1200 * time.Millisecond
 	for lateAnswers, want := range map[int]time.Duration{1: interval, 2: 2 * late} {
 		synctest.Test(t, func(t *testing.T) {
-			var lost atomic.Int32 // the number of the request that is lost. Those before it are late, and those after it quick.
-			s := &store{answer: func(n int32) (time.Duration, error) {
-				switch lost.Load() {
+			var missing atomic.Int64 // the number of the request that is lost. Those before it are late, and those after it quick.
+			s := answering(func(n int64) (time.Duration, error) {
+				switch missing.Load() {
 				case 0:
 					return late, nil
 				case n:
-					return time.Hour, nil
+					return lost, nil
 				}
 				return 0, nil
-			}}
-			steady := hedge.New(machine.System(), s).Steady(interval)
+			})
+			steady := s.behind(few).Steady(interval)
 			for range lateAnswers {
-				_, _ = steady.Create(t.Context(), "key", nil)
+				_ = upload(t.Context(), steady, "key")
 			}
-			lost.Store(s.requests.Load() + 1)
+			missing.Store(s.requests.Load() + 1)
 			began := time.Now()
-			if _, err := steady.Create(t.Context(), "key", nil); err != nil || time.Since(began) != want {
+			if err := upload(t.Context(), steady, "key"); err != nil || time.Since(began) != want {
 				t.Errorf("after %d late answers, a lost request cost %v, want %v: %v", lateAnswers, time.Since(began), want, err)
 			}
 		})

@@ -1,0 +1,248 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// never is how long a call waits that only another task can wake.
+const never = time.Hour
+
+// call is one use of a Store, with all the requests that it sends. One task runs it, and each request has another.
+type call struct {
+	view
+	request  bucket.Request
+	gauge    *gauge
+	attempts attempts
+	// isSteady is set if the policy has taken the usual time into account already.
+	isSteady bool
+	moved    atomic.Int64
+
+	number uint64
+	flow   *flow
+	// waiting is the ticket of the next request, once that is due. It was taken at queued.
+	waiting *ticket
+	queued  time.Time
+	// began is when the first request was sent.
+	began    time.Time
+	underWay []*attempt
+	ended    *machine.Queue[*attempt]
+}
+
+// attempt is one request of a call.
+type attempt struct {
+	cancel context.CancelFunc
+	reply  bucket.Reply
+	err    error
+}
+
+// run sends requests until one settles the call, or none is under way and no other is wanted.
+func (c *call) run(ctx context.Context) (bucket.Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.request.Moved, c.ended = &c.moved, machine.NewQueue[*attempt](c.runtime, math.MaxInt)
+	c.inspect(func(q *queue, _ time.Time) {
+		c.calls++
+		c.number, c.flow = c.calls, q.open(c.class, directionOf(c.request.Op), c.tableOf(c.request))
+	})
+	defer c.leave()
+	for {
+		wake, goesOn := c.advance(ctx)
+		if !goesOn {
+			return bucket.Reply{}, c.attempts.failure
+		}
+		if err := c.ended.WaitUntil(ctx, wake); err != nil {
+			return bucket.Reply{}, errors.Join(err, c.attempts.failure)
+		}
+		for _, a := range c.ended.Take() {
+			i := slices.Index(c.underWay, a)
+			if i >= 0 {
+				c.underWay = slices.Delete(c.underWay, i, i+1)
+			}
+			if a.err == nil || c.settles(a.err) {
+				return a.reply, a.err
+			}
+			if i >= 0 {
+				c.attempts.fail(c.runtime.Now(), a.err)
+				c.withdraw()
+			}
+		}
+	}
+}
+
+// settles also takes two refusals for answers, where they are what the request is sent to find.
+func (c *call) settles(err error) bool {
+	offered := c.request.ETag == bucket.NoETag
+	return settles(err) || offered && (errors.Is(err, bucket.ErrConflict) || errors.Is(err, bucket.ErrDenied))
+}
+
+// inDoubt reports whether a write of a call that has ended may have been applied, or may yet be.
+func (c *call) inDoubt() bool { return c.attempts.doubt || len(c.underWay) > 0 }
+
+// advance sends the next request if it is due and its turn has come. It returns when to advance again.
+func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
+	for {
+		now := c.runtime.Now()
+		due, wanted := c.attempts.due(c.usual())
+		switch {
+		case !wanted:
+			return now.Add(never), len(c.underWay) > 0
+		case now.Before(due):
+			c.withdraw()
+			return due, true
+		case len(c.underWay) > 0 && c.attempts.look(now, c.moved.Load()):
+			continue
+		}
+		if wake, goesOn = c.queueUp(now); !wake.IsZero() || !goesOn {
+			return wake, goesOn
+		}
+		c.send(ctx, now)
+	}
+}
+
+func (c *call) usual() time.Duration {
+	if c.isSteady {
+		return 0
+	}
+	return c.gauge.usual.Time()
+}
+
+// queueUp takes a ticket unless the call has one. It returns when to ask again, or zero if the ticket has been granted.
+// A call that has failed loses patience as it asks for a repeat or waits for the budget, but not while it waits its turn.
+func (c *call) queueUp(now time.Time) (wake time.Time, goesOn bool) {
+	t, fresh := c.waiting, c.waiting == nil
+	if fresh {
+		t = c.newTicket()
+	}
+	c.update(func(q *queue, _ time.Time) {
+		wake, goesOn = now.Add(never), true
+		if t.isCopy {
+			wake = now.Add(stillAfter)
+		} else if t.cost > 0 && c.class != Control && !t.granted {
+			hopeless := c.attempts.hopeless(c.flow.lane.answered)
+			if wake = hopeless; !hopeless.After(now) {
+				wake, goesOn = now.Add(lastPause), !fresh && q.starves(t) == 0
+			}
+		}
+		if fresh && goesOn {
+			c.waiting, c.queued = t, now
+			q.add(now, t)
+		}
+	})
+	c.inspect(func(*queue, time.Time) {
+		if t.granted {
+			wake, goesOn = time.Time{}, true
+		} else if t.alarm.After(now) && t.alarm.Before(wake) {
+			wake = t.alarm
+		}
+	})
+	return wake, goesOn
+}
+
+func (c *call) newTicket() *ticket {
+	t := &ticket{flow: c.flow, call: c.number, isCopy: len(c.underWay) > 0, wake: c.ended.Raise}
+	switch {
+	case t.isCopy && c.request.Op.Writes():
+		t.cost = uploadCopyCost
+	case t.isCopy || c.attempts.failed > 0:
+		t.cost = repeatCost
+	}
+	return t
+}
+
+// withdraw gives up the ticket for a request that is no longer due.
+func (c *call) withdraw() {
+	if t := c.waiting; t != nil {
+		c.waiting = nil
+		c.update(func(q *queue, _ time.Time) { q.remove(t) })
+	}
+}
+
+func (c *call) leave() {
+	c.withdraw()
+	c.inspect(func(*queue, time.Time) { c.flow.close() })
+}
+
+// send starts the request whose ticket has been granted.
+func (c *call) send(ctx context.Context, now time.Time) {
+	t, a := c.waiting, new(attempt)
+	c.metrics.sent(c.class, t, now.Sub(c.queued))
+	if c.waiting = nil; c.began.IsZero() {
+		c.began = now
+	}
+	c.attempts.send(now)
+	if latest := len(c.underWay) - 1; t.crowded && latest >= 0 {
+		c.underWay[latest].cancel()
+		c.underWay = c.underWay[:latest]
+		c.attempts.replace()
+	}
+	ctx, a.cancel = context.WithCancel(ctx)
+	c.underWay = append(c.underWay, a)
+	waited, policy := now.Sub(c.began), c.attempts.policy
+	c.runtime.NewGroup().Go(func() {
+		a.reply, a.err = c.exchangeWithin(ctx, policy.timeout)
+		c.finish(ctx, t, a.err, c.runtime.Now().Sub(now), waited, policy.bytesTime)
+		c.ended.Offer(a)
+	})
+}
+
+func (c *call) exchangeWithin(ctx context.Context, timeout time.Duration) (bucket.Reply, error) {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = c.runtime.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	return exchange(ctx, c.client, c.request)
+}
+
+// finish frees a request's slot, and learns from its end unless the call had given it up.
+func (c *call) finish(ctx context.Context, t *ticket, err error, took, waited, bytesTime time.Duration) {
+	var o outcome
+	if ctx.Err() == nil {
+		o.answered, o.throttled = err == nil || settles(err), errors.Is(err, bucket.ErrThrottled)
+		o.helped = o.answered && t.cost > 0 && (!t.isCopy || took < waited)
+		if err == nil || errors.Is(err, bucket.ErrNotFound) { // A failed condition is answered before the work.
+			c.gauge.answered(took - bytesTime)
+			if op := c.request.Op; op == bucket.GetRange || op == bucket.Create {
+				o.took = max(took-bytesTime, 1)
+			}
+		}
+		if o.throttled {
+			c.metrics.throttled(c.class)
+		}
+		if c.watch != nil {
+			c.watch(err)
+		}
+	}
+	c.update(func(q *queue, now time.Time) {
+		q.remove(t)
+		q.learn(now, t, o)
+	})
+}
+
+var errChanged = errors.New("the object changed while it was read")
+
+// exchange makes a request, and takes a body that is cut up where it ended. That is no repeat for as long as it gets
+// further, since no byte is sent twice.
+func exchange(ctx context.Context, client bucket.Client, r bucket.Request) (bucket.Reply, error) {
+	reply, err := client.Do(ctx, r)
+	for got := len(reply.Body); err != nil && got > 0 && reply.Missing > 0 && reply.ETag != "" && ctx.Err() == nil; {
+		var rest bucket.Reply
+		rest, err = client.Do(ctx, bucket.Request{Op: bucket.GetRange, Key: r.Key, Offset: r.Offset + int64(len(reply.Body)), Length: reply.Missing, Moved: r.Moved})
+		if got = len(rest.Body); errors.Is(err, bucket.ErrRange) || got > 0 && rest.ETag != reply.ETag {
+			return bucket.Reply{}, errChanged
+		}
+		reply.Body, reply.Missing = append(reply.Body, rest.Body...), reply.Missing-int64(got)
+		if err == nil && reply.Missing > 0 {
+			err = errChanged
+		}
+	}
+	return reply, err
+}

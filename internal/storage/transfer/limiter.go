@@ -1,0 +1,165 @@
+package transfer
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// The limiter judges the answers of shortestSample. With no limit it waits up to longestSample for manyRefusals.
+	shortestSample, longestSample = 500 * time.Millisecond, 2 * time.Second
+	manyRefusals                  = 10
+	// It sets a limit once the store refuses more than the share bearable, beyond chance.
+	bearable = 0.12
+	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. Each one in
+	// a row without a refusal adds gain once more. The limit is lifted once the store has been calm for so long.
+	gain, step = 0.02, 0.25
+	calm       = 8 * time.Second
+	// minRate is in requests a second. Those of one burst may go at once.
+	minRate = 3
+	burst   = 200 * time.Millisecond
+	// longestGap is in mean gaps between two requests.
+	longestGap = 3
+	// Slowing down is futile if the share stays the same at a rate that is futileCut times lower, or for futileTime.
+	// The first settling of a limit does not count, since the other nodes may not have slowed down yet.
+	futileCut            = 3
+	settling, futileTime = time.Second, 10 * time.Second
+	// A limit or a verdict is tested again after so long.
+	lifetime = time.Minute
+)
+
+// limiter spaces the requests in one direction once the store refuses a share of them. It cuts the rate to what the
+// store took, and keeps raising it a little. The steps up are larger for a small rate, in proportion, so that the nodes
+// which share a store come to equal rates.
+//
+// A store may also refuse a share of all requests, however few there are. No rate cures that, and a limit would only
+// sink to the floor. So when slowing down has proved futile, the limiter takes that share for background, and lifts the
+// limit. If the share then changes, it did depend on the rate after all, and the limiter begins again.
+type limiter struct {
+	// rate is zero while there is no limit. The next request may go at next.
+	rate   float64
+	next   time.Time
+	random rand.PCG
+	// clean counts the last samples, if they had no refusal.
+	clean int
+	// cause is the sample that set the limit, which was sent at causeRate. since sums the samples that have followed.
+	cause, since sample
+	causeRate    float64
+	// background sums the samples under a limit that proved futile.
+	background sample
+	// outage is set if the store refused all of the last sample.
+	outage bool
+	// refusing is when the store last refused enough to set the limit, or to keep it.
+	refusing time.Time
+
+	sample sample
+}
+
+// sample counts the answers since a time.
+type sample struct {
+	began            time.Time
+	answers, refused int
+}
+
+func (s sample) share() float64 { return float64(s.refused) / float64(s.answers) }
+
+// chance returns how far its share may lie from the true one, p, by luck alone.
+func (s sample) chance(p float64) float64 { return 2 * math.Sqrt(p*(1-p)/float64(s.answers)) }
+
+// resembles reports whether the two may have the same true share.
+func (s sample) resembles(other sample) bool {
+	p := float64(s.refused+other.refused) / float64(s.answers+other.answers)
+	return math.Abs(s.share()-other.share()) <= gain+1.25*math.Hypot(s.chance(p), other.chance(p))
+}
+
+// limit returns the requests that may go in a second, or zero for any number.
+func (l *limiter) limit(now time.Time) float64 {
+	if now.Sub(l.refusing) > calm || now.Sub(l.since.began) > lifetime {
+		l.rate = 0
+	}
+	return l.rate
+}
+
+// throttled reports whether the store has lately refused enough requests to hold work up.
+func (l *limiter) throttled(now time.Time) bool { return now.Sub(l.refusing) <= calm }
+
+// wait returns how long it is until a request may go.
+func (l *limiter) wait(now time.Time) time.Duration {
+	if l.limit(now) == 0 {
+		return 0
+	}
+	return max(0, l.next.Sub(now))
+}
+
+// send draws the gap to the next request at random. A busy node whose requests came evenly would fall into step with the
+// store's own limiter, be refused less often than the other nodes, and crowd them out.
+func (l *limiter) send(now time.Time) {
+	if l.rate > 0 {
+		gap := min(rand.New(&l.random).ExpFloat64(), longestGap)
+		l.next = now.Add(max(l.next.Sub(now), -burst) + seconds(gap/l.rate))
+	}
+}
+
+// answer takes the store's answer to a request. With no limit, only a refusal begins a sample: what a store takes
+// before that is its allowance for bursts, and says nothing of its rate.
+func (l *limiter) answer(now time.Time, refused bool) {
+	s, limited := &l.sample, l.limit(now) > 0
+	if now.Sub(s.began) > longestSample {
+		if *s = (sample{}); !limited && !refused {
+			return
+		}
+		s.began = now
+	}
+	if s.answers++; refused {
+		s.refused++
+	}
+	if now.Sub(s.began) >= shortestSample && (limited || s.refused >= manyRefusals) {
+		l.judge(now, *s)
+		*s = sample{began: now}
+	}
+}
+
+func (l *limiter) judge(now time.Time, s sample) {
+	sent, unbearable := float64(s.answers)/now.Sub(s.began).Seconds(), s.share() > bearable+s.chance(bearable)
+	if unbearable || l.rate > 0 && s.share() > gain {
+		l.refusing = now
+	}
+	wasOutage := l.outage
+	l.outage = s.refused == s.answers && s.answers > minRate
+	switch {
+	case l.outage || wasOutage: // An outage is the budget's business, and its end says nothing of the store's rate.
+	case l.rate > 0:
+		l.adjust(now, s, sent)
+	case unbearable && (now.Sub(l.background.began) > lifetime || !s.resembles(l.background)):
+		// The first cut at most halves the rate, since an outage may be beginning.
+		l.rate, l.clean = max(sent*max(1-s.share(), 0.5), minRate), 0
+		l.cause, l.causeRate, l.since, l.background = s, sent, sample{began: now}, sample{}
+	}
+}
+
+func (l *limiter) adjust(now time.Time, s sample, sent float64) {
+	if tried := now.Sub(l.since.began); tried > settling {
+		l.since.answers, l.since.refused = l.since.answers+s.answers, l.since.refused+s.refused
+		if l.isFutile(tried) {
+			l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
+			return
+		}
+	}
+	from := l.rate
+	if l.clean++; s.refused > 0 {
+		from, l.clean = min(from, 1.5*sent), 0 // A limit that is far from used would take long to bite.
+	}
+	l.rate = max(from*(1-s.share()+gain*float64(1+l.clean))+step*math.Sqrt(from), minRate)
+	if l.since.answers > 0 && l.since.resembles(l.cause) { // A deeper cut would only delay the verdict.
+		l.rate = max(l.rate, l.causeRate/futileCut/2)
+	}
+}
+
+func (l *limiter) isFutile(tried time.Duration) bool {
+	if l.since.refused < manyRefusals || !l.since.resembles(l.cause) {
+		return false
+	}
+	// A hasty verdict takes stronger evidence, since a node that wrongly lifts its limit crowds the others out.
+	return tried >= futileTime || l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share()
+}

@@ -1,0 +1,197 @@
+package transfer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
+)
+
+// throttling answers 503 at once when a test says so, and otherwise takes 30 ms.
+func throttling(refuses func() bool) *fake {
+	return &fake{serve: func(ctx context.Context, n int64, _ bucket.Request) error {
+		way := time.Duration(rand.NewPCG(uint64(n), 1).Uint64() % uint64(10*time.Millisecond)) // Even ways would lock the nodes in step.
+		if machine.Sleep(ctx, way); refuses() {
+			return bucket.ErrThrottled
+		}
+		return after(ctx, 30*time.Millisecond-way, nil)
+	}}
+}
+
+func limitedTo(limit *rate.Limiter) *fake { return throttling(func() bool { return !limit.Allow() }) }
+
+// tally counts the ends of calls.
+type tally struct{ done, failed atomic.Int64 }
+
+// press keeps so many calls going until the test ends.
+func (c *tally) press(t *testing.T, calls int, op operation, store bucket.Store, table string) {
+	for range calls {
+		go func() {
+			for t.Context().Err() == nil {
+				if op(t.Context(), store, table+"/file") == nil {
+					c.done.Add(1)
+				} else {
+					c.failed.Add(1)
+				}
+			}
+		}()
+	}
+}
+
+func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
+	const seconds = 60
+	for _, c := range []struct{ nodes, limit, burst int }{{1, 100, 100}, {5, 140, 140}, {5, 140, 14}, {7, 1000, 100}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, tallies := limitedTo(rate.NewLimiter(rate.Limit(c.limit), c.burst)), make([]tally, c.nodes)
+				for i := range tallies {
+					tallies[i].press(t, 64, upload, s.behind(plenty).As(transfer.Ingest), "table")
+					time.Sleep(70 * time.Millisecond)
+				}
+				time.Sleep(5 * time.Second)
+				for i := range tallies {
+					tallies[i].done.Store(0)
+				}
+				s.requests.Store(0)
+				time.Sleep(seconds * time.Second)
+				var done, failed int64
+				var shares []int64
+				for i := range tallies {
+					done, failed, shares = done+tallies[i].done.Load(), failed+tallies[i].failed.Load(), append(shares, tallies[i].done.Load())
+				}
+				fits, cost := int64(c.limit*seconds), float64(s.requests.Load())/float64(done)
+				t.Logf("%d of %d that fit, and %d failed, at %.2f requests each, shared as %v", done, fits, failed, cost, shares)
+				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/5 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := rate.NewLimiter(100, 100)
+		queue := (&fake{serve: func(ctx context.Context, _ int64, r bucket.Request) error {
+			if !strings.HasPrefix(r.Key, "_keelson/") && !limit.Allow() {
+				return bucket.ErrThrottled
+			}
+			return after(ctx, 30*time.Millisecond, nil)
+		}}).behind(plenty)
+		var wide, narrow, jobs tally
+		wide.press(t, 500, upload, queue.As(transfer.Ingest), "wide")
+		narrow.press(t, 10, upload, queue.As(transfer.Ingest), "narrow")
+		jobs.press(t, 10, upload, queue.As(transfer.Maintenance), "rollup")
+		time.Sleep(5 * time.Second)
+		for _, c := range []*tally{&wide, &narrow, &jobs} {
+			c.done.Store(0)
+		}
+		for range 30 {
+			all(t, 1, 31*time.Millisecond, func(ctx context.Context, _ int) error { return upload(ctx, queue, "_keelson/ledger/1") })
+			all(t, 1, 120*time.Millisecond, func(ctx context.Context, _ int) error {
+				return upload(ctx, queue.As(transfer.Archive), "_keelson/archive/1")
+			})
+			time.Sleep(time.Second)
+		}
+		w, n, j := wide.done.Load(), narrow.done.Load(), jobs.done.Load()
+		if w+n+j < 2700 || n < w*9/10 || j < (w+n)*9/10 || w+n < j*9/10 {
+			t.Errorf("a wide table got %d uploads, a narrow one %d, and maintenance %d", w, n, j)
+		}
+	})
+}
+
+func TestTheLimitIsShownAndIsLiftedSoonAfterTheThrottlingEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := rate.NewLimiter(50, 50)
+		store := limitedTo(limit).behind(plenty).As(transfer.Ingest)
+		var uploads tally
+		uploads.press(t, 30, upload, store, "table") // Unhindered, they make 1,000 a second.
+		time.Sleep(20 * time.Second)
+		if wait, throttled := store.UploadWait(100); store.Throttling() != "writes" || !throttled || wait < time.Second || wait > 5*time.Second {
+			t.Errorf("it throttles %q, and 100 uploads would wait %v", store.Throttling(), wait)
+		}
+		limit.SetLimit(rate.Inf)
+		time.Sleep(9 * time.Second)
+		uploads.done.Store(0)
+		if time.Sleep(time.Second); uploads.done.Load() < 950 || store.Throttling() != "" {
+			t.Errorf("it makes %d uploads a second, and throttles %q", uploads.done.Load(), store.Throttling())
+		}
+	})
+}
+
+func TestAStoreThatRefusesAShareAtAnyRateIsStillUsed(t *testing.T) {
+	const readers, seconds = 30, 60
+	for _, share := range []float64{0.02, 0.1, 0.25, 0.5} {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			random := rand.New(rand.NewPCG(1, 2))
+			var reads tally
+			reads.press(t, readers, read, throttling(func() bool {
+				mu.Lock()
+				defer mu.Unlock()
+				return random.Float64() < share
+			}).behind(plenty).As(transfer.Query), "table")
+			time.Sleep(seconds * time.Second)
+			// Each read takes 30 ms, and the pauses after its refusals.
+			each, chance := 0.03, share
+			for pause := 0.02; chance > 1e-6; pause, chance = min(2*pause, 0.5), chance*share {
+				each += chance * pause
+			}
+			done, unhindered := reads.done.Load(), int64(readers*seconds/each)
+			t.Logf("with %v refused: %d reads of %d, and %d failed", share, done, unhindered, reads.failed.Load())
+			if done < unhindered*6/10 || reads.failed.Load() > done/1000 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestAShortOutageFailsNoUploadAndLeavesNoLowLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var down atomic.Bool
+		var uploads tally
+		uploads.press(t, 30, upload, throttling(down.Load).behind(plenty).As(transfer.Ingest), "table")
+		for _, step := range []bool{false, true, false, false, false} {
+			down.Store(step)
+			uploads.done.Store(0)
+			time.Sleep(time.Second)
+		}
+		if uploads.done.Load() < 500 || uploads.failed.Load() > 0 {
+			t.Errorf("it makes %d of 1,000 uploads a second, and %d have failed", uploads.done.Load(), uploads.failed.Load())
+		}
+	})
+}
+
+func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
+	refused := errors.New("connection refused")
+	for reads, most := range map[int]int64{1: 12, 300: 330} {
+		for _, failure := range []error{bucket.ErrThrottled, refused} {
+			synctest.Test(t, func(t *testing.T) {
+				s := answering(func(int64) (time.Duration, error) { return time.Millisecond, failure })
+				store := s.behind(plenty).As(transfer.Query)
+				all(t, reads, 3*time.Second, func(ctx context.Context, _ int) error {
+					if err := read(ctx, store, "key"); !errors.Is(err, failure) || errors.Is(err, bucket.ErrThrottled) != errors.Is(failure, bucket.ErrThrottled) {
+						t.Errorf("got %v, want %v", err, failure)
+					}
+					return ctx.Err()
+				})
+				if s.requests.Load() > most || errors.Is(failure, refused) && store.Throttling() != "" {
+					t.Errorf("%d reads took %d requests, and it throttles %q", reads, s.requests.Load(), store.Throttling())
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,51 @@
+# One way to the bucket
+
+## The problem
+
+Requests were repeated in eight places: the SDK, the resumed body, the patient listing, two kinds of hedge, a job's upload, the gate and the flush. They queued in four more.
+Each layer had been added for one bug, and seven values in contexts tied them together. The layers multiplied. One read sent 54 requests to a store that answered 503,
+and at 1.4 times a store's limit under 2 of 100 writes were saved, while the store got nine times the requests that it needed. Four open bugs were about the queues.
+
+## The design
+
+`bucket` makes one call, and `transfer` owns the rest. [The manual](../docs/internals/transfer.md) gives the rules. The gate and the witness still go round their own loops,
+since each round is a new request with a new body, and not a repeat. The figures below are from the package's tests, in fake time.
+
+### Slots: a threshold that follows what is free
+
+Fixed shares (half for a folder, three quarters for a kind) let two hung folders take everything, and each fix nested one more semaphore.
+Switches share a packet buffer by letting a port hold a multiple of what is still free. That one rule serves classes and tables alike, and never gives the last slot away to work that has some.
+Evicting requests that look hung was weighed, and dropped: it needs a second guess at what "hung" means, and the threshold made it needless.
+
+### The budget: repeats are paid for by repeats that work
+
+| Option | A store that is down | Half of all requests refused by chance | 256 uploads lost at once |
+|---|---|---|---|
+| A tenth of all answers earns a repeat, as in gRPC | few repeats | starves: a query of 100 files never ends | 64 s or more |
+| Each answer earns a repeat | few repeats | works | starves, and doubles the load on a full link |
+| A repeat that works earns three (chosen) | 300 reads send under 330 requests | under 1 read in 1,000 fails | all saved in under 3 s |
+
+The first two rows were reasoned and not built. The rule came from the old turns of copies, where a copy that won let two more go. It also replaced the guess at whether the downlink had room.
+
+### The limiter: telling a limit from bad luck
+
+A store with a rate limit needs its clients to slow down. One that refuses a share of all requests at any rate must not be slowed down for, or the rate sinks to the floor.
+No rule that looks at the share alone can serve both, so the limiter has to try, and see whether it helped. Five nodes on a store that takes 140 writes a second:
+
+| Attempt | Requests for each that is needed | What went wrong |
+|---|---|---|
+| Take the share for background once the rate is a third of its peak, and forget that slowly | 2.4 | The first node's peak included the store's burst. Once it had lifted its limit, the others' cuts stopped helping too, and all followed. |
+| Take it for background after five cuts in a row | 1.2 to 1.4 | Small rates were sampled less often, so they rose more slowly. One node got a thirtieth of another's share. |
+| One sample period for all, and a cut in proportion to the share | 1.15 | One node in five still starved. |
+| The same, with random gaps between requests, and a verdict that compares with the share before the limit (chosen) | under 1.2 | |
+
+The starving was first blamed on noise in small samples, which was wrong: that costs 2% a sample, where the step up is 14%. Evenly spaced requests fall into step with the store's token bucket,
+and take each token as it comes. A node with a low rate arrives at random, and finds none.
+
+The cost is highest at low rates. Three nodes that share 40 writes a second send 1.26 requests for each. A store that refuses 10%, 25% or 50% by chance is used at about 98%, 94% and 85% of the unhindered rate.
+
+### The window: telling a queue from a hang
+
+[An earlier note](bugs/a-backlog-fills-a-small-stores-queue.md) found no sound bound for a store that queues. The way out is that only answers move the window, so requests that hang cannot shrink it,
+and that a table's only request ignores it, so they cannot fill it either. The first version learned the unloaded time from any request while the window was at its floor.
+Requests that were still in the store's queue from before then taught it 2.8 s, and it grew to 286. Only maintenance has a window. For ingest, a store that suddenly slows down would cost several round trips at the floor.
