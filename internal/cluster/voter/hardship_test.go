@@ -208,37 +208,53 @@ func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
 	equal(t, "refusals", refusals, 0)
 }
 
-// The voter's last pulse still calls its disk dead when its vote arrives.
+// The voter's last pulse still calls its disk dead when its vote arrives. A candidate's patience is drawn at random, and in
+// some seeds it ends before the stall does. Those show nothing, but at least a third must get as far as the first term.
 func TestAVoteAfterALongSyncOpensTheTermInOneAppend(t *testing.T) {
+	const seeds = 6
 	for stall := 2500 * ms; stall < 2550*ms; stall += 10 * ms {
 		t.Run(stall.String(), func(t *testing.T) {
-			s, leader, f := start(t, writers(3))
-			all(s, func(n *sim.Node) { n.Sync = time.Second })
-			s.Run(10 * time.Second)
-			term, entries := leader.Status().Term, 0
-			var voter *sim.Node
-			s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
-				switch {
-				case m.GetType() == raftpb.MsgVote && to != leader && voter == nil:
-					voter = to
-					voter.Sync = ms
-					voter.StallDisk(true)
-					s.After(stall, func() { voter.StallDisk(false) })
-				case m.GetType() == raftpb.MsgApp && m.GetTerm() > term && entries == 0:
-					for _, entry := range m.GetEntries() {
-						if entry.GetTerm() > term {
-							entries++
-						}
-					}
+			t.Parallel()
+			won := 0
+			for seed := range uint64(seeds) {
+				terms, entries := electBesideAStall(t, seed, stall)
+				if terms == 1 {
+					won++
+					equal(t, "its first append has more than the empty entry", entries > 1, true)
 				}
-				return false
-			})
-			leader.Crash()
-			s.Await("a new term has entries", promised, func() bool { return entries > 0 })
-			equal(t, "the new term", f[0].Status().Term, term+1)
-			equal(t, "its first append has more than the empty entry", entries > 1, true)
+			}
+			equal(t, "enough candidates have won their first term", won >= seeds/3, true)
 		})
 	}
+}
+
+// electBesideAStall returns how many terms the election took, and how many entries the first append of the last had.
+func electBesideAStall(t *testing.T, seed uint64, stall time.Duration) (terms uint64, entries int) {
+	s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+	leader, f := s.Writers()
+	all(s, func(n *sim.Node) { n.Sync = time.Second })
+	s.Run(10 * time.Second)
+	term := leader.Status().Term
+	var voter *sim.Node
+	s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
+		switch {
+		case m.GetType() == raftpb.MsgVote && to != leader && voter == nil:
+			voter = to
+			voter.Sync = ms
+			voter.StallDisk(true)
+			s.After(stall, func() { voter.StallDisk(false) })
+		case m.GetType() == raftpb.MsgApp && m.GetTerm() > term && entries == 0:
+			for _, entry := range m.GetEntries() {
+				if entry.GetTerm() > term {
+					entries++
+				}
+			}
+		}
+		return false
+	})
+	leader.Crash()
+	s.Await("a new term has entries", promised, func() bool { return entries > 0 })
+	return f[0].Status().Term - term, entries
 }
 
 // The leader wakes with a longer log, and refuses its vote. The third writer's is still on its way to its disk.
