@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -62,9 +63,13 @@ func TestTheBucketPoliciesForbidWhatARoleDoesNotNeed(t *testing.T) {
 	t.Parallel()
 	put := func(key string) fault.Request { return fault.Request{Method: http.MethodPut, Key: key, IfMatch: "tag"} }
 	remove := func(key string) fault.Request { return fault.Request{Method: http.MethodPost, Deletes: []string{key}} }
+	create := func(key string) fault.Request {
+		return fault.Request{Method: http.MethodPut, Key: key, IfNoneMatch: "*"}
+	}
+	segment := layout.SegmentKey("c", 1, 1)
 	for role, requests := range map[model.Role][]fault.Request{
-		model.Reader:    {put("wind/file"), remove("wind/file")},
-		model.Compactor: {put(headKey), put("_keelson/writers/1"), put("_keelson/ledger/c/1"), remove("wind/file")},
+		model.Reader:    {put("wind/file"), remove("wind/file"), create(segment), remove(segment)},
+		model.Compactor: {put(headKey), put("_keelson/writers/1"), put("_keelson/ledger/c/1"), remove("wind/file"), create(segment), remove(segment)},
 		model.Writer:    {remove(headKey), {Method: http.MethodPut, Key: "wind/file"}},
 	} {
 		for _, r := range requests {

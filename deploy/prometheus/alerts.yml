@@ -39,6 +39,15 @@ groups:
         annotations:
           summary: The bucket is down, or refuses every writer. No point can be written.
 
+      - alert: KeelsonArchiveBehind
+        expr: |
+          min by (job) (keelson_archive_lag_seconds and on (job, instance) instance:keelson_witness) > 15
+          unless on (job) (keelson_problems{kind="bucket_down"} > 0)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No writer can archive the log. No point is confirmed, and recent commits are only on the writers' disks.
+
       - alert: KeelsonUploadsFail
         expr: (keelson_uploads_fail == 1) and (keelson_ready == 1) unless on (job) (keelson_problems{kind="bucket_down"} > 0)
         for: 1m

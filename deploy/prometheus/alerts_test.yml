@@ -57,6 +57,21 @@ tests:
         eval_time: 24m45s
         exp_samples: [{labels: '{alertname="KeelsonBucketDown"}', value: 1}]
 
+  - name: an archive that no writer extends pages, and one writer's lag does not
+    interval: 15s
+    input_series:
+      - {series: 'keelson_term{job="k", instance="w1"}', values: 4x80}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w1"}', values: 0.01x80}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w2"}', values: 0.01x80}
+      - {series: 'keelson_archive_lag_seconds{job="k", instance="w1"}', values: 1x40 1+15x40}
+      - {series: 'keelson_archive_lag_seconds{job="k", instance="w2"}', values: 1+15x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 9m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="KeelsonArchiveBehind"}', value: 1}]
+
   - name: nothing is scraped
     interval: 1m
     input_series: []

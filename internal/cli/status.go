@@ -61,6 +61,9 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	if s := status.Settings; s != nil {
 		rows.row("Settings", fmt.Sprintf("delete grace %s, id horizon %s", formatDuration(s.DeleteGrace.AsDuration()), formatDuration(s.IdHorizon.AsDuration())))
 	}
+	if status.Archive != nil {
+		rows.row("Archive", describeArchive(status))
+	}
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {
 		last := status.Runs[n-1]
@@ -68,6 +71,17 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	}
 	rows.row("Seen by", fmt.Sprintf("%s (%s)", status.Name, describeRead(read.Model())))
 	rows.flush()
+}
+
+func describeArchive(status *api.GetStatusResponse) string {
+	text := "not begun yet"
+	if a := status.Archive; a.Index != 0 {
+		text = fmt.Sprintf("up to index %d, at most %s behind", a.Index, formatDuration(a.Lag.AsDuration()))
+	}
+	if status.Settings.GetArchiveCommits() {
+		text += "; every commit waits for it"
+	}
+	return text
 }
 
 // printFleet shows every writer, and those of the other members that are down or furthest behind.

@@ -102,6 +102,7 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 		return effects{result: result, write: func(ctx context.Context, job *logpb.Job) error { return l.uploadCheckpoint(ctx, job, draft) }}
 	}) == nil {
 		l.checkpointer.base, l.checkpointer.baseKey = draft.Manifest, key
+		l.trimIfDue(ctx, view)
 	}
 	return idleRest
 }

@@ -34,6 +34,9 @@ type leader struct {
 	wanted       map[string]bool
 	sweeper      sweeper
 	checkpointer checkpointer
+	// nextTrim is when the archive is next trimmed, or zero until this term has written a checkpoint.
+	nextTrim time.Time
+	trimming atomic.Bool
 }
 
 func newLeader(w *Runner, term Term) *leader {

@@ -21,9 +21,10 @@ const segmentBytes = 4 << 20
 // Extension is a segment that a writer is to offer.
 type Extension struct {
 	After archiving.Cursor
-	// Checkpoint, if set, is the key of the manifest from which the chain resumes.
+	// Resumes is set if Start is not where After ends. Checkpoint is then the Key of an archive.Checkpoint.
+	Resumes    bool
 	Checkpoint string
-	// Entries follow Start, which is the position of that checkpoint, or else where After ends.
+	// Entries follow Start.
 	Start   model.Position
 	Entries []*raftpb.Entry
 	// View has applied the entries.
@@ -32,9 +33,9 @@ type Extension struct {
 
 // Found is what a call to the archive has shown.
 type Found struct {
-	// End is a segment of the chain, or zero if the chain is empty.
+	// End is a segment of the chain other than the fence, or zero if there is none.
 	End archiving.Cursor
-	// Own is set if that is the segment which was offered, and Fence if it ends the chain.
+	// Own is set if that is the segment which was offered, and Fence if the fence follows it.
 	Own, Fence bool
 	Err        error
 }
@@ -137,20 +138,33 @@ func (c *Core) archiveTurn() archiving.Turn {
 }
 
 // extension continues the chain from the log if that still reaches its end, and otherwise from the newest checkpoint.
-func (c *Core) extension(end archiving.Cursor) (e Extension, possible bool) {
-	e = Extension{After: end, Start: end.Last, View: c.Replica.View()}
-	if end.Number == 0 || end.Last.Index+1 < c.log.First() {
-		checkpoint := e.View.Jobs().Checkpoint()
-		term, err := c.log.Term(checkpoint.GetIndex())
-		if checkpoint == nil || checkpoint.Index < c.roster.Raised || err != nil {
-			return e, false
-		}
-		e.Checkpoint, e.Start = checkpoint.Keys[0], model.Position{Index: checkpoint.Index, Term: term}
+func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
+	if end.Number > 0 && end.Last.Index+1 >= c.log.First() {
+		return c.extensionFrom(end, end.Last.Index), true
 	}
-	entries, err := c.log.Entries(e.Start.Index+1, c.applied.Index+1, segmentBytes)
-	must(err) // The log reaches Start, and has all that is applied.
-	e.Entries = entries
+	checkpoint, base := c.Replica.View().Jobs().Checkpoint(), c.log.First()-1
+	if checkpoint == nil || checkpoint.Index < max(base, c.roster.Raised) {
+		return Extension{}, false
+	}
+	// An undo may reach back across a restore, and then needs the entries before the epoch's first checkpoint too.
+	// The chain must still never end before that checkpoint, or no replay could begin.
+	if end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.Raised {
+		if e := c.extensionFrom(end, base); base+uint64(len(e.Entries)) >= checkpoint.Index {
+			return e, true
+		}
+	}
+	e := c.extensionFrom(end, checkpoint.Index)
+	e.Checkpoint = checkpoint.Keys[0]
 	return e, true
+}
+
+// extensionFrom returns the segment with the applied entries after an index that the log reaches.
+func (c *Core) extensionFrom(end archiving.Cursor, start uint64) Extension {
+	term, err := c.log.Term(start)
+	must(err)
+	entries, err := c.log.Entries(start+1, c.applied.Index+1, segmentBytes)
+	must(err)
+	return Extension{After: end, Resumes: start != end.Last.Index, Start: model.Position{Index: start, Term: term}, Entries: entries, View: c.Replica.View()}
 }
 
 // FoundInArchive answers World.FindArchive and World.ExtendArchive.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -113,7 +114,7 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 		c.checkPut(n, key, body, err)
 		return err
 	})
-	if n.denied != "" && strings.Contains(key, n.denied) {
+	if slices.ContainsFunc(n.denied, func(part string) bool { return strings.Contains(key, part) }) {
 		serve = func(reply func(error)) { reply(errDenied) }
 	}
 	if detain, arrive := n.detain, serve; detain != nil && strings.HasPrefix(key, ledgerPrefix) {

@@ -86,6 +86,12 @@ func (c *Cluster) writeFiles(count int, table string, age, spread time.Duration)
 	})
 }
 
+// NewRemoval returns a file that NewChange or NewWrite has added, and the change that removes it.
+func (c *Cluster) NewRemoval() (model.File, *Change) {
+	file := filesOf(c.View(), looseTable)[0]
+	return file, c.remove(file)
+}
+
 func (c *Cluster) remove(file model.File) *Change {
 	rows := must(readRows(context.Background(), c.store, []model.File{file}))
 	return c.commit(model.Change{Remove: []model.File{file}}, func() {

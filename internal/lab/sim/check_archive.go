@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -17,14 +19,15 @@ import (
 // Archived returns the end of the chain in the bucket.
 func (c *Cluster) Archived() archive.Cursor { return c.history.archived }
 
-func (c *Cluster) chain() archive.Chain {
+// Chain returns the archive as it is in the bucket. Calls to it take no simulated time.
+func (c *Cluster) Chain() archive.Chain {
 	members := c.View().Roster()
-	return archive.Chain{Store: c.store, Cluster: members.Cluster, Epoch: members.Epoch}
+	return archive.Chain{Runtime: machine.System(), Store: c.store, Cluster: members.Cluster, Epoch: members.Epoch}
 }
 
 // checkSegment sees each segment as the bucket takes it. It must continue the chain with what the history has.
 func (c *Cluster) checkSegment(from *Node, key string) {
-	h, chain := &c.history, c.chain()
+	h, chain := &c.history, c.Chain()
 	number, _ := layout.SegmentNumber(chain.Cluster, chain.Epoch, key)
 	if number <= h.archived.Number {
 		c.note(from.Name, "a segment is created on a freed key")
@@ -60,6 +63,9 @@ func (s *saved) is(e archive.Entry) bool {
 
 func (c *Cluster) checkResume(from *Node, s *archive.Segment) {
 	at := s.Resume.Position
+	if s.Resume.Key == "" && c.View().Roster().Epoch > 1 && s.After.Number == 0 {
+		return
+	}
 	if _, err := checkpoint.ReadManifest(context.Background(), c.store, s.Resume.Key); err != nil || c.history.entries[at.Index-1].view.Position() != at {
 		c.violate(Saved, "%s resumed the archive from a checkpoint at %v that is not there: %v", from.Name, at, err)
 	}
@@ -95,7 +101,25 @@ func (c *Cluster) checkReplayable(from *Node, key string) {
 	if end == 0 || end > h.last() || h.fork.Index != 0 {
 		return
 	}
+	if strings.HasPrefix(key, layout.LogPrefix) {
+		c.checkTrimmed(from, key)
+	}
 	if c.data.buriedAt[key] > end || slices.Contains(h.entries[end-1].view.Jobs().Checkpoint().GetKeys(), key) {
 		c.violate(Saved, "%s deleted %s, which a replay of the archive to its end at %d would need", from.Name, key, end)
+	}
+}
+
+// checkTrimmed demands that a segment which is being deleted is not the last, and follows no checkpoint that is still there.
+func (c *Cluster) checkTrimmed(from *Node, key string) {
+	chain := c.Chain()
+	number, ours := layout.SegmentNumber(chain.Cluster, chain.Epoch, key)
+	s, err := chain.Read(context.Background(), number)
+	if !ours || err != nil {
+		return
+	}
+	c.Reached["a segment is trimmed"]++
+	oldest, _ := checkpoint.OldestIndex(context.Background(), c.store, chain.Epoch)
+	if number == c.history.archived.Number || s.Cursor.Last.Index > oldest {
+		c.violate(Saved, "%s deleted segment %d, which ends at %d, and the oldest checkpoint is at %d", from.Name, number, s.Cursor.Last.Index, oldest)
 	}
 }

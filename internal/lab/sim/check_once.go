@@ -227,6 +227,8 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	case strings.HasPrefix(key, layout.LogPrefix):
 		if err == nil {
 			c.checkSegment(from, key)
+		} else {
+			c.Reached["a segment comes too late"]++
 		}
 	case len(body) == 0:
 		if err == nil {

@@ -138,7 +138,7 @@ func (s *scenario) restore(n *Node) {
 	n.Skew, n.Load, n.Lag, n.Sync, n.dropsData, n.ambush = 0, 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
 	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
-	n.denied, n.hold, n.Computing, n.detain, n.disk.synced = "", 0, 0, nil, nil
+	n.denied, n.hold, n.Computing, n.detain, n.disk.synced = nil, 0, 0, nil, nil
 	n.StallDisk(false)
 	n.Resume()
 	if p := n.process; p != nil && p.noExecutor {

@@ -248,8 +248,8 @@ func denyWrites(s *scenario, n *Node) {
 		return
 	}
 	s.note(n.Name, "writes are denied")
-	n.denied = pick(s.Cluster, "_keelson/probe/", layout.HeadKey, sumsOf(keptTable))
-	s.undo(func() { n.denied = "" })
+	n.Deny(pick(s.Cluster, "_keelson/probe/", layout.HeadKey, layout.LogPrefix, sumsOf(keptTable)))
+	s.undo(func() { n.Deny() })
 	if n.Up() && s.chance(0.7) {
 		n.Crash()
 		n.Start()

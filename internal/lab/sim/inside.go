@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,3 +34,20 @@ func (s *Script) ExceedPromises() { s.unchecked = true }
 
 // SuspectBucket tells a learner that a query's read has failed.
 func (n *Node) SuspectBucket() { n.learner.core.SuspectBucket() }
+
+// Deny has the bucket refuse the node's writes of the keys that contain one of some parts, and no others.
+func (n *Node) Deny(parts ...string) { n.denied = parts }
+
+// LogLength returns how many applied entries a running writer holds.
+func (n *Node) LogLength() uint64 {
+	return n.replica.Position().Index + 1 - n.writer.core.Log().First()
+}
+
+// Forget deletes the objects under some prefixes, as a careless operator might.
+func (c *Cluster) Forget(prefixes ...string) {
+	for _, prefix := range prefixes {
+		for o, err := range bucket.Objects(context.Background(), c.store, prefix) {
+			must(o, c.store.Delete(context.Background(), []string{must(o, err).Key}))
+		}
+	}
+}

@@ -61,8 +61,8 @@ type Node struct {
 	dark bool
 	// dropsData is set while only small messages leave it.
 	dropsData bool
-	// denied, if set, begins the keys that it may not write.
-	denied string
+	// denied holds parts of the keys that it may not write.
+	denied []string
 	// mishapAt is when it last made a request to the bucket that failed, or took seconds.
 	mishapAt time.Duration
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.

@@ -12,7 +12,7 @@ var essentialPlants = []plant{
 	{"skipping the term check on landing", Once, nil, []edit{
 		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
 	}},
-	{"answering before the archive has the change", Saved, nil, []edit{
+	{"answering before the archive has the change", Saved, []string{"OnlyWhatWaitsForTheArchiveNeedsIt"}, []edit{
 		{"cluster/voter/archive.go", "err != nil || !c.archives()", "true"},
 	}},
 	{"a reader allowed to vote", Roles, nil, []edit{
@@ -50,8 +50,19 @@ var basicPlants = []plant{
 	{"deleting within the grace", Once, nil, []edit{
 		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
 	}},
-	{"deleting before the intent is archived", Saved, nil, []edit{
+	{"deleting before the intent is archived", Saved, []string{"NothingIsDeletedWhileTheArchiveLacksItsIntent"}, []edit{
 		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
+	}},
+	{"trusting a segment by its index", "", []string{"DisksThatAreRolledBackDoNotTakeTheArchiveForTheirOwn"}, []edit{
+		{"cluster/voter/archive.go", "return l.contradicts(saved)", "return false"},
+		{"cluster/voter/archive.go", "if c.contradicts(end.Last) {", "if false {"},
+		{"cluster/voter/history.go", ", c.archive.End().Last, c.archive.shown", ""},
+	}},
+	{"resuming the archive without a checkpoint", "", []string{"TheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast"}, []edit{
+		{"cluster/voter/archive.go", "end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.Raised", "end.Number > 0"},
+	}},
+	{"trimming the archive past its oldest checkpoint", "", []string{"TheArchiveIsTrimmedToItsOldestCheckpointAndKeepsItsOrders"}, []edit{
+		{"maintenance/trim.go", "Trim(ctx, oldest)", "Trim(ctx, max(oldest, view.Jobs().Checkpoint().GetIndex()))"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
 		{"state/tables/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},

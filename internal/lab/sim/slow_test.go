@@ -211,7 +211,7 @@ func rollupGapBehind(t *testing.T, seed uint64, hardship, fault func(*Node)) tim
 	return chores.keepBusy(followers[:1], 20*time.Second).rollupGap
 }
 
-func denySums(n *Node) { n.denied = sumsOf(keptTable) }
+func denySums(n *Node) { n.Deny(sumsOf(keptTable)) }
 
 func TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied(t *testing.T) {
 	need.Long(t)

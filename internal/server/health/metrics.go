@@ -34,6 +34,7 @@ func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
 	status, out := c.monitor.withProblems(c.monitor.Status()), exporter(ch)
 	out.node(status)
 	out.members(status)
+	out.archive(status)
 	out.maintenance(status)
 	if credentials := c.monitor.credentials; credentials != nil {
 		out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(credentials.Expires().Unix()))

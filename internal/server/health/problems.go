@@ -35,6 +35,7 @@ const (
 	noNews           = "no_news"
 	bucketDown       = "bucket_down"
 	bucketFails      = "bucket_fails"
+	archiveBehind    = "archive_behind"
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
 	mergesBehind     = "merges_behind"
@@ -57,7 +58,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost, mergesBehind, memoryShort,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -85,6 +86,7 @@ func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
 	found.inNode(status)
 	found.inQuorum(status.Members)
 	found.inWriters(status)
+	found.inArchive(status)
 	found.inLearners(status)
 	found.inLearnersWork(status)
 	found.inMaintenance(status)
@@ -146,7 +148,7 @@ func (p *problems) inCheckpoints(status *api.GetStatusResponse) {
 	}
 	now, led := status.ClusterTime.AsTime(), status.Terms[len(status.Terms)-1].Since.AsTime()
 	if age := now.Sub(status.CheckpointTime.AsTime()); age > maxCheckpointAge && now.Sub(led) > maxLateness {
-		p.add(maintenanceStuck, "The newest checkpoint is %v old, and a restore would go back that far. The leader's log says why.", age.Round(time.Second))
+		p.add(maintenanceStuck, "The newest checkpoint is %v old, so a restore has that much to replay, and the archive is not trimmed. The leader's log says why.", age.Round(time.Second))
 	}
 }
 

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -18,24 +19,28 @@ func settingsOf(s roster.Settings) *api.Settings {
 	if s.Horizon == 0 {
 		return nil
 	}
-	return &api.Settings{DeleteGrace: durationpb.New(s.Grace), IdHorizon: durationpb.New(s.Horizon)}
+	return &api.Settings{DeleteGrace: durationpb.New(s.Grace), IdHorizon: durationpb.New(s.Horizon), ArchiveCommits: s.ArchiveCommits}
 }
 
 // inSettings finds voters that were started with different settings.
 func (p *problems) inSettings(status *api.GetStatusResponse) {
 	for _, setting := range []struct {
-		flag string
-		of   func(*api.Settings) *durationpb.Duration
-	}{{"--delete-grace", (*api.Settings).GetDeleteGrace}, {"--id-horizon", (*api.Settings).GetIdHorizon}} {
+		flag, applies string
+		of            func(*api.Settings) any
+	}{
+		{"--delete-grace", "The longest applies", func(s *api.Settings) any { return s.DeleteGrace.AsDuration() }},
+		{"--id-horizon", "The longest applies", func(s *api.Settings) any { return s.IdHorizon.AsDuration() }},
+		{"--archive-commits", "It applies while any has it", func(s *api.Settings) any { return s.ArchiveCommits }},
+	} {
 		var asked []string
-		distinct := map[time.Duration]bool{}
+		distinct := map[any]bool{}
 		for _, m := range status.Members {
-			if own := setting.of(m.Report.GetSettings()); m.Voter && own != nil {
-				asked, distinct[own.AsDuration()] = append(asked, m.Name+" has "+own.AsDuration().String()), true
+			if own := m.Report.GetSettings(); m.Voter && own != nil {
+				asked, distinct[setting.of(own)] = append(asked, fmt.Sprint(m.Name, " has ", setting.of(own))), true
 			}
 		}
 		if len(distinct) > 1 {
-			p.add(settingsDiffer, "The writers differ in %s: %s. The longest applies. Start them all with the same.", setting.flag, strings.Join(asked, ", "))
+			p.add(settingsDiffer, "The writers differ in %s: %s. %s. Start them all with the same.", setting.flag, strings.Join(asked, ", "), setting.applies)
 		}
 	}
 }

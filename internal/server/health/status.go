@@ -27,7 +27,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 	status := &api.GetStatusResponse{
 		Name: news.Self.Name, Role: string(news.Self.Role), Version: m.version, Time: timestamppb.New(now),
 		Term: news.Term, Leader: news.Leader, Waiting: news.Waiting,
-		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness), NewestLevel: uint32(level.Newest),
+		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness), NewestLevel: uint32(level.Newest), Archive: archiveOf(news.Archive),
 	}
 	if news.Self.Role == model.Writer {
 		status.FailureTolerance = new(int32(news.Tolerance))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
@@ -8,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -206,5 +210,59 @@ func TestFromSkipsNothing(t *testing.T) {
 		if got, err := r.from(c.after); !errors.Is(err, c.err) || !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, %v; want %v, %v", name, got, err, c.want, c.err)
 		}
+	}
+}
+
+func TestTrimKeepsWhatIsNeededYoungOrLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		index uint64
+		age   time.Duration
+		lost  uint64
+		want  []uint64
+	}{
+		"within a segment":      {index: 35, age: minAge, want: []uint64{3, 4, 5}},
+		"at a segment's end":    {index: 40, age: minAge, want: []uint64{4, 5}},
+		"past the end":          {index: 1000, age: minAge, want: []uint64{5}},
+		"young":                 {index: 1000, age: minAge - time.Second, want: []uint64{1, 2, 3, 4, 5}},
+		"damaged and spent":     {index: 40, age: minAge, lost: 2, want: []uint64{4, 5}},
+		"damaged and not known": {index: 35, age: minAge, lost: 3, want: []uint64{3, 4, 5}},
+	} {
+		r := newRig(t, 5)
+		if r.now = r.now.Add(c.age); c.lost != 0 {
+			r.replace(c.lost, []byte("x"))
+		}
+		err := r.Trim(t.Context(), c.index)
+		if got, _ := r.Numbers(t.Context()); err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%s: left %v, %v; want %v", name, got, err, c.want)
+		}
+	}
+}
+
+// deniesOrders is a bucket that takes no copy of an order.
+type deniesOrders struct{ bucket.Store }
+
+func (deniesOrders) Create(context.Context, string, []byte) (string, error) {
+	return "", bucket.ErrDenied
+}
+
+func TestNoSegmentGoesBeforeItsOrdersAreCopied(t *testing.T) {
+	r := newRig(t, 1)
+	s := following(r.end(), 10)
+	s.Orders = []*logpb.Order{{Index: 25, At: 7, Table: "wind"}}
+	r.add(s)
+	r.add(following(r.end(), 10))
+	r.now = r.now.Add(minAge)
+
+	denied := r.Chain
+	denied.Store = deniesOrders{r.Store}
+	err := denied.Trim(t.Context(), 1000)
+	if left, _ := r.Numbers(t.Context()); err == nil || !slices.Contains(left, 2) {
+		t.Fatalf("with no copy made, it left %v, %v", left, err)
+	}
+	var copied logpb.Order
+	err = r.Trim(t.Context(), 1000)
+	body, _, _ := r.Store.Get(t.Context(), layout.OrderKey("c", 25, 7))
+	if err != nil || proto.Unmarshal(body, &copied) != nil || !proto.Equal(&copied, s.Orders[0]) {
+		t.Errorf("the copy is %v, %v", &copied, err)
 	}
 }

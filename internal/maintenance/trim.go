@@ -1,0 +1,66 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+)
+
+const (
+	// Each trim lists the whole archive, which is as long as the grace. So there are only so many in that time.
+	trimsPerGrace   = 15
+	minTrimInterval = time.Minute
+	trimPatience    = 10 * time.Minute
+)
+
+// trimIfDue follows a checkpoint, and starts to delete the segments of the archive that no checkpoint precedes any more.
+// A checkpoint outlives its successors by the grace, so that is how far back a restore can go. A term's first checkpoint
+// starts none, since a takeover has more urgent work for the bucket.
+func (l *leader) trimIfDue(ctx context.Context, view *state.View) {
+	now := l.Runtime.Now()
+	switch {
+	case l.nextTrim.IsZero():
+		l.nextTrim = now
+	case !now.Before(l.nextTrim) && l.trimming.CompareAndSwap(false, true):
+		l.nextTrim = now.Add(max(minTrimInterval, view.Settings().Grace/trimsPerGrace))
+		l.tasks.Go(func() {
+			defer l.trimming.Store(false)
+			if err := l.trimArchives(ctx, view); err != nil && ctx.Err() == nil {
+				l.Logger.Warn("cannot trim the archive", "error", err)
+			}
+		})
+	}
+}
+
+// trimArchives leaves those of earlier epochs whole while the sweep is held, since the restore may yet be made again.
+func (l *leader) trimArchives(ctx context.Context, view *state.View) error {
+	if view.Level() < level.Five {
+		return nil
+	}
+	ctx, cancel := l.Runtime.WithTimeout(ctx, trimPatience)
+	defer cancel()
+	current := view.Roster().Epoch
+	err := l.trimArchive(ctx, view, current)
+	for epoch := uint64(1); epoch < current && !view.Jobs().Sweep().Held; epoch++ {
+		err = errors.Join(err, l.trimArchive(ctx, view, epoch))
+	}
+	return err
+}
+
+func (l *leader) trimArchive(ctx context.Context, view *state.View, epoch uint64) error {
+	oldest, err := checkpoint.OldestIndex(ctx, l.Bucket, epoch)
+	switch {
+	case errors.Is(err, snapshot.ErrNone) && epoch < view.Roster().Epoch:
+		oldest = math.MaxUint64
+	case err != nil:
+		return err
+	}
+	return archive.Chain{Runtime: l.Runtime, Store: l.Bucket, Cluster: view.Roster().Cluster, Epoch: epoch}.Trim(ctx, oldest)
+}
