@@ -48,6 +48,9 @@ type Config struct {
 
 	// ExpectWriters is how many writers must vote before a new cluster takes changes. The default is 3.
 	ExpectWriters int
+	// Convert lets a writer convert a cluster that is below level 4, once every node has been stopped. That cannot be
+	// undone. Without it, Run leaves such a directory as it is and returns an error. It has no effect on a newer cluster.
+	Convert bool
 	// DeleteGrace is how long an object outlives its file, and so the longest that a query may run.
 	// IDHorizon is how long an id stays usable. Both default to 15 minutes. The cluster has the
 	// longest that any voter was started with.
@@ -129,7 +132,7 @@ func (c Config) newBudget() (*budget.Budget, error) {
 // member describes the node on a real machine. Its address and network are known only once it listens.
 func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica.Replica) node.Config {
 	return node.Config{
-		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
+		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters, Convert: c.Convert,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,

@@ -26,6 +26,7 @@ type devCommand struct {
 	Layout   devLayout `embed:""`
 	Dir      string    `default:"keelson-dev" type:"path" env:"KEELSON_DIR" help:"Where the data and logs go. An existing cluster there is resumed."`
 	NoSample bool      `help:"Do not feed sample turbine data and policies."`
+	Convert  bool      `help:"Convert a cluster there that is below level 4, for good."`
 	lifetimes
 }
 
@@ -36,6 +37,9 @@ func (d *devCommand) Run(ctx context.Context, console *Console) error {
 	}
 	defer lock.Close()
 	config.Flags = d.flags()
+	if d.Convert {
+		config.Flags = append(config.Flags, "--convert")
+	}
 	cluster, err := local.New(config)
 	if err != nil {
 		return fmt.Errorf("%w; choose other ports with --port", err)

@@ -32,6 +32,7 @@ type serveCommand struct {
 	ExpectWriters int      `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
 	Cores         int      `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
 	Memory        byteSize `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes."`
+	Convert       bool     `env:"KEELSON_CONVERT" help:"Convert a cluster that is below level 4, for good. Stop every node first. It has no effect on a newer cluster."`
 	lifetimes
 	logging
 }
@@ -45,7 +46,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
-		ExpectWriters: c.ExpectWriters, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
+		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
 		Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),
 	})

@@ -89,7 +89,7 @@ func (c *cluster) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.leaderless {
-		c.applyLocked(state.Tick{Wall: time.Now().Add(c.skew), Vouched: time.Now(), Elapsed: 250 * time.Millisecond, Settings: settings}.Encode(c.replica.Roster().Level))
+		c.applyLocked(statetest.EncodeTick(c.replica.Roster().Level, state.Tick{Wall: time.Now().Add(c.skew), Vouched: time.Now(), Elapsed: 250 * time.Millisecond, Settings: settings}))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -42,6 +43,8 @@ func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err e
 		return true, n.endedBy(claim.Cluster)
 	case claim.Epoch < id.Epoch:
 		return true, fmt.Errorf("this directory is from epoch %d, but the bucket has gone back to epoch %d", id.Epoch, claim.Epoch)
+	case claim.Level.NeedsConversion() && id.Role != model.Writer:
+		return true, unconverted(claim.Level)
 	}
 	return true, nil
 }
@@ -133,7 +136,7 @@ func (w *writer) keepClaim(ctx context.Context) error {
 			continue
 		}
 		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
-		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: max(members.Level, level.One)}
+		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: members.Level}
 		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
 		cancel()
 		if owner.Ends(w.cluster) {

@@ -36,12 +36,13 @@ import (
 type cluster struct {
 	uptime func() (string, time.Duration)
 	*testing.T
-	bucket  *flakyBucket
-	place   bucket.Place
-	dir     string
-	writers int
-	nodes   map[string]*member
-	saved   []model.ID
+	converts bool
+	bucket   *flakyBucket
+	place    bucket.Place
+	dir      string
+	writers  int
+	nodes    map[string]*member
+	saved    []model.ID
 	// lastTerms holds, by name, the term in which a node was last stopped.
 	lastTerms map[string]uint64
 	// sockets, if it is not nil, keeps each node's address across restarts, as writers with no bucket need.
@@ -125,7 +126,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	listener, n := c.listen(name), &member{replica: replica.New(), log: &nodeLog{Writer: c.Output()}, ended: make(chan error, 1)}
 	var err error
 	n.Node, err = node.Open(node.Config{
-		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
+		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers, Convert: c.converts,
 		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: transfer.New(machine.System(), nodesBucket{c.bucket, c, name}, 256), Place: c.place, Uptime: c.uptime,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})

@@ -32,9 +32,11 @@ type Config struct {
 	Dir     string
 	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int
-	Build         roster.Build
-	Settings      roster.Settings
-	Replica       *replica.Replica
+	// Convert lets a writer take part in the conversion of a cluster that is too old to serve.
+	Convert  bool
+	Build    roster.Build
+	Settings roster.Settings
+	Replica  *replica.Replica
 	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
 	// called from the Raft loop and must not block.
 	Load func() float64

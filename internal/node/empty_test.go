@@ -21,7 +21,7 @@ func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
 	c.stop("w3")
 	c.must(os.RemoveAll(filepath.Join(c.dir, "w3")))
 	n := c.start("w3", model.Writer)
-	command := c.orderOfLevelThree()
+	command := c.orderOfLevelFive()
 	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 		if _, err := n.Propose(t.Context(), command); err != nil && strings.Contains(err.Error(), "at level 0") {
 			t.Fatalf("the order got %v", err)
@@ -29,14 +29,14 @@ func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
 	}
 }
 
-func (c *cluster) orderOfLevelThree() []byte {
+func (c *cluster) orderOfLevelFive() []byte {
 	command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{
 		Order: &logpb.Order{Table: "t", Action: &logpb.Order_Resume{Resume: jobs.Retention}},
 	}})
 	c.must(err)
 	var raised logpb.Command
 	c.must(proto.Unmarshal(command, &raised))
-	raised.Version += 2
+	raised.Version += 4
 	command, err = proto.Marshal(&raised)
 	c.must(err)
 	return command

@@ -32,7 +32,9 @@ func (n *Node) Serve(call peer.Call) {
 }
 
 func (w *writer) accept(call peer.Call, roles ...model.Role) (*connection, peer.Identity, error) {
-	conn, from, err := call.Accept(w.self, roles...)
+	self := w.self
+	self.Converting = w.converting()
+	conn, from, err := call.Accept(self, roles...)
 	if err != nil {
 		return nil, from, err
 	}

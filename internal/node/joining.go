@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/base32"
 	"encoding/binary"
@@ -43,9 +44,13 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	n.moved.Store(nil)
 	n.moving.Store(id.Role == model.Writer && n.away())
 	if id.Epoch != 0 {
-		if id.Role == model.Writer {
-			n.unconfirmed.Store(new(id))
+		if id.Role != model.Writer {
+			return id, false, n.awaitConversion(ctx, id)
 		}
+		if err := n.checkDirectoryLevel(ctx, id); err != nil {
+			return id, false, err
+		}
+		n.unconfirmed.Store(new(id))
 		return id, false, n.resume(ctx, id)
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
@@ -57,7 +62,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			n.doubtBucket(id.Bucket == "")
 			return id, fresh, err
 		}
-		if errors.Is(err, discovery.ErrVersion) || errors.Is(err, bucket.ErrUnfit) {
+		if errors.Is(err, discovery.ErrVersion) || errors.Is(err, bucket.ErrUnfit) || errors.Is(err, errUnconverted) && id.Role == model.Writer {
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
@@ -116,11 +121,11 @@ func (n *Node) expectWriters(id identity) int {
 // createIdentity makes the id durable before anyone hears of it, so that a founder that crashes
 // recognises its own claim.
 func (n *Node) createIdentity() (identity, error) {
-	id := identity{Version: level.One, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
+	id := identity{Version: level.Served, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
 	return id, n.dir.writeIdentity(id)
 }
 
-// bind gives the directory to a cluster, and a writer an empty log of that cluster's level. A log that
+// bind gives the directory to a cluster, and a writer an empty log. A log that
 // is there already is from an attempt that crashed, and has never been written to.
 func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 	if claim.Founder == id.ID {
@@ -134,7 +139,7 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 		if err := n.dir.moveAside(n.cfg.Runtime.Wall(), logDir); err != nil {
 			return id, err
 		}
-		if err := n.logDir().Create(id.Version); err != nil {
+		if err := n.logDir().Create(); err != nil {
 			return id, err
 		}
 	}
@@ -144,7 +149,8 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 // join finds the cluster, which the first writer to come founds. It is safe to repeat.
 func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Claim, error) {
 	if id.Role != model.Writer {
-		return discovery.ReadClaim(ctx, n.records)
+		claim, err := discovery.ReadClaim(ctx, n.records)
+		return claim, cmp.Or(err, n.checkLevel(claim.Level))
 	}
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
@@ -155,7 +161,7 @@ func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Cla
 		}
 		return n.checkVacant(ctx)
 	})
-	if err != nil {
+	if err := cmp.Or(err, n.checkLevel(claim.Level)); err != nil {
 		return claim, err
 	}
 	if claim.Founder == id.ID {
@@ -199,7 +205,7 @@ func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder ros
 // newBoot returns who this process is to its peers.
 func (n *Node) newBoot(id identity) peer.Identity {
 	return peer.Identity{
-		Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String(),
+		Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String(), Level: level.Newest,
 		Bucket: strconv.QuoteToASCII(n.cfg.Place.Location.String()), Place: strconv.QuoteToASCII(n.cfg.Place.String()),
 	}
 }

@@ -51,6 +51,8 @@ type Node struct {
 	home atomic.Pointer[string]
 	// moving is set on a writer in a new place until its directory, and those of a majority, would refuse the old one.
 	moving atomic.Bool
+	// converts is set on a writer that takes part in a conversion. Only takePart uses it.
+	converts bool
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,22 +15,12 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/disk"
-	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestADirectoryIsUpgradedWithItsCluster(t *testing.T) {
-	for from := level.Oldest; from < level.Newest; from++ {
-		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) {
-			testUpgradeFrom(t, from)
-		})
-	}
-}
-
 func TestAWriterThatLagsBehindTheFinishRefusesNoOrderForItsLevel(t *testing.T) {
 	store := bucket.NewMemory(time.Now)
-	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.Two}
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.Four}
 	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +31,7 @@ func TestAWriterThatLagsBehindTheFinishRefusesNoOrderForItsLevel(t *testing.T) {
 		_, err := c.nodes[c.leader()].Propose(t.Context(), state.EncodeRaise(level.Newest))
 		return err == nil
 	})
-	n, command := c.start(lagging, model.Writer), c.orderOfLevelThree()
+	n, command := c.start(lagging, model.Writer), c.orderOfLevelFive()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); runtime.Gosched() {
 		if at, err := n.Propose(t.Context(), command); at.Index != 0 {
 			return
@@ -53,9 +42,9 @@ func TestAWriterThatLagsBehindTheFinishRefusesNoOrderForItsLevel(t *testing.T) {
 	t.Error("the order never reached the log")
 }
 
-func testUpgradeFrom(t *testing.T, from level.Level) {
+func TestADirectoryIsUpgradedWithItsCluster(t *testing.T) {
 	store := bucket.NewMemory(time.Now)
-	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: from}
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.Four}
 	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
 		t.Fatal(err)
 	}
@@ -77,11 +66,6 @@ func testUpgradeFrom(t *testing.T, from level.Level) {
 	}
 	for _, name := range names {
 		c.stop(name)
-		upgraded, _, err := log.Dir{FS: disk.OS{}, Path: filepath.Join(c.dir, name, "log"), Logger: slog.Default()}.Open()
-		c.must(err)
-		if c.must(upgraded.Close()); upgraded.Level() != level.Two {
-			t.Errorf("the log of %s is at level %d", name, upgraded.Level())
-		}
 	}
 	for _, name := range names {
 		c.start(name, model.Writer)

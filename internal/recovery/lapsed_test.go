@@ -32,7 +32,7 @@ func correct(t *testing.T, r ruin, lapses bool) corrected {
 	c.backup = c.backUp(t)
 	if lapses {
 		tick := state.Tick{Wall: c.Now, Vouched: c.Now, Settings: roster.Settings{Grace: time.Second}}
-		(&statetest.Log{State: c.backup, Term: c.Term}).Apply(tick.Encode(c.State.Level()))
+		(&statetest.Log{State: c.backup, Term: c.Term}).Apply(statetest.EncodeTick(c.State.Level(), tick))
 		c.Pass(0)
 	}
 	c.fix = c.save(t, model.Span{Min: 1, Max: 1})

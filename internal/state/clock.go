@@ -47,14 +47,12 @@ type Tick struct {
 	Settings roster.Settings
 }
 
-// Encode returns the command for a cluster at a level.
+// Encode returns the command for a cluster at a level that this build serves.
 func (t Tick) Encode(at level.Level) []byte {
 	settings := t.Settings.WithDefaults()
 	settings.ArchiveCommits = settings.ArchiveCommits && at >= level.Five
-	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed)}
-	if at < level.Three {
-		tick.Horizon, tick.Grace = int64(settings.Horizon), int64(settings.Grace)
-	} else if tick.Settings = settings.Proto(); !t.Vouched.IsZero() {
+	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto()}
+	if !t.Vouched.IsZero() {
 		tick.Bucket = t.Vouched.UnixNano()
 	}
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Tick{Tick: tick}})
@@ -130,17 +128,3 @@ func (s *State) confirmClock(wall int64) {
 // wrapped reports that an ancient time was confirmed below level 4. That put Now before 1970, and the horizon
 // there or at the end of time, where no id is accepted.
 func (c Clock) wrapped() bool { return c.Now < 0 || c.Horizon > math.MaxInt64-int64(365*24*time.Hour) }
-
-// Mend returns the tick to propose in place of another. At level 3 two ticks bring a wrapped clock back by that
-// level's own rules, which cannot span the centuries in one. Every grace then begins again.
-func (c Clock) Mend(t Tick, at level.Level) Tick {
-	const halfway = 1 // zero is a clock that has not started
-	switch {
-	case at != level.Three:
-	case c.Now < 0 && halfway-c.Now > 0:
-		t.Wall, t.Elapsed = time.Unix(0, halfway), math.MaxInt64
-	case c.Now == halfway:
-		t.Elapsed = math.MaxInt64
-	}
-	return t
-}

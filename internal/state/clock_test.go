@@ -38,7 +38,7 @@ func TestDestructiveTimeNeedsTwoSources(t *testing.T) {
 	l := statetest.New(t)
 	start, s := l.Now, time.Second
 	tick := func(wall, bucket, elapsed time.Duration) []byte {
-		return state.Tick{Wall: start.Add(wall), Vouched: start.Add(bucket), Elapsed: elapsed}.Encode(level.Three)
+		return state.Tick{Wall: start.Add(wall), Vouched: start.Add(bucket), Elapsed: elapsed}.Encode(level.Served)
 	}
 	checkDestructiveTime(t, l, start, []clockStep{
 		{"follows the wall", tick(s, 0, s), s},
@@ -50,7 +50,7 @@ func TestDestructiveTimeNeedsTwoSources(t *testing.T) {
 		{"negative time counts nothing", tick(time.Hour, time.Hour, -time.Hour), 3 * s},
 		{"catches up no faster than time passes", tick(time.Hour, time.Hour, s), 5 * s},
 		{"and only as far as the bucket", tick(time.Hour, 16*s, 10*s), 16 * s},
-		{"runs on with no word from the bucket", state.Tick{Wall: start.Add(time.Hour), Elapsed: s}.Encode(level.Three), 17 * s},
+		{"runs on with no word from the bucket", state.Tick{Wall: start.Add(time.Hour), Elapsed: s}.Encode(level.Served), 17 * s},
 		{"jumps as far as the operator says", confirmClock(l, start.Add(time.Minute)), time.Minute},
 		{"but not past the voters", confirmClock(l, start.Add(year)), time.Hour},
 		{"does not overflow", tick(2*time.Hour, 2*time.Hour, math.MaxInt64), 2 * time.Hour},
@@ -97,7 +97,7 @@ func TestAnAncientTimeConfirmsNothing(t *testing.T) {
 }
 
 func TestAClockThatAnAncientTimeHasWrappedIsMended(t *testing.T) {
-	for ancient, at := range map[int64]level.Level{math.MinInt64 + int64(year): level.Three, math.MinInt64: level.Four} {
+	for _, ancient := range []int64{math.MinInt64 + int64(year), math.MinInt64} {
 		l := statetest.NewAt(t, level.Three)
 		l.Pass(time.Second)
 		stamp := l.State.View().Clock().Now
@@ -106,16 +106,16 @@ func TestAClockThatAnAncientTimeHasWrappedIsMended(t *testing.T) {
 			t.Fatal("level 3 no longer decides as its release does")
 		}
 		l.State = throughSnapshot(t, l.State)
-		l.Apply(state.EncodeRaise(at))
+		l.State.Convert()
 		for waited := time.Duration(0); waited < roster.DefaultGrace+time.Minute; waited += time.Second {
 			l.Now = l.Now.Add(time.Second)
-			l.Apply(l.State.View().Clock().Mend(state.Tick{Wall: l.Now, Elapsed: time.Second}, at).Encode(at))
+			l.Apply(state.Tick{Wall: l.Now, Elapsed: time.Second}.Encode(level.Served))
 			if clock := l.State.View().Clock(); waited < roster.DefaultGrace && (garbage.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
-				t.Fatalf("at level %d an object goes after %v", at, waited)
+				t.Fatalf("an object goes after %v", waited)
 			}
 		}
 		if clock := l.State.View().Clock(); clock.Now != l.Now.UnixNano() || !(garbage.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
-			t.Errorf("at level %d the clock is %+v", at, clock)
+			t.Errorf("the clock is %+v", clock)
 		}
 		l.Commit(l.Traffic(1), nil)
 	}
@@ -124,10 +124,10 @@ func TestAClockThatAnAncientTimeHasWrappedIsMended(t *testing.T) {
 func TestAClusterFoundedWithWrongClocksStartsAtTheBucketsTime(t *testing.T) {
 	l := statetest.New(t)
 	l.State = statetest.Genesis()
-	if l.Apply(state.Tick{Wall: l.Now.Add(year)}.Encode(level.Three)); l.State.View().Started() {
+	if l.Apply(state.Tick{Wall: l.Now.Add(year)}.Encode(level.Served)); l.State.View().Started() {
 		t.Fatal("the voters alone started the clock")
 	}
-	l.Apply(state.Tick{Wall: l.Now.Add(year), Vouched: l.Now}.Encode(level.Three))
+	l.Apply(state.Tick{Wall: l.Now.Add(year), Vouched: l.Now}.Encode(level.Served))
 	if now := l.State.View().Clock().Now; now != l.Now.UnixNano() {
 		t.Fatalf("the clock starts at %v", time.Unix(0, now))
 	}
@@ -138,7 +138,7 @@ func TestIDsWorkWhileTheClocksAreWrongAndOnceTheyArePutRight(t *testing.T) {
 	for _, wrong := range []time.Duration{year, -year} {
 		l := statetest.New(t)
 		l.Now = l.Now.Add(time.Hour)
-		l.Apply(state.Tick{Wall: l.Now.Add(wrong), Vouched: l.Now, Elapsed: time.Hour}.Encode(level.Three))
+		l.Apply(state.Tick{Wall: l.Now.Add(wrong), Vouched: l.Now, Elapsed: time.Hour}.Encode(level.Served))
 		mustSave(t, l.Apply(state.EncodeMark(l.IDAt(l.State.View().Clock().Present()))))
 		l.Pass(time.Second)
 		l.Commit(l.Traffic(1), nil)
@@ -185,7 +185,7 @@ func TestNoClockShortensAGrace(t *testing.T) {
 			if step == 500 {
 				skew = 2 * time.Hour
 			}
-			l.Apply(state.Tick{Wall: truth.Add(skew), Vouched: truth.Add(skew), Elapsed: elapsed, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
+			l.Apply(state.Tick{Wall: truth.Add(skew), Vouched: truth.Add(skew), Elapsed: elapsed, Settings: roster.Settings{Grace: grace}}.Encode(level.Served))
 			clock, rest := l.State.View().Clock(), waiting[:0]
 			for _, r := range waiting {
 				if r.ticksLeft--; r.ticksLeft >= 0 {
@@ -221,7 +221,7 @@ func TestAnObjectKeepsTheGraceUnderWhichItsFileWasRemoved(t *testing.T) {
 			t.Fatalf("after %v there are %d countdowns", waited, running)
 		}
 		l.Now = l.Now.Add(250 * time.Millisecond)
-		l.Apply(state.Tick{Wall: l.Now, Elapsed: 250 * time.Millisecond, Settings: roster.Settings{Grace: time.Second}}.Encode(level.Three))
+		l.Apply(state.Tick{Wall: l.Now, Elapsed: 250 * time.Millisecond, Settings: roster.Settings{Grace: time.Second}}.Encode(level.Served))
 	}
 }
 
@@ -230,7 +230,7 @@ func TestALongGraceUnderWhichNothingWasRemovedHoldsUpNothing(t *testing.T) {
 	pass := func(ticks int, grace time.Duration) {
 		for range ticks {
 			l.Now = l.Now.Add(time.Second)
-			l.Apply(state.Tick{Wall: l.Now, Elapsed: time.Second, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
+			l.Apply(state.Tick{Wall: l.Now, Elapsed: time.Second, Settings: roster.Settings{Grace: grace}}.Encode(level.Served))
 		}
 	}
 	files := l.Traffic(1)
@@ -250,7 +250,7 @@ func TestAHoldThatIsPlacedWhileTheClocksAreSetBackLastsAsLong(t *testing.T) {
 	pass := func(seconds int, slow time.Duration) {
 		for range seconds {
 			l.Now = l.Now.Add(time.Second)
-			l.Apply(state.Tick{Wall: l.Now.Add(-slow), Vouched: l.Now, Elapsed: time.Second}.Encode(level.Newest))
+			l.Apply(state.Tick{Wall: l.Now.Add(-slow), Vouched: l.Now, Elapsed: time.Second}.Encode(level.Served))
 		}
 	}
 	pass(70, 10*time.Minute)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 )
@@ -14,7 +15,7 @@ func TestIDsAreForgottenInTheUsualTimeAfterAnOutage(t *testing.T) {
 	l := statetest.New(t)
 	pass := func(wall, elapsed time.Duration) {
 		l.Now = l.Now.Add(wall)
-		l.Apply(state.Tick{Wall: l.Now, Elapsed: elapsed}.Encode(l.State.Level()))
+		l.Apply(state.Tick{Wall: l.Now, Elapsed: elapsed}.Encode(level.Served))
 	}
 	pass(24*time.Hour, 0)
 	id := l.ID()

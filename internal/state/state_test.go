@@ -107,7 +107,7 @@ func TestKeyIsNeverUsedTwice(t *testing.T) {
 	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
 
 	// A longer horizon must not bring forgotten ids back.
-	l.Apply(state.Tick{Wall: l.Now, Settings: roster.Settings{Horizon: 24 * time.Hour}}.Encode(level.Newest))
+	l.Apply(state.Tick{Wall: l.Now, Settings: roster.Settings{Horizon: 24 * time.Hour}}.Encode(level.Served))
 	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
 }
 

@@ -44,6 +44,9 @@ func (c *Core) Loaded(s *state.State, err error) {
 	if err == nil && c.ready && s.Position().Index < c.Replica.Position().Index && !c.forkedFrom(s.Position()) {
 		err = fmt.Errorf("it ends at index %d, which this node has passed", s.Position().Index)
 	}
+	if err == nil && s.Level().NeedsConversion() {
+		err = fmt.Errorf("it is at level %d, and has yet to be converted", s.Level())
+	}
 	l.busy, l.held = false, err == nil
 	if err != nil {
 		c.Logger.Info("could not load the catalog", "error", err)

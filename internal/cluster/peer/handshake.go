@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -115,7 +116,7 @@ func (id Identity) header(to roster.Member) http.Header {
 		"Connection": {"Upgrade"}, "Upgrade": {protocol},
 		"Keelson-Cluster": {id.Cluster}, "Keelson-Bucket": {id.Bucket}, "Keelson-To": {hex(to.ID)},
 		"Keelson-From": {id.Name}, "Keelson-Id": {hex(id.ID)}, "Keelson-Boot": {hex(id.Boot)},
-		"Keelson-Role": {string(id.Role)}, "Keelson-Address": {id.Address},
+		"Keelson-Role": {string(id.Role)}, "Keelson-Address": {id.Address}, "Keelson-Level": {hex(uint64(id.Level))},
 	}
 }
 
@@ -217,6 +218,7 @@ func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) 
 		Role: model.Role(h.Get("Keelson-Role")), Address: h.Get("Keelson-Address"),
 	}}
 	from.Bucket, from.Certified = h.Get("Keelson-Bucket"), c.network.Credentials != nil
+	from.Level = level.Level(unhex(h.Get("Keelson-Level")))
 	from.Host, _, _ = net.SplitHostPort(c.request.RemoteAddr) // The server has formatted it.
 	if h.Get("Upgrade") != protocol {
 		return from, fmt.Errorf("%s speaks %s, not %.40q", self.Name, protocol, h.Get("Upgrade"))

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -92,10 +93,14 @@ type Identity struct {
 	Boot uint64
 	// Cluster names the cluster and its epoch.
 	Cluster string
-	// Bucket names its bucket and prefix. The first release names none.
+	// Bucket names its bucket and prefix.
 	Bucket string
-	// Place also names the endpoint. Its callers are told it. The first three releases name none.
+	// Place also names the endpoint. Its callers are told it.
 	Place string
+	// Level is the newest that its build supports. Builds below level 5 name none.
+	Level level.Level
+	// Converting is set on a node that takes no call from an older build.
+	Converting bool
 	// Certified is set on a caller whose certificate proved its role.
 	Certified bool
 	// Host is where a caller's connection comes from, which it cannot choose as it can its address.
@@ -107,7 +112,9 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 	switch {
 	case from.Cluster != id.Cluster:
 		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
-	case from.Bucket != "" && from.Bucket != id.Bucket:
+	case from.Level < id.Level && (id.Converting || from.Bucket == ""): // The first release names no bucket.
+		return fmt.Errorf("%s runs a newer build, which converts the cluster; stop this node, and start it on that build", id.Name)
+	case from.Bucket != id.Bucket:
 		return fmt.Errorf("%s uses the bucket %s; one of the two is a copy", id.Name, id.Bucket)
 	case to != id.ID:
 		return fmt.Errorf("this is %s, under another id", id.Name)

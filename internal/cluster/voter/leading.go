@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -49,9 +50,7 @@ type leading struct {
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, overtakers: requests.OvertakersAfter(c.last.Index), rosterIndex: c.last.Index}
 	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.Clock.Wall}
-	if c.roster.Level >= level.Three {
-		c.leading.record.First, c.leading.record.After = c.last.Index, c.Replica.View().Clock().Wall
-	}
+	c.leading.record.First, c.leading.record.After = c.last.Index, c.Replica.View().Clock().Wall
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
 	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)
@@ -163,6 +162,9 @@ func (c *Core) keepTime() {
 	entries := []*raftpb.Entry{{Data: c.tickCommand(c.awake - t.clockedAt)}}
 	if !t.opened {
 		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: t.record.Proto()}}))
+		if c.Convert && c.roster.Level.NeedsConversion() {
+			entries = slices.Insert(entries, 0, &raftpb.Entry{Data: state.EncodeRaise(level.Newest)})
+		}
 	}
 	if c.propose(entries...) {
 		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index
@@ -189,7 +191,7 @@ func (c *Core) enrol() {
 
 // LeadingTerm returns the term that this node leads, once it has applied an entry of that term; else zero.
 func (c *Core) LeadingTerm() uint64 {
-	if c.appliedOwnEntry() && c.formed() {
+	if c.appliedOwnEntry() && c.formed() && !c.roster.Level.NeedsConversion() {
 		return c.term()
 	}
 	return 0

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -29,7 +28,7 @@ func (c *Core) reconcile() {
 		_ = c.changeRoster(move(c.Self))
 		return
 	}
-	if r := c.roster; !r.Formed && r.Level >= level.Two && c.ExpectWriters != 0 && c.ExpectWriters != r.ExpectWriters {
+	if r := c.roster; !r.Formed && c.ExpectWriters != 0 && c.ExpectWriters != r.ExpectWriters {
 		_ = c.changeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Expect{Expect: uint32(c.ExpectWriters)}})
 		return
 	}

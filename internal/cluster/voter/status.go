@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -44,6 +45,13 @@ func (c *Core) Status() roster.Status {
 func (c *Core) ReportFaults(f roster.Faults) { c.peers.faults = f }
 
 func (c *Core) waiting() string {
+	if at := c.roster.Level; at.NeedsConversion() {
+		return fmt.Sprintf("the cluster must first be converted from level %d, for which a majority of its writers must run this build: %s", at, cmp.Or(c.hindrance(), "it is under way"))
+	}
+	return c.hindrance()
+}
+
+func (c *Core) hindrance() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
 	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt() || c.restart.Records() == nil):

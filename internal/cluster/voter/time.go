@@ -12,11 +12,7 @@ import (
 func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
-	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings()}
-	if c.appliedOwnEntry() { // or else the clock may have been mended already
-		tick = c.Replica.View().Clock().Mend(tick, c.roster.Level)
-	}
-	return tick.Encode(c.roster.Level)
+	return state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings()}.Encode(c.roster.Level)
 }
 
 // checkClock compares this writer's clock with the other voters'.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Draw returns the history of a seed. One in five begins at an old level, and is raised on the way.
+// Draw returns the history of a seed. One in five begins at an old level, and is converted on the way.
 func Draw(seed uint64) History {
 	d := newDrawer(seed)
 	steps := 30 + d.IntN(60)
@@ -28,7 +28,7 @@ func Draw(seed uint64) History {
 	return d.history
 }
 
-// DrawRaised returns a history that begins at level 3, with all that that level has, and is raised on the way.
+// DrawRaised returns a history that begins at level 3, with all that that level has, and is converted on the way.
 func DrawRaised(seed uint64) History {
 	d := newDrawer(seed)
 	d.say("level 3")
@@ -40,10 +40,13 @@ func DrawRaised(seed uint64) History {
 	return d.history
 }
 
-// DrawThird returns the history of a seed as a cluster of the third release would live it, and then raises that.
+// DrawThird returns the history of a seed as a cluster of the third release would live it, and then converts that.
 func DrawThird(seed uint64) History {
 	return append(Draw(seed).atLevel3(), "raise", "settle")
 }
+
+// DrawRolled returns the history of a seed on a cluster at level 4. If that has a raise, it finishes the upgrade there.
+func DrawRolled(seed uint64) History { return Draw(seed).atLevel4() }
 
 // DrawVouched returns a history in which an operator vouches for what restores and a raise have left in doubt, and
 // then sets rollups that go by the result.
@@ -97,14 +100,6 @@ func DrawBehind(seed uint64) History {
 	d.moves = append(d.moves, d.backfill, d.reopen, d.delete, d.setAgain, d.restore)
 	d.draw(d.IntN(20))
 	d.windUp()
-	return d.history
-}
-
-// DrawOld returns a history that stays at an old level, and uses only what that level has.
-func DrawOld(seed uint64, level int) History {
-	d := newDrawer(seed)
-	d.atOldLevel(level, 30+d.IntN(60))
-	d.say("settle")
 	return d.history
 }
 

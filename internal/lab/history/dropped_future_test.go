@@ -2,7 +2,7 @@ package history
 
 import "testing"
 
-func TestTheFinishKnowsOfAFuturePointThatADropLeftUncounted(t *testing.T) {
+func TestTheConversionKnowsOfAFuturePointThatADropLeftUncounted(t *testing.T) {
 	h := Parse(`level 3
 		rollup raw t1 12s 2s
 		write raw a@-1.6s

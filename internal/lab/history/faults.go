@@ -40,13 +40,8 @@ func (p *player) crash(words) error {
 	return nil
 }
 
-func (p *player) raise(w words) error {
-	to := level.Newest
-	if len(w) > 0 {
-		to = level.Level(must(strconv.Atoi(w[0])))
-	}
-	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(to))
-	p.model.Raise(p.rulesAt(to), p.now())
+func (p *player) raise(words) error {
+	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(level.Newest))
 	return err
 }
 

@@ -10,7 +10,10 @@ package history
 
 import (
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/level"
 )
 
 // History is a list of steps, each a verb and its arguments. Times count from its start. The verbs are
@@ -29,6 +32,22 @@ func Parse(text string) (h History) {
 }
 
 func (h History) String() string { return strings.Join(h, "\n") }
+
+// level returns the one at which the history's cluster is founded.
+func (h History) level() level.Level {
+	if len(h) > 0 && strings.HasPrefix(h[0], "level ") {
+		return level.Level(must(strconv.Atoi(strings.Fields(h[0])[1])))
+	}
+	return level.Newest
+}
+
+// atLevel4 returns the history on a cluster that is founded at level 4.
+func (h History) atLevel4() History {
+	if strings.HasPrefix(h[0], "level ") {
+		h = h[1:]
+	}
+	return append(History{"level 4"}, h...)
+}
 
 // atLevel3 returns the history with level 3 as the newest.
 func (h History) atLevel3() History {

@@ -29,7 +29,6 @@ var (
 	failures = flag.Int("failures", 5, "stop after this many seeds have failed")
 	wanted   = flag.String("fault", "", "count only the faults that match this pattern")
 	shrink   = flag.Bool("shrink", true, "shrink a history that fails")
-	oldLevel = flag.Int("level", 0, "draw histories that stay at this old level, and excuse none of its faults")
 	replay   = flag.String("replay", "", "the file of the history that TestReplay plays")
 )
 
@@ -37,10 +36,23 @@ var (
 var rare = []string{
 	"write refused", "a write is saved in part", "abandon", "linger refused", "lossy", "foreign", "foreign refused", "delete", "delete refused", "a rollup's own rows are deleted",
 	"rollup refused", "pause", "clear", "reopen", "drop", "stripe", "clock", "elect", "crash", "restore", "a restore loses a file",
-	"a restore repeats a delete", "a delete is erased", "barrage", "raise",
+	"a restore repeats a delete", "a delete is erased", "barrage", "raise", "a conversion",
 }
 
-func TestAFewHistories(t *testing.T) { search(t, Draw, 1, quickSeeds) }
+// Those that would begin at an old level, and so need the release, are played at level 4.
+func TestAFewHistories(t *testing.T) {
+	search(t, func(seed uint64) History {
+		if Draw(seed).level().NeedsConversion() {
+			return DrawRolled(seed)
+		}
+		return Draw(seed)
+	}, 1, quickSeeds)
+}
+
+func TestHistoriesAtLevel4(t *testing.T) {
+	need.Long(t)
+	search(t, DrawRolled, *first, *seeds/2)
+}
 
 func TestManyHistories(t *testing.T) {
 	need.Long(t)
@@ -49,13 +61,13 @@ func TestManyHistories(t *testing.T) {
 		t.Logf("%7d %s", reached[what], what)
 	}
 	for _, what := range rare {
-		if reached[what] == 0 && *seeds >= longSeeds && *oldLevel == 0 && !t.Failed() {
+		if reached[what] == 0 && *seeds >= longSeeds && !t.Failed() {
 			t.Errorf("no seed reached %q", what)
 		}
 	}
 }
 
-func TestHistoriesThatAreRaisedFromLevel3(t *testing.T) {
+func TestHistoriesThatAreConvertedFromLevel3(t *testing.T) {
 	need.Long(t)
 	search(t, DrawRaised, *first, *seeds/2)
 }
@@ -107,10 +119,7 @@ func search(t *testing.T, draw func(seed uint64) History, from, count uint64) ma
 }
 
 func playSeed(t *testing.T, draw func(seed uint64) History, seed uint64) Result {
-	h, options := draw(seed), Options{Strict: *oldLevel != 0}
-	if options.Strict {
-		h = DrawOld(seed, *oldLevel)
-	}
+	h, options := draw(seed), Options{}
 	result := Play(t, h, options)
 	if result.Fault == nil || !regexp.MustCompile(*wanted).MatchString(result.Fault.Error()) {
 		result.Fault = nil
@@ -141,7 +150,7 @@ func TestReplay(t *testing.T) {
 		t.Skip("name a history's file with -replay")
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	result := Play(t, Parse(string(must(os.ReadFile(*replay)))), Options{Strict: *oldLevel != 0, Logger: logger})
+	result := Play(t, Parse(string(must(os.ReadFile(*replay)))), Options{Logger: logger})
 	t.Log("\n" + strings.Join(result.Trace, "\n"))
 	if result.Fault != nil {
 		t.Error(result.Fault)

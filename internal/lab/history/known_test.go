@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,33 +29,37 @@ func TestKnownHistories(t *testing.T) {
 	}
 }
 
-// Level 3 gets those in its own folder wrong, and one that reaches it from level 2.
-func TestKnownHistoriesAtLevel3(t *testing.T) {
-	for _, pattern := range []string{"testdata/*.txt", "testdata/level2/*.txt"} {
+func TestKnownHistoriesAtLevel4(t *testing.T) {
+	for _, pattern := range []string{"testdata/*.txt", "testdata/level?/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
-			wrong := filepath.Base(t.Name()) == "raise-of-an-empty-raw-table-that-was-a-target"
-			if result := Play(t, append(h.atLevel3(), "raise", "settle"), Options{}); (result.Fault != nil) != wrong {
+			if h.level().NeedsConversion() {
+				return
+			}
+			if result := Play(t, append(h.atLevel4(), "raise", "settle"), Options{}); result.Fault != nil {
 				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))
 			}
 		})
 	}
 }
 
-// The rules of a released level are fixed for ever, bugs and all, so the model must go on finding those.
-func TestTheFaultsOfOldLevelsAreFound(t *testing.T) {
-	for _, level := range []string{"2", "3"} {
-		eachKnown(t, "testdata/level"+level+"/*.txt", func(t *testing.T, h History) {
-			result := Play(t, slices.Insert(h, 0, "level "+level), Options{Strict: true})
-			if result.Fault == nil {
-				t.Errorf("nothing was found:\n%s", strings.Join(result.Trace, "\n"))
+// Level 3 gets those in its own folder wrong, and one that reaches it from level 2.
+func TestKnownHistoriesAreConvertedFromLevel3(t *testing.T) {
+	for _, pattern := range []string{"testdata/*.txt", "testdata/level2/*.txt"} {
+		eachKnown(t, pattern, func(t *testing.T, h History) {
+			result := Play(t, append(h.atLevel3(), "raise", "settle"), Options{})
+			if filepath.Base(t.Name()) == "raise-of-an-empty-raw-table-that-was-a-target" {
+				if !strings.HasPrefix(fmt.Sprint(result.Fault), "under the release") {
+					t.Errorf("the fault of level 3 was not found, but %v", result.Fault)
+				}
+			} else if result.Fault != nil {
+				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))
 			}
-			t.Log(result.Fault)
 		})
 	}
 }
 
-// Level 3 makes each wrong record itself, and is raised after any step.
-func TestTheRaiseMendsOrDisownsTheRecordsOfLevel3(t *testing.T) {
+// Level 3 makes each wrong record itself, and is converted after any step.
+func TestTheConversionMendsOrDisownsTheRecordsOfLevel3(t *testing.T) {
 	eachKnown(t, "testdata/level3/*.txt", func(t *testing.T, h History) {
 		for i := range h {
 			raised := slices.Concat(History{"level 3"}, h[:i+1], History{"raise"}, h[i+1:], History{"settle"})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
-	"github.com/tidewell-grid/keelson/internal/level"
 )
 
 func (p *player) order(method string, request fields) error {
@@ -143,8 +142,6 @@ func (p *player) switchPolicy(method string, to meaning.Status) func(words) erro
 		request, tell := fields{"table": w[0], "kind": "retention"}, p.model.SwitchRetention
 		if len(w) > 1 {
 			request["kind"], tell = "rollup", p.model.SwitchRollup
-		}
-		if len(w) > 1 && p.node.Level() >= int(level.Three) { // Before that a table has one rollup, and no order names it.
 			request["into"] = w[1]
 		}
 		err := p.order(method, request)

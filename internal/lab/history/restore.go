@@ -207,7 +207,9 @@ func (p *player) restoreCluster(from *backup, destroy []string) (*recovery.Repor
 			return nil, err
 		}
 	}
-	restore, err := recovery.Survey(ctx, store, must(snapshot.Read(&from.stored)), recovery.Watch{})
+	source := must(snapshot.Read(&from.stored))
+	source.Convert()
+	restore, err := recovery.Survey(ctx, store, source, recovery.Watch{})
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/patch"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -35,31 +34,6 @@ func TestKnownRestores(t *testing.T) {
 	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}
-}
-
-// See journal/bugs/slow-write-ranks-below-an-earlier-one.md. Most runs of this seed show it.
-func TestBelowLevel4AWriteThatOutlastsTheGraceKeepsItsRank(t *testing.T) {
-	known.Bug(t, firstFault(t, 42003027))
-}
-
-// See journal/bugs/old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed showed it.
-func TestBelowLevel3ARepeatedDeleteReachesAWindowThatTheRestoreFroze(t *testing.T) {
-	if err := firstFault(t, 56000494); err != nil {
-		t.Error(err)
-	}
-}
-
-func firstFault(t *testing.T, seed uint64) (err error) {
-	for run := 0; run < 30 && err == nil; run++ {
-		synctest.Test(t, func(*testing.T) {
-			r := rand.New(rand.NewPCG(seed, 0))
-			o := newOperator(r, drawConditions(r))
-			err = o.live()
-			o.node.stop()
-			time.Sleep(time.Hour) // The bubble must outlast every timer.
-		})
-	}
-	return err
 }
 
 func TestManyRestores(t *testing.T) {
@@ -106,7 +80,7 @@ const longGrace = time.Hour
 
 func drawConditions(r *rand.Rand) conditions {
 	return conditions{
-		level:    oneOf(r, level.Newest, level.Newest, level.Three, level.Three, level.Two, level.One),
+		level:    oneOf(r, level.Newest, level.Newest, level.Four, level.Four, level.Four, level.Newest),
 		grace:    oneOf(r, longGrace, longGrace, 10*time.Second, time.Second),
 		compacts: r.IntN(4) > 0, rollsUp: r.IntN(2) > 0, faults: r.IntN(2) > 0,
 	}

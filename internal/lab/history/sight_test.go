@@ -2,27 +2,21 @@ package history
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // afterPlaying plays a history that the model accepts, and then shows the cluster to a function.
 func afterPlaying(t *testing.T, history string, look func(*player)) {
-	synctest.Test(t, func(t *testing.T) {
-		h := Parse(history)
-		p := newPlayer(h, Options{Logger: slog.New(slog.DiscardHandler)})
-		if err := p.play(h); err != nil {
-			t.Error(err)
+	playAndLook(t, Parse(history), Options{}, func(p *player) {
+		if p.Fault != nil {
+			t.Error(p.Fault)
 		}
 		look(p)
-		p.node.stop()
-		time.Sleep(time.Hour) // The bubble must outlast every timer.
 	})
 }
 
@@ -65,15 +59,6 @@ func TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountIt(t *testing.T
 
 const oldDelete = "level 2\nrollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\nretain raw 2s\nsleep 5s\ndelete raw -1h 1h turbine=a\nraise\nsettle"
 
-// The finish cannot tell this delete from one that was meant to spare the rollup: see journal/no-fix.md.
-func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
-	var wrong error
-	if sight := finalSight(t, oldDelete); len(sight.Points) > 0 {
-		wrong = fmt.Errorf("the rollup still counts %v", sight.Points)
-	}
-	known.Bug(t, wrong)
-}
-
 // The raise to level 3 freezes a window of a cleared rollup over a point that came after the expiry there.
 const (
 	emptyAtLevel2     = "level 2\nrollup raw t1 4s 0s\nrollup t1 t2 8s 0s\nwrite raw a@-7s\n"
@@ -81,33 +66,43 @@ const (
 	frozenOverAPoint  = "clear raw t1\nretain raw 2s\nsleep 15s\nretain raw 2m\nwrite raw b@-7s\nraise 3\nrollup raw t1 4s 0s\n"
 )
 
-// Level 4 counts the point if it is still there, and cannot vouch for the window either way.
-func TestARollupThatWasClearedAtLevel2LacksNoPointWhereItIsWholeAtLevel3(t *testing.T) {
+// The conversion counts the point if it is still there, and cannot vouch for the window either way.
+func TestARollupThatWasClearedAtLevel2LacksNoPointWhereItIsWhole(t *testing.T) {
 	for name, before := range map[string]string{"it is empty": emptyAtLevel2, "it has later rows": laterRowsAtLevel2} {
-		for after, counted := range map[string]bool{"settle": false, "raise\nsettle": true} {
-			sight := finalSight(t, before+frozenOverAPoint+after)
-			if isWhole(sight) || counted != slices.ContainsFunc(sight.Points, func(p meaning.Point) bool { return p.Series == "b" }) {
-				t.Errorf("%s, then %q: the rollup counts %v, and is whole in %v", name, after, sight.Points, sight.Whole)
-			}
+		sight := finalSight(t, before+frozenOverAPoint+"raise\nsettle")
+		if isWhole(sight) || !slices.ContainsFunc(sight.Points, func(p meaning.Point) bool { return p.Series == "b" }) {
+			t.Errorf("%s: the rollup counts %v, and is whole in %v", name, sight.Points, sight.Whole)
 		}
 	}
 }
 
-// Once the point has expired too, the state of level 3 is that of a window which never had one.
-func TestAtLevel3AWindowThatWasFrozenOverAPointIsNotWholeOnceThatExpires(t *testing.T) {
-	known.Bug(t, Play(t, Parse(emptyAtLevel2+frozenOverAPoint+"retain raw 2s\nsettle"), Options{}).Fault)
+// Once the point has expired too, or after a restore, level 3 calls the window whole without it.
+func TestAWindowThatLevel3FrozeOverAPointIsNotWholeAfterTheConversion(t *testing.T) {
+	const expired = emptyAtLevel2 + frozenOverAPoint + "retain raw 2s\nsleep 5s\n"
+	if fault := Play(t, Parse(expired), Options{}).Fault; !strings.Contains(fmt.Sprint(fault), "under the release: t1 does not count b@-7s") {
+		t.Fatalf("level 3 did not call it whole: %v", fault)
+	}
+	for _, before := range []string{emptyAtLevel2, laterRowsAtLevel2} {
+		for _, since := range []string{"retain raw 2s\nsleep 5s\n", "restore new\n", "clear raw t1\nretain raw 2s\nsleep 5s\n"} {
+			playAndLook(t, Parse(before+frozenOverAPoint+since+"raise\nrollup raw t1 4s 0s\nsettle"), Options{Forgiving: true}, func(p *player) {
+				if p.Fault != nil || isWhole(p.sights["t1"]) {
+					t.Errorf("%v; the rollup is whole in %v\n%s", p.Fault, p.sights["t1"].Whole, strings.Join(p.Trace, "\n"))
+				}
+			})
+		}
+	}
 }
 
 const clearedAfterDelete = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\n"
 
 // The old rules forgot at the clear that the window was due.
-func TestTheFinishCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt(t *testing.T) {
+func TestTheConversionCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt(t *testing.T) {
 	if fault := Play(t, Parse(clearedAfterDelete+"clear raw t1\nraise\nrollup raw t1 2s 0s\nsettle"), Options{}).Fault; fault != nil {
 		t.Error(fault)
 	}
 }
 
-func TestTheFinishCarriesAnOldDeleteIntoNoRowThatMayHaveBeenKept(t *testing.T) {
+func TestTheConversionCarriesAnOldDeleteIntoNoRowThatMayHaveBeenKept(t *testing.T) {
 	for name, history := range map[string]string{
 		"it stays cleared":          "clear raw t1\nraise",
 		"the rows were freed again": "resume raw t1\nwrite raw b@-8s\nsettle\nclear raw t1\ndelete raw -1h 1h\nsettle\nraise\nrollup raw t1 2s 0s",

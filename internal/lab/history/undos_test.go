@@ -53,7 +53,7 @@ func (o *operator) liveWithUndos() error {
 
 // The second backup has the object as a tombstone, and no hold keeps it.
 func TestAnUndoneDeletesObjectsOutlastTheirGraceUntilTheSweepIsReleased(t *testing.T) {
-	for _, at := range []level.Level{level.Two, level.Three, level.Newest} {
+	for _, at := range []level.Level{level.Four, level.Newest} {
 		synctest.Test(t, func(t *testing.T) {
 			o := newOperator(rand.New(rand.NewPCG(1, 0)), conditions{level: at, grace: time.Minute, compacts: true})
 			var index uint64

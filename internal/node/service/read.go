@@ -54,9 +54,13 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 	}
 }
 
-// labeled returns the newest view. A halted cluster lacks changes that were saved, so nothing bounds its staleness.
+// labeled returns the newest view, or nil while that is too old to serve.
+// A halted cluster lacks changes that were saved, so nothing bounds its staleness.
 func (s *Service) labeled() (*state.View, model.Read) {
 	view, read := s.replica.Read(time.Now())
+	if view != nil && view.Level().NeedsConversion() {
+		return nil, model.Read{Staleness: model.UnknownStaleness}
+	}
 	if isHalted(view) {
 		read.Staleness = model.UnknownStaleness
 	}

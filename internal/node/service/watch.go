@@ -26,6 +26,9 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, ha
 	if err := model.ValidateTable(table); err != nil {
 		return err
 	}
+	if s.replica.Roster().Level.NeedsConversion() {
+		return model.Refuse(model.Stale, "this node has no catalog yet: %s", s.Waiting())
+	}
 	afterIndex = max(afterIndex, genesis)
 	recheck := time.Tick(time.Second)
 	for first := true; s.stopping.Err() == nil; first = false {

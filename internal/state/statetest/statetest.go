@@ -11,6 +11,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -77,7 +79,18 @@ func (l *Log) Pass(d time.Duration) {
 
 // Tick returns a tick with the default settings, in which all clocks agree.
 func Tick(at level.Level, now time.Time, elapsed time.Duration) []byte {
-	return state.Tick{Wall: now, Vouched: now, Elapsed: elapsed}.Encode(at)
+	return EncodeTick(at, state.Tick{Wall: now, Vouched: now, Elapsed: elapsed})
+}
+
+// EncodeTick returns a tick as the release of a level wrote it.
+func EncodeTick(at level.Level, t state.Tick) []byte {
+	if at >= level.Three {
+		return t.Encode(at)
+	}
+	const level1Format = 3
+	settings := t.Settings.WithDefaults()
+	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Horizon: int64(settings.Horizon), Grace: int64(settings.Grace)}
+	return cow.Marshal(&logpb.Command{Version: level1Format, Kind: &logpb.Command_Tick{Tick: tick}})
 }
 
 // ID returns a new id.

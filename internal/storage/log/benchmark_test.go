@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -19,7 +17,7 @@ func onDisk(b *testing.B) Dir {
 func BenchmarkAppend(b *testing.B) {
 	for _, size := range []int{200, 1 << 20} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			s := create(b, onDisk(b), level.Two)
+			s := create(b, onDisk(b))
 			for index := uint64(1); b.Loop(); index++ {
 				must(b, s.Append(write(1, index, index, size)))
 			}
@@ -29,8 +27,8 @@ func BenchmarkAppend(b *testing.B) {
 }
 
 // full returns a log of 300,000 entries, and the next index.
-func full(b *testing.B, d Dir, at level.Level) (s *Store, next uint64) {
-	s = create(b, d, at)
+func full(b *testing.B, d Dir) (s *Store, next uint64) {
+	s = create(b, d)
 	for next = 1; next <= 300_000; next += 100 {
 		must(b, s.Append(write(1, next, next+99, 200)))
 	}
@@ -39,29 +37,10 @@ func full(b *testing.B, d Dir, at level.Level) (s *Store, next uint64) {
 
 func BenchmarkOpen(b *testing.B) {
 	d := onDisk(b)
-	s, _ := full(b, d, level.Two)
+	s, _ := full(b, d)
 	must(b, s.Close())
 	for b.Loop() {
 		_, err := read(d)
 		must(b, err)
 	}
-}
-
-func BenchmarkUpgrade(b *testing.B) {
-	var longest time.Duration
-	for range b.N {
-		b.StopTimer()
-		s, next := full(b, onDisk(b), level.One)
-		upgraded := make(chan error, 1)
-		b.StartTimer()
-		go func() { upgraded <- s.Upgrade() }()
-		for ; len(upgraded) == 0; next++ {
-			start := time.Now()
-			must(b, s.Append(write(1, next, next, 200)))
-			longest = max(longest, time.Since(start))
-		}
-		must(b, <-upgraded)
-		must(b, s.Close())
-	}
-	b.ReportMetric(longest.Seconds()*1000, "ms-longest-append")
 }

@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"regexp"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -28,10 +24,7 @@ type history struct {
 	// saved were acknowledged or read back. The batch in doubt may be there too.
 	saved, inDoubt []Record
 	trimmed        uint64
-	upgraded       bool
 
-	// mu guards the fault, since Pebble changes the disk from goroutines of its own.
-	mu     sync.Mutex
 	random *rand.Rand
 	// fuse counts the changes of the disk down to the one that fails.
 	fuse   int
@@ -40,8 +33,6 @@ type history struct {
 }
 
 func (h *history) before(disk.Op, string) error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.fuse--; h.fuse == 0 {
 		if h.cut {
 			h.frozen = h.files.AfterPowerCut(h.random)
@@ -58,8 +49,6 @@ func (h *history) before(disk.Op, string) error {
 func (h *history) arm() {
 	fuse, cut := rapid.IntRange(1, 60).Draw(h.t, "fuse"), rapid.Bool().Draw(h.t, "cut")
 	h.pageBytes = rapid.SampledFrom([]int{disk.SectorSize, defaultPageBytes}).Draw(h.t, "page")
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.frozen != nil {
 		h.files = h.frozen
 	}
@@ -89,10 +78,6 @@ func (h *history) reopen() (opened bool) {
 	if want := sum(h.saved...); !holds(got, want, h.trimmed) {
 		h.t.Fatalf("got %s, want %s trimmed through %d", describe(got), describe(want), h.trimmed)
 	}
-	if h.upgraded && store.Level() != 2 {
-		h.t.Fatalf("the upgrade was undone")
-	}
-	h.upgraded = store.Level() == 2
 	if after, err := read(on(h.files.AfterPowerCut(disk.KeepNothing{}))); err != nil || !holds(after, got, h.trimmed) {
 		h.t.Fatalf("Open returned %s, but a power cut left %s, %v", describe(got), describe(after), err)
 	}
@@ -116,43 +101,33 @@ func (h *history) drawBatch() (batch []Record) {
 	return batch
 }
 
-func (h *history) step(mayUpgrade bool) error {
+func (h *history) step() error {
 	switch choice := rapid.IntRange(0, 10).Draw(h.t, "step"); {
 	case choice == 10:
 		return h.store.Prepare()
-	case choice == 9 && mayUpgrade:
-		err := h.store.Upgrade()
-		h.upgraded = h.upgraded || err == nil
-		return err
 	case choice >= 7:
 		h.trimmed = max(h.trimmed, sum(h.saved...).HardState.GetCommit())
 		return h.store.Trim(h.trimmed)
 	}
 	h.inDoubt = h.drawBatch()
 	err := h.store.Append(h.inDoubt...)
-	// At level 1, Pebble may finish a sync that was under way when another goroutine met the power cut.
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if err == nil && h.frozen != nil && !h.upgraded {
-		return syscall.EIO
-	}
 	if err == nil {
 		h.saved, h.inDoubt = append(h.saved, h.inDoubt...), nil
 	}
 	return err
 }
 
-func checkHistories(t *testing.T, start level.Level, mayUpgrade bool) {
+func TestFaultsLoseNothingThatWasSaved(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := &history{t: t, files: disk.NewMemory(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
-		must(t, on(h.files).Create(start))
+		must(t, on(h.files).Create())
 		h.files = h.files.AfterPowerCut(h.random)
 		for range 8 {
 			if h.arm(); !h.reopen() {
 				continue
 			}
 			for range 30 {
-				if h.failed(h.step(mayUpgrade)) {
+				if h.failed(h.step()) {
 					break
 				}
 			}
@@ -165,38 +140,31 @@ func checkHistories(t *testing.T, start level.Level, mayUpgrade bool) {
 	})
 }
 
-func TestFaultsLoseNothingThatWasSaved(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) { checkHistories(t, at, false) })
-	t.Run("with an upgrade", func(t *testing.T) { checkHistories(t, 1, true) })
-}
-
 func TestAfterOneFailureEveryCallFails(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		for _, failing := range []disk.Op{disk.OpWrite, disk.OpSync} {
-			files := disk.NewMemory()
-			var armed atomic.Bool
-			files.Before = func(op disk.Op, _ string) error {
-				if op == failing && armed.Swap(false) {
-					return syscall.ENOSPC
-				}
-				return nil
+	for _, failing := range []disk.Op{disk.OpWrite, disk.OpSync} {
+		files := disk.NewMemory()
+		var armed atomic.Bool
+		files.Before = func(op disk.Op, _ string) error {
+			if op == failing && armed.Swap(false) {
+				return syscall.ENOSPC
 			}
-			s := create(t, on(files), at)
-			armed.Store(true)
-			for i, err := range []error{s.Append(write(1, 1, 1, 10)), s.Append(write(1, 2, 2, 10)), s.Trim(1), s.Upgrade()} {
-				if !errors.Is(err, syscall.ENOSPC) {
-					t.Errorf("call %d after a failed %s gave %v", i, failing, err)
-				}
-			}
-			must(t, s.Close())
+			return nil
 		}
-	})
+		s := create(t, on(files))
+		armed.Store(true)
+		for i, err := range []error{s.Append(write(1, 1, 1, 10)), s.Append(write(1, 2, 2, 10)), s.Trim(1), s.Prepare()} {
+			if !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("call %d after a failed %s gave %v", i, failing, err)
+			}
+		}
+		must(t, s.Close())
+	}
 }
 
 // A crash can leave the last segment empty, and the only hard state in the one before it.
 func TestTrimKeepsTheNewestRecordBeforeAnEmptySegment(t *testing.T) {
 	files, newest := disk.NewMemory(), write(1, 1, 3, 4000)
-	s := create(t, on(files), 2, newest)
+	s := create(t, on(files), newest)
 	var crashed *disk.Memory
 	files.Before = func(op disk.Op, _ string) error {
 		if op == disk.OpSync {
@@ -216,7 +184,7 @@ func TestTrimKeepsTheNewestRecordBeforeAnEmptySegment(t *testing.T) {
 func TestTwoTornBatchesDoNotAddUpToOne(t *testing.T) {
 	const file, start = "log/0000000000000001.segment", 4096
 	files := disk.NewMemory()
-	must(t, on(files).Create(2))
+	must(t, on(files).Create())
 	for _, lost := range []int{0, 1} {
 		s, _ := open(t, on(files))
 		old := slices.Concat(filesOf(t, files)[file], make([]byte, 2*disk.SectorSize))
@@ -229,44 +197,3 @@ func TestTwoTornBatchesDoNotAddUpToOne(t *testing.T) {
 		t.Fatalf("got %s, %v", describe(got), err)
 	}
 }
-
-// The histories above meet this only when a compaction outruns the rest of Pebble's Open. Its edit
-// of the manifest is written and not synced, and no write-ahead log has been made yet. The next Open
-// then has nothing to flush and keeps that manifest. It reads the edit from the page cache and deletes
-// the inputs, which the manifest on the disk still names.
-func TestAManifestThatWasNeverSyncedIsNotBuiltUpon(t *testing.T) {
-	files := disk.NewMemory()
-	must(t, on(files).Create(level.One))
-	var syncs atomic.Int32 // of a manifest, since the log was opened: the first is a flush's
-	var failed atomic.Bool
-	files.Before = func(op disk.Op, path string) error {
-		if op == disk.OpSync && manifest.MatchString(path) && syncs.Add(1) == 2 && !failed.Swap(true) {
-			return syscall.EIO
-		}
-		return nil
-	}
-	var saved []Record
-	for index := uint64(1); !failed.Load(); index++ {
-		if index > 100 {
-			t.Fatal("nothing was compacted")
-		}
-		syncs.Store(2)
-		s, _ := open(t, on(files))
-		saved = append(saved, write(1, index, index, 10))
-		must(t, errors.Join(s.Append(saved[index-1]), s.Trim(index-1), s.Close()))
-		syncs.Store(0)
-		_, _ = read(on(files)) // This flushes the record, and at times compacts.
-	}
-	for path, data := range filesOf(t, files) {
-		if strings.HasSuffix(path, ".log") && len(data) == 0 {
-			must(t, files.Remove(path))
-		}
-	}
-	_, err := read(on(files))
-	must(t, errors.Join(err, files.SyncDir("log")))
-	if got, err := read(on(files.AfterPowerCut(disk.KeepNothing{}))); err != nil || !holds(got, sum(saved...), uint64(len(saved)-1)) {
-		t.Fatalf("a power cut left %s, %v", describe(got), err)
-	}
-}
-
-var manifest = regexp.MustCompile(`MANIFEST-\d+$`)

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -44,7 +43,7 @@ func threeSegments(t *testing.T) (*disk.Memory, Contents) {
 	d := on(files)
 	d.SegmentBytes = 4096 + 2*disk.SectorSize
 	records := []Record{write(1, 1, 1, 60), write(1, 2, 2, 60), write(1, 3, 4, 300), write(2, 4, 4, 60), write(2, 5, 6, 300)}
-	create(t, d, 2, records...)
+	create(t, d, records...)
 	return files, sum(records...)
 }
 
@@ -85,11 +84,11 @@ func losses(data []byte, step int) map[string][]byte {
 }
 
 func TestNoLostBlockOrFileLosesARecordSilently(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
+	inEachForm(t, func(t *testing.T, old bool) {
 		files, want := threeSegments(t)
-		if at == 1 {
+		if old {
 			files = disk.NewMemory()
-			defer create(t, on(files), 1, Record{HardState: want.HardState, Entries: want.Entries}).Close()
+			createAtLevel1(t, files, Record{HardState: want.HardState, Entries: want.Entries})
 		}
 		files = files.Clone()
 		for file, data := range filesOf(t, files) {
@@ -121,7 +120,7 @@ func TestAPowerCutHidesTheLossOfOnlyTheLastBatch(t *testing.T) {
 
 // Each record is synced alone. One bit of the file is flipped, as a crash left it.
 func TestAFlippedBitDropsNoSyncedRecordSilently(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
+	inEachForm(t, func(t *testing.T, old bool) {
 		var records []Record
 		for i := range uint64(700) {
 			records = append(records, write(1, i+1, i+1, 60))
@@ -129,7 +128,11 @@ func TestAFlippedBitDropsNoSyncedRecordSilently(t *testing.T) {
 		files := disk.NewMemory()
 		d := on(files)
 		d.SegmentBytes = 0
-		defer create(t, d, at, records...).Close()
+		if old {
+			createAtLevel1(t, files, records...)
+		} else {
+			defer create(t, d, records...).Close()
+		}
 		crashed := files.Clone()
 		all := filesOf(t, crashed)
 		file := slices.MaxFunc(slices.Collect(maps.Keys(all)), func(a, b string) int { return len(all[a]) - len(all[b]) })
@@ -153,7 +156,7 @@ func TestAFlippedBitDropsNoSyncedRecordSilently(t *testing.T) {
 func TestEveryTornLastBatchIsDropped(t *testing.T) {
 	const sectors = 6
 	files, kept := disk.NewMemory(), write(1, 1, 1, 60)
-	s := create(t, on(files), 2, kept)
+	s := create(t, on(files), kept)
 	var during *disk.Memory
 	files.Before = func(op disk.Op, _ string) error {
 		if op == disk.OpSync {

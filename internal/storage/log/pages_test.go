@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -24,7 +23,7 @@ func TestAPowerCutThatSpoilsAPageLosesNothingSynced(t *testing.T) {
 	files, noise := disk.NewMemory(), make([]byte, defaultPageBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	first := write(1, 1, 1, 60)
-	s, saved, spoiled := create(t, paged(files), level.Two, first), []Record{first}, 0
+	s, saved, spoiled := create(t, paged(files), first), []Record{first}, 0
 	stale := filesOf(t, files)["log/0000000000000001.segment"][defaultPageBytes:][:defaultPageBytes]
 	var writing Record
 	files.Before = func(op disk.Op, file string) error {
@@ -65,29 +64,11 @@ func TestAPowerCutThatSpoilsAPageLosesNothingSynced(t *testing.T) {
 
 func TestTheSurplusBoundsALogOfSmallBatches(t *testing.T) {
 	files := disk.NewMemory()
-	s := create(t, paged(files), level.Two)
+	s := create(t, paged(files))
 	for index := uint64(1); index <= 200; index++ {
 		must(t, errors.Join(s.Append(write(1, index, index, 10)), s.Trim(s.Surplus())))
 	}
 	if segments := len(filesOf(t, files)) - 1; segments != keptSegments {
 		t.Errorf("the log has %d segments", segments)
 	}
-}
-
-type tightDisk struct {
-	disk.FS
-	free int64
-}
-
-func (d *tightDisk) Free(string) (int64, error) { return d.free, nil }
-
-func TestAnUpgradeWaitsForRoom(t *testing.T) {
-	files, records := &tightDisk{disk.NewMemory(), upgradeReserve}, []Record{write(1, 1, 1, 60), write(1, 2, 2, 60)}
-	s := create(t, on(files), level.One, records[0])
-	if err := s.Upgrade(); !errors.Is(err, disk.ErrNoRoom) {
-		t.Fatalf("with no room: %v", err)
-	}
-	files.free *= 2
-	must(t, errors.Join(s.Append(records[1]), s.Upgrade(), s.Close()))
-	must(t, expect(t, on(files), level.Two, records).Close())
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -40,7 +38,7 @@ func must(t failer, err error) {
 
 // on returns a directory whose segments fill after a few records.
 func on(files disk.FS) Dir {
-	return Dir{FS: files, Path: "log", Logger: slog.New(slog.DiscardHandler), SegmentBytes: 8 << 10, PageBytes: disk.SectorSize}
+	return Dir{FS: files, Path: "log", SegmentBytes: 8 << 10, PageBytes: disk.SectorSize}
 }
 
 func open(t failer, d Dir) (*Store, Contents) {
@@ -59,9 +57,9 @@ func read(d Dir) (Contents, error) {
 }
 
 // create syncs each record by itself.
-func create(t failer, d Dir, at level.Level, records ...Record) *Store {
+func create(t failer, d Dir, records ...Record) *Store {
 	t.Helper()
-	must(t, d.Create(at))
+	must(t, d.Create())
 	s, _ := open(t, d)
 	for _, r := range records {
 		must(t, s.Append(r))
@@ -94,60 +92,48 @@ func describe(c Contents) string {
 	return text
 }
 
-func atEachLevel(t *testing.T, test func(*testing.T, level.Level)) {
-	for _, at := range []level.Level{1, 2} {
-		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, at) })
+func TestRecordsAddUp(t *testing.T) {
+	restored := Record{HardState: &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(5))}, Restored: true}
+	for want, records := range map[string][]Record{
+		"commit 0:":                     nil,
+		"commit 4: 2@1 3@1 4@2 5@2 6@2": {write(1, 2, 5, 10), write(2, 4, 4, 10), write(2, 5, 6, 10)},
+		"commit 5:":                     {write(1, 2, 9, 10), restored},
+		"commit 5: 6@3":                 {write(1, 2, 9, 10), restored, write(3, 6, 6, 10)},
+		"commit 8: 9@1":                 {write(1, 2, 3, 10), write(1, 9, 9, 10)},
+	} {
+		d := on(disk.NewMemory())
+		must(t, create(t, d, records...).Close())
+		s, got := open(t, d)
+		if describe(got) != want {
+			t.Errorf("got %q, want %q", describe(got), want)
+		}
+		must(t, s.Close())
 	}
 }
 
-func TestRecordsAddUp(t *testing.T) {
-	restored := Record{HardState: &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(5))}, Restored: true}
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		for want, records := range map[string][]Record{
-			"commit 0:":                     nil,
-			"commit 4: 2@1 3@1 4@2 5@2 6@2": {write(1, 2, 5, 10), write(2, 4, 4, 10), write(2, 5, 6, 10)},
-			"commit 5:":                     {write(1, 2, 9, 10), restored},
-			"commit 5: 6@3":                 {write(1, 2, 9, 10), restored, write(3, 6, 6, 10)},
-			"commit 8: 9@1":                 {write(1, 2, 3, 10), write(1, 9, 9, 10)},
-		} {
-			d := on(disk.NewMemory())
-			must(t, create(t, d, at, records...).Close())
-			s, got := open(t, d)
-			if describe(got) != want || s.Level() != at {
-				t.Errorf("got %q at level %d, want %q", describe(got), s.Level(), want)
-			}
-			must(t, s.Close())
-		}
-	})
-}
-
 func TestTrimKeepsLaterEntriesAndTheNewestRecord(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		for through, wantFirst := range map[uint64]uint64{1: 2, 4: 4, 5: 6, 100: 6} {
-			d := on(disk.NewMemory())
-			s := create(t, d, at, write(1, 2, 3, 4000), write(1, 4, 5, 4000), write(1, 6, 7, 4000))
-			must(t, errors.Join(s.Trim(through), s.Close()))
-			got, err := read(d)
-			if must(t, err); got.Entries[0].GetIndex() != wantFirst {
-				t.Errorf("trimmed through %d: %s, want it to start at %d", through, describe(got), wantFirst)
-			}
+	for through, wantFirst := range map[uint64]uint64{1: 2, 4: 4, 5: 6, 100: 6} {
+		d := on(disk.NewMemory())
+		s := create(t, d, write(1, 2, 3, 4000), write(1, 4, 5, 4000), write(1, 6, 7, 4000))
+		must(t, errors.Join(s.Trim(through), s.Close()))
+		got, err := read(d)
+		if must(t, err); got.Entries[0].GetIndex() != wantFirst {
+			t.Errorf("trimmed through %d: %s, want it to start at %d", through, describe(got), wantFirst)
 		}
-	})
+	}
 }
 
 func TestCreateRefusesToReplaceALog(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		d := on(disk.NewMemory())
-		must(t, d.Create(at))
-		if err := d.Create(2); !errors.Is(err, fs.ErrExist) {
-			t.Fatalf("got %v", err)
-		}
-	})
+	d := on(disk.NewMemory())
+	must(t, d.Create())
+	if err := d.Create(); !errors.Is(err, fs.ErrExist) {
+		t.Fatalf("got %v", err)
+	}
 }
 
 func TestAnAppendCostsOneSync(t *testing.T) {
 	files, syncs := disk.NewMemory(), 0
-	s := create(t, Dir{FS: files, Path: "log"}, 2)
+	s := create(t, Dir{FS: files, Path: "log"})
 	files.Before = func(op disk.Op, _ string) error {
 		if op == disk.OpSync || op == disk.OpSyncDir {
 			syncs++
@@ -164,7 +150,7 @@ func TestAnAppendCostsOneSync(t *testing.T) {
 
 func TestAnElectionWaitsForNoSeal(t *testing.T) {
 	files, syncs := disk.NewMemory(), 0
-	s := create(t, on(files), 2, write(1, 1, 1, 9<<10))
+	s := create(t, on(files), write(1, 1, 1, 9<<10))
 	files.Before = func(op disk.Op, _ string) error {
 		if op == disk.OpSync || op == disk.OpSyncDir {
 			syncs++

@@ -2,10 +2,13 @@ package localtest
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -13,7 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 )
 
-// Release is a commit from which a cluster must be able to roll.
+// Release is a commit whose stored data this build must open.
 type Release struct {
 	Commit string
 	// Level is the newest that it supports.
@@ -32,13 +35,55 @@ var building sync.Mutex
 // once and keeps in the user's cache. It skips the test if that cannot be done.
 func (r Release) Program(t testing.TB) string {
 	t.Helper()
+	return r.cached(t, "keelson-"+r.Commit, func(source string) error {
+		_, err := output(source, "go", "build", "-trimpath", "-buildvcs=false", "-o", built, "./cmd/keelson")
+		return err
+	})
+}
+
+// Variant is one package of a release, with some changes.
+type Variant struct {
+	Release
+	Package string
+	// Files are added to the package. Edits holds, by file, pairs of a text and what takes its place.
+	Files map[string]string
+	Edits map[string][]string
+}
+
+// TestProgram is Program for the package's tests.
+func (v Variant) TestProgram(t testing.TB) string {
+	t.Helper()
+	return v.cached(t, fmt.Sprintf("test-%s-%.8x", v.Commit, sha256.Sum256(fmt.Append(nil, v))), func(source string) error {
+		dir, files := filepath.Join(source, v.Package), maps.Clone(v.Files)
+		for name, pairs := range v.Edits {
+			text, err := os.ReadFile(filepath.Join(dir, name))
+			if err != nil {
+				return err
+			}
+			files[name] = strings.NewReplacer(pairs...).Replace(string(text))
+		}
+		for name, text := range files {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+				return err
+			}
+		}
+		_, err := output(source, "go", "test", "-c", "-vet=off", "-trimpath", "-o", built, "./"+v.Package)
+		return err
+	})
+}
+
+// built is what a build leaves in the release's source.
+const built = "built"
+
+func (r Release) cached(t testing.TB, name string, build func(source string) error) string {
+	t.Helper()
 	need.Long(t) // The first build takes a minute on two cores.
 	building.Lock()
 	defer building.Unlock()
 	cache, err := os.UserCacheDir()
-	path := filepath.Join(cache, "keelson-releases", "keelson-"+r.Commit)
+	path := filepath.Join(cache, "keelson-releases", name)
 	if _, missing := os.Stat(path); err == nil && missing != nil {
-		err = buildRelease(r.Commit, path)
+		err = buildRelease(r.Commit, path, build)
 	}
 	if err != nil {
 		need.Missing(t, fmt.Sprintf("the git history back to %s, and that commit's modules (%v)", r.Commit, err))
@@ -47,7 +92,7 @@ func (r Release) Program(t testing.TB) string {
 }
 
 // buildRelease builds beside path and renames, since several test programs may do so at once.
-func buildRelease(commit, path string) error {
+func buildRelease(commit, path string, build func(source string) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -59,10 +104,10 @@ func buildRelease(commit, path string) error {
 	if err := extract(commit, source); err != nil {
 		return err
 	}
-	if _, err := output(source, "go", "build", "-trimpath", "-buildvcs=false", "-o", "keelson", "./cmd/keelson"); err != nil {
+	if err := build(source); err != nil {
 		return err
 	}
-	return os.Rename(filepath.Join(source, "keelson"), path)
+	return os.Rename(filepath.Join(source, built), path)
 }
 
 // Source returns a directory with the release's files, for the length of the test. It skips the test if the
