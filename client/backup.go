@@ -41,7 +41,7 @@ func (c *Client) BackupWith(ctx context.Context, w io.Writer, request *api.Backu
 		}
 		return cmp.Or(err, stream.Err())
 	})
-	return cmp.Or(held, &api.BackupHold{Caveat: "the node that made it is of a build that holds no objects"}), err
+	return held, err
 }
 
 func (c *Client) holdBackup(ctx context.Context, hold *api.HoldBackupRequest, stale bool) (*api.BackupHold, error) {

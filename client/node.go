@@ -41,10 +41,10 @@ type attempt struct {
 	answers chan answer // has room for every answer
 }
 
-// hasTerms reports whether the change has a field that the third release lacks. That refuses such a field in
-// a Commit, and ignores it in a batch.
+// hasTerms reports whether the change is a write of points or asks for the archive. Its answer then waits for the
+// bucket, and would hold up the others of a batch.
 func (a attempt) hasTerms() bool {
-	return a.request.NotAfter != nil || len(a.request.Origins) > 0 || a.request.AsOf != 0
+	return a.request.NotAfter != nil || len(a.request.Origins) > 0 || a.request.AsOf != 0 || a.request.Durability == api.Durability_DURABILITY_ARCHIVED
 }
 
 type answer struct {

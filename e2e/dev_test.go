@@ -130,6 +130,17 @@ func TestDevKeepsTheTotalsOfTheLastRelease(t *testing.T) {
 	d.checkTotals(t)
 }
 
+func TestDevKeepsTheTotalsOfAClusterThatItConverts(t *testing.T) {
+	fromEachOlderRelease(t, func(t *testing.T, b builds) {
+		dir := t.TempDir()
+		startDevOf(t, b.released, dir, "--port", devPorts(t)).stop(t)
+		run(t, nil, b.current, "dev", "--dir", dir).expect(t, 1, "--convert")
+		d := startDev(t, dir, "--convert")
+		d.checkTotals(t)
+		d.stop(t)
+	})
+}
+
 // checkTotals works them out from the fleet's readings, and does not take them from what dev prints.
 func (d *dev) checkTotals(t *testing.T) {
 	c, err := client.New(client.Config{URLs: []string{d.Nodes[3].URL}})

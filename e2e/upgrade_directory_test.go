@@ -17,10 +17,7 @@ import (
 
 // The writer is alone and is always killed, so each saved file can only have come from its log.
 func TestTheLogCrossesBuildsUntilItIsUpgraded(t *testing.T) {
-	fromEachRelease(t, testTheLogCrossesBuildsUntilItIsUpgraded)
-}
-
-func testTheLogCrossesBuildsUntilItIsUpgraded(t *testing.T, b builds) {
+	b := fromTheLastRelease(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer, saved := c.leader(), 0
 	saveAndRestartOn := func(binary string) {

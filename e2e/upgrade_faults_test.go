@@ -51,10 +51,7 @@ func (c cluster) cutPower(rig *fault.Rig) {
 
 // Each step gives one node the other build, by a restart that a fault may replace or accompany.
 func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
-	fromEachRelease(t, testARollForwardAndBackSurvivesFaults)
-}
-
-func testARollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
+	b := fromTheLastRelease(t)
 	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
 	other := map[string]string{b.released: b.current, b.current: b.released}
@@ -96,7 +93,7 @@ func testARollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
 		c.checkSameState()
 	}
 
-	// A power cut right after the finish finds each directory at some point of its conversion.
+	// A power cut right after the finish finds each directory at some point of its upgrade.
 	for _, n := range c.Nodes() {
 		n.Binary = b.current
 	}
@@ -112,10 +109,7 @@ func testARollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
 
 // The open jobs' uploads arrive late, when the other build has taken over.
 func TestTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T) {
-	fromEachRelease(t, testTheOtherBuildResumesAfterAPowerCutWithJobsOpen)
-}
-
-func testTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T, b builds) {
+	b := fromTheLastRelease(t)
 	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
 	for _, next := range []string{b.current, b.released} {

@@ -71,11 +71,7 @@ func TestANewClusterIsAtTheNewestLevel(t *testing.T) {
 
 func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 	t.Parallel()
-	fromEachRelease(t, testTheFinishNamesWhoIsInItsWay)
-}
-
-func testTheFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
-	t.Parallel()
+	b := fromTheLastRelease(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writers, readers := c.Nodes(model.Writer), c.Nodes(model.Reader)
 	refused := func(names ...string) {
@@ -113,11 +109,7 @@ func testTheFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
 
 func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	fromEachRelease(t, testAfterTheFinishTheReleaseIsRefusedAndLosesNothing)
-}
-
-func testAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds) {
-	t.Parallel()
+	b := fromTheLastRelease(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writer, reader, forgotten := c.Node("writer-1"), c.Node("reader-1"), c.Node("reader-2")
 	points := readings(hoursAgo(1), 20)
@@ -154,11 +146,7 @@ func testAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds
 // A backup from before the finish is the way back, whichever build wrote it or restores it.
 func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	t.Parallel()
-	fromEachRelease(t, testARestoreKeepsTheLevelOfItsSource)
-}
-
-func testARestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
-	t.Parallel()
+	b := fromTheLastRelease(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer, points := c.leader(), readings(hoursAgo(1), 20)
 	c.write("wind", points)
@@ -188,11 +176,7 @@ func testARestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
 	restoreWith(b.released, "--from", unfinished).expect(t, 0)
 	resumeWith(b.current, b.level)
 
-	held := "It restores whole until"
-	if b.level < level.Three {
-		held = "held only once"
-	}
-	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, held)
+	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, "It restores whole until")
 	c.keelson("upgrade", "finish", "--yes")
 	c.try("backups").expect(t, 0, "way-back")
 	c.awaitCheckpoint(level.Newest)

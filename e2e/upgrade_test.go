@@ -27,14 +27,26 @@ type builds struct {
 	level level.Level
 }
 
-func fromEachRelease(t *testing.T, test func(*testing.T, builds)) {
+func buildsFrom(t *testing.T, release localtest.Release) builds {
 	t.Helper()
 	current, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return builds{release.Program(t), current, release.Level}
+}
+
+// fromTheLastRelease returns the two builds that can run side by side.
+func fromTheLastRelease(t *testing.T) builds {
+	t.Helper()
+	releases := localtest.Releases()
+	return buildsFrom(t, releases[len(releases)-1])
+}
+
+func fromEachRelease(t *testing.T, test func(*testing.T, builds)) {
+	t.Helper()
 	for _, release := range localtest.Releases() {
-		b := builds{release.Program(t), current, release.Level}
+		b := buildsFrom(t, release)
 		t.Run(fmt.Sprint("from level ", b.level), func(t *testing.T) { test(t, b) })
 	}
 }
@@ -115,18 +127,12 @@ func (c cluster) leadWith(writer *local.Node) {
 }
 
 func TestRunbookUpgradeAndRollBack(t *testing.T) {
-	fromEachRelease(t, testRunbookUpgradeAndRollBack)
-}
-
-func testRunbookUpgradeAndRollBack(t *testing.T, b builds) {
+	b := fromTheLastRelease(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2, Compactors: 1, TLS: true})
 	w := c.startWork(false)
 	writers, learners := c.Nodes(model.Writer), c.Nodes(model.Reader, model.Compactor)
-	// From level 2, a reader passes on only a change that comes with a token.
-	token := strings.TrimSpace(c.keelson("issue", "token", "sender", "--right", "ingest", "--authority", c.Credentials(identity.AuthorityDir)))
-	if b.level >= level.Two {
-		w.token = token
-	}
+	// A reader passes on only a change that comes with a token.
+	w.token = strings.TrimSpace(c.keelson("issue", "token", "sender", "--right", "ingest", "--authority", c.Credentials(identity.AuthorityDir)))
 
 	// Each build leads the other, and feeds it.
 	w.roll(b.current, writers[0], learners[0])
@@ -147,7 +153,6 @@ func testRunbookUpgradeAndRollBack(t *testing.T, b builds) {
 	c.try("upgrade", "finish").expect(t, 0, "already")
 	c.eventually("status is calm", func(context.Context) error { return c.try("status").is(0) })
 
-	w.token = token
 	w.roll(b.current, c.Nodes()...)
 	w.checkDone()
 }

@@ -98,9 +98,13 @@ func (u *unfinished) awaitRemoved(index uint64) {
 	u.check(holdsExactly(u.ctx(), cl, "wind_1h", time.Hour, all))
 }
 
-// finish raises the level with the work still undone, and checks that it all lands under the new rules.
+// finish raises the level with the work still undone, unless the cluster has been converted, and checks that it all
+// lands under the new rules.
 func (u *unfinished) finish(from level.Level) {
 	u.t.Helper()
+	if from.NeedsConversion() {
+		from = level.Newest
+	}
 	u.awaitLevel(from)
 	u.check(holdsExactly(u.ctx(), u.client(), "wind", time.Second, u.raw))
 	u.awaitOpenJobs("rollup", "delete")
@@ -140,12 +144,11 @@ func (u *unfinished) restore(b builds, args ...string) {
 }
 
 func TestUnfinishedMaintenanceSurvivesARoll(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, b builds) {
-		t.Parallel()
-		u := leaveUnfinished(t, b)
-		u.switchTo(b.current, u.Nodes()...)
-		u.finish(b.level)
-	})
+	b := fromTheLastRelease(t)
+	t.Parallel()
+	u := leaveUnfinished(t, b)
+	u.switchTo(b.current, u.Nodes()...)
+	u.finish(b.level)
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
@@ -154,8 +157,8 @@ func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
 		u := leaveUnfinished(t, b)
 		for _, n := range u.Nodes() {
 			n.Kill()
-			n.Binary = b.current
 		}
+		toConvert(b, u.Nodes()...)
 		u.check(u.Start(u.ctx()))
 		u.finish(b.level)
 	})

@@ -120,7 +120,7 @@ func (w *work) round(n int) error {
 	}
 	w.wind = append(w.wind, fresh...)
 	err := errors.Join(w.call(ctx, func() error { return holdsExactly(ctx, cl, "wind", time.Second, w.wind) }), w.commit(ctx, cl))
-	if err == nil && !w.patient { // Below level 4, a write that a fault left in doubt may undo the next.
+	if err == nil && !w.patient { // A write that a fault left in doubt may still land after the next.
 		err = w.correct(ctx, cl, n)
 	}
 	if err == nil && n%roundsPerOrder == 0 {

@@ -80,10 +80,6 @@ func (c *backupCommand) fetch(ctx context.Context, s *session, path string) (hol
 	fetching.Go(func() {
 		var err error
 		hold, err = s.BackupWith(ctx, stream, request)
-		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Invalid && c.Keep == nil {
-			request.Name = "" // An upgrade begins with a backup, and a node of an older build knows no name.
-			hold, err = s.BackupWith(ctx, stream, request)
-		}
 		stream.CloseWithError(err)
 	})
 	err = disk.WriteFile(disk.OS{}, path, content)

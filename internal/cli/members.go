@@ -56,8 +56,6 @@ func askMember[Request, Response any, Named interface {
 		return nil, refusal
 	case err != nil || name == m.Name:
 		return answer, err
-	case relayed:
-		return nil, fmt.Errorf("%s answers in its place; a node of an older release asks no other, so name a newer one or use a certificate", name)
 	default:
 		return nil, fmt.Errorf("%s answers at its address", name)
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine"
 )
 
 type queryCommand struct {
@@ -30,21 +28,13 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	request := &api.QueryRequest{
-		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Rounded: c.Rounded, Every: optionalDuration(c.Every),
+		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Exact: true, Rounded: c.Rounded, Every: optionalDuration(c.Every),
 		MinTime: optionalTime(c.From), MaxTime: optionalTime(c.To),
 		Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: optionalDuration(c.MaxStaleness),
 	}
 	answer, err := call(ctx, s, s.Query.Query, request)
-	// A node of an earlier release does not know the option, so it is sent only to one that asks for it.
-	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == engine.Inexact {
-		request.Exact = true
-		answer, err = call(ctx, s, s.Query.Query, request)
-	}
 	if err != nil {
 		return err
-	}
-	if len(c.GroupBy) > 0 && len(answer.Rows) > 0 && len(answer.Rows[0].Tags) == 0 {
-		return errors.New("the node that answered runs a release that cannot group by tags")
 	}
 	return s.show(answer, func() {
 		var heads []any

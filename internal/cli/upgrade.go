@@ -5,18 +5,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
-
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// buildPatience is how long a member has to say which build it runs.
-const buildPatience = 2 * time.Second
 
 type upgradeCommand struct {
 	Show   upgradeShow   `cmd:"" default:"1" help:"Show the cluster's level, and each member's build and the levels that it supports."`
@@ -55,8 +48,7 @@ func newestSupported(upgrade *api.Upgrade) (newest uint32) {
 	return newest
 }
 
-// upgrade returns the level and the members. The first release neither reports its build nor passes
-// on another's, so a member whose version is missing is asked itself.
+// upgrade returns the level and the members.
 func (s *session) upgrade(ctx context.Context) (*api.Upgrade, error) {
 	status, err := s.status(ctx)
 	if err != nil {
@@ -65,30 +57,7 @@ func (s *session) upgrade(ctx context.Context) (*api.Upgrade, error) {
 	if len(status.Members) == 0 {
 		return nil, fmt.Errorf("%s does not know the cluster yet: %s", status.Name, status.Waiting)
 	}
-	var group errgroup.Group
-	group.SetLimit(auditWidth)
-	for _, m := range status.Members {
-		if m.Report.GetLive() && m.Report.Build.GetVersion() == "" {
-			group.Go(func() error {
-				m.Report.Build = cmp.Or(s.buildOf(ctx, m), m.Report.Build)
-				return ctx.Err()
-			})
-		}
-	}
-	return &api.Upgrade{Level: uint32(level.FromStored(status.Level)), Members: status.Members}, group.Wait()
-}
-
-// buildOf returns nil if the member does not answer.
-func (s *session) buildOf(ctx context.Context, m *api.Member) *api.Build {
-	ctx, cancel := context.WithTimeout(ctx, buildPatience)
-	defer cancel()
-	status, err := askMember(ctx, s, m, func(node *session) rpc[api.GetStatusRequest, api.GetStatusResponse] {
-		return node.Cluster.GetStatus
-	}, &api.GetStatusRequest{})
-	if err != nil {
-		return nil
-	}
-	return &api.Build{Version: status.Version, NewestLevel: uint32(level.FromStored(status.NewestLevel))}
+	return &api.Upgrade{Level: status.Level, Members: status.Members}, nil
 }
 
 type upgradeFinish struct {
@@ -116,8 +85,6 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 	}
 	finished, err := s.finishUpgrade(ctx, upgrade.Members)
 	switch {
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return unchanged(fmt.Errorf("the cluster cannot leave level 1: on the first release: %s", strings.Join(olderThan(uint32(level.Two), upgrade), ", ")))
 	case api.RefusalIn(err) != nil:
 		return unchanged(err)
 	case err != nil:

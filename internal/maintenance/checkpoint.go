@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -47,22 +46,6 @@ func holdsUpCollection(view *state.View) bool {
 	return false
 }
 
-// tombstonesOf is zero below level 4, whose checkpoints do not count them.
-func tombstonesOf(view *state.View) uint64 {
-	if view.Level() < level.Four {
-		return 0
-	}
-	return view.Jobs().NextTombstone()
-}
-
-// ordersOf is zero below level 3, whose checkpoints do not count them.
-func ordersOf(view *state.View) (all uint64) {
-	if view.Level() >= level.Three {
-		all, _ = view.Jobs().OrderCount()
-	}
-	return all
-}
-
 // beginsCheckpoint reports whether one is due, and nothing stands in its way. No write is confirmed while the archive
 // waits for one, so then earlier failures hold it back only briefly.
 func (l *leader) beginsCheckpoint(view *state.View) bool {
@@ -95,7 +78,7 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 		job.Outputs = append(job.Outputs, pack.Name())
 	}
 	result := &logpb.JobResult{Orphans: l.checkpointer.takeStrays(view), Checkpoint: &logpb.Checkpoint{
-		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: tombstonesOf(view),
+		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: view.Jobs().NextTombstone(),
 		Keys: append([]string{key}, draft.Manifest.Packs()...),
 	}}
 	if l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
@@ -124,4 +107,9 @@ func (l *leader) uploadCheckpoint(ctx context.Context, job *logpb.Job, draft che
 		return err
 	}
 	return l.uploadAll(ctx, job, []object{{job.Outputs[0], manifest}})
+}
+
+func ordersOf(view *state.View) uint64 {
+	all, _ := view.Jobs().OrderCount()
+	return all
 }

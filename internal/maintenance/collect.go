@@ -49,7 +49,7 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 			continue
 		}
 		job := l.newJob(jobs.Collection, "", model.Span{})
-		garbage.SetBatch(job, batch, view.Level())
+		job.Collection = &logpb.Collection{Hold: batch.Hold, Below: batch.Below}
 		err := l.do(ctx, job, func(ctx context.Context, view *state.View, job *logpb.Job) effects {
 			// Nothing is deleted before its intent is archived. So the archive always ends in a state whose objects all exist.
 			if err := l.term.AwaitArchived(ctx, job.Index); err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/guard"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -82,18 +81,16 @@ func hasNamesake(view *state.View, self roster.Member) bool {
 	return slices.ContainsFunc(view.Roster().Members, func(m roster.Member) bool { return m.Name == self.Name && m.ID != self.ID })
 }
 
-// merger returns nil unless the executor plans its own merges, and the cluster can land them.
-func (w *worker) merger(view *state.View) model.Merger {
-	if merger, ok := guard.As[model.Merger](w.Executor); ok && view.Level() >= level.Three {
-		return merger
-	}
-	return nil
+// merger returns nil unless the executor plans its own merges.
+func (w *worker) merger() model.Merger {
+	merger, _ := guard.As[model.Merger](w.Executor)
+	return merger
 }
 
 // watchAdded reads only the files that were added after an index.
 func (c *compactor) watchAdded(view *state.View, seen uint64) {
 	widths := []time.Duration{time.Hour}
-	if c.merger(view) != nil {
+	if c.merger() != nil {
 		widths = append(widths, model.MergeDay, model.MergeMonth)
 	}
 	for file := range view.Catalog().AddedAfter(seen) {
@@ -148,7 +145,7 @@ func (c *compactor) startMerge(ctx context.Context, p period) (files int) {
 	view := c.Replica.View()
 	o := offersOf(view, p, c.owns)
 	merge := c.pick(view, o)
-	if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
+	if len(merge.Inputs) == 0 || !c.claim(ctx, merge, o.stripeTag) {
 		return 0
 	}
 	return len(merge.Inputs)
@@ -171,7 +168,7 @@ func (c *compactor) ready(o offers) (files int) {
 func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 	now := time.Unix(0, view.Clock().Wall)
 	for _, files := range o.sets {
-		if merger := c.merger(view); merger != nil {
+		if merger := c.merger(); merger != nil {
 			merge = merger.PickMerge(model.Offer{Now: now, Files: files, StripeTag: o.stripeTag})
 		} else {
 			merge = model.Merge{Inputs: c.Executor.Pick(now, files)}
@@ -184,12 +181,12 @@ func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 }
 
 // claim starts a merge, unless the claim is refused.
-func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Merge, stripeTag string) bool {
+func (c *compactor) claim(ctx context.Context, merge model.Merge, stripeTag string) bool {
 	task := model.RewriteTask{Inputs: merge.Inputs, Budget: model.Budget{Files: merge.Files}}
-	if c.merger(view) != nil {
+	if c.merger() != nil {
 		task.StripeTag = stripeTag
 	}
-	job, claimed, err := c.claimMerge(ctx, view, task, c.member)
+	job, claimed, err := c.claimMerge(ctx, task, c.member)
 	if err != nil {
 		return false
 	}
@@ -206,12 +203,10 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 }
 
 // claimMerge opens a claim with a key for each file of the task's budget, and returns a view that holds it.
-func (w *worker) claimMerge(ctx context.Context, view *state.View, task model.RewriteTask, member uint64) (*logpb.Job, *state.View, error) {
+func (w *worker) claimMerge(ctx context.Context, task model.RewriteTask, member uint64) (*logpb.Job, *state.View, error) {
 	job := w.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
-	if job.Shard = task.Inputs[0].Shard; view.Level() >= level.Four {
-		job.Member = member
-	}
-	if w.merger(view) != nil {
+	job.Shard, job.Member = task.Inputs[0].Shard, member
+	if w.merger() != nil {
 		job.Striping = spans.StripingProto(tables.StripingOver(task.Inputs))
 	}
 	for range task.Budget.Files {
@@ -239,6 +234,6 @@ func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *log
 		return effects{failure: err, streamed: outputs.streamed}
 	}
 	e.add(outputs, cmp.Or(task.StripeTag, account.StripeTag))
-	reportRemoved(e.result, claimed, account)
+	reportRemoved(e.result, account)
 	return e
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -87,7 +86,7 @@ func TestDeletedRowsDoNotReturnWithAPausedCompaction(t *testing.T) {
 }
 
 func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.write("raw", point(-2*time.Hour-1, "a", 1), point(-2*time.Hour, "a", 2), point(0, "a", 4))
 		c.write("raw", point(-2*time.Hour-1, "b", 8), point(0, "b", 16))
 		c.write("raw", point(-2*time.Hour, "a", 32)) // of the next hour, so not in the merge
@@ -96,10 +95,10 @@ func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
 		freezer.await()
 		c.retain("raw", time.Hour)
 		c.elect()
-		c.await("raw", 1, 8, 4, 16)
+		c.await("raw", 4, 16)
 		freezer.thaw()
 		c.awaitMerge()
-		c.equal("values", c.values("raw"), []int{1, 8, 4, 16})
+		c.equal("values", c.values("raw"), []int{4, 16})
 	})
 }
 

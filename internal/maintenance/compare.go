@@ -81,7 +81,7 @@ func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool)
 // executor makes are right, and those with other rows or another span are wrong. Any others get errUnchecked.
 func (c *comparisons) compareRewrites(ctx context.Context, objects model.Objects, m merge) error {
 	var in, out digest
-	task := m.task(c.Replica.View(), c.merger(c.Replica.View()) != nil)
+	task := m.task(c.Replica.View(), c.merger() != nil)
 	account, err := c.streamer.StreamRewrite(ctx, objects, task, &in)
 	if err != nil {
 		return err
@@ -127,8 +127,8 @@ func (c *comparisons) remake(ctx context.Context, log Log, m merge) error {
 	w.log, w.resent = log, true
 	w.abandon(ctx, m.claim, nil)
 	view := w.Replica.View()
-	task := m.task(view, w.merger(view) != nil)
-	job, claimed, err := w.claimMerge(ctx, view, task, 0)
+	task := m.task(view, w.merger() != nil)
+	job, claimed, err := w.claimMerge(ctx, task, 0)
 	if err != nil {
 		return err
 	}

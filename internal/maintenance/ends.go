@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -36,7 +35,7 @@ func newEnds(l *leader) *ends { return &ends{l, machine.NewQueue[*waitingEnd](l.
 // then sent by itself.
 func (e *ends) submit(ctx context.Context, job *logpb.Job, end *logpb.JobEnd) error {
 	ofTable := job.Kind == jobs.Rollup || job.Kind == jobs.Delete || job.Kind == jobs.Retention
-	if ofTable && !end.Unsealed && job.Term == e.term.Term() && e.Replica.View().Level() >= level.Three {
+	if ofTable && !end.Unsealed && job.Term == e.term.Term() {
 		w := &waitingEnd{end: end, answered: e.Runtime.NewSignal()}
 		e.waiting.Offer(w)
 		if err := w.answered.Wait(ctx); err != nil {

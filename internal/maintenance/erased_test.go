@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,15 +29,8 @@ func (c *cluster) awaitErased(index uint64, limit time.Duration, keys ...string)
 	c.equal("objects that hold its rows", c.present(keys...), []string{})
 }
 
-// fromLevelThree plays a scenario at each level that follows deletes.
-func fromLevelThree(t *testing.T, play func(c *cluster)) {
-	for name, at := range map[string]level.Level{"level 3": level.Three, "the newest": level.Newest} {
-		t.Run(name, func(t *testing.T) { scenarioAt(t, at, play) })
-	}
-}
-
 func TestNoDeleteIsErasedWhileAnUncommittedCopyHoldsItsRows(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes
 			time.Sleep(phase)
@@ -51,7 +43,7 @@ func TestNoDeleteIsErasedWhileAnUncommittedCopyHoldsItsRows(t *testing.T) {
 }
 
 func TestASecondUploadOfAFilesIDGoesWithTheFile(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		file := c.write("raw", point(0, "a", 1))
 		second := c.put(file.Key+"-2", "the same rows")
@@ -70,7 +62,7 @@ func TestASecondUploadOfAFilesIDGoesWithTheFile(t *testing.T) {
 }
 
 func TestASecondUploadOfAHeldFilesIDStaysWithItAndGoesBeforeTheErasure(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		file := c.write("raw", point(0, "a", 1))
 		second := c.put(file.Key+"-2", "the same rows")
@@ -83,7 +75,7 @@ func TestASecondUploadOfAHeldFilesIDStaysWithItAndGoesBeforeTheErasure(t *testin
 }
 
 func TestAPassThatBeganBeforeAPrefixWasDeclaredErasesNothing(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		orphan, freezer := c.put("theirs/"+idAged(0), "the same rows"), c.newFreezer()
 		c.write("raw", point(0, "a", 1))
 		at := c.delete("raw", model.AllTime(), "a")
@@ -128,7 +120,7 @@ func TestAnUploadFromAFastClockHoldsUpNoErasure(t *testing.T) {
 }
 
 func TestAnErasureDoesNotWaitOutTheRestOfALargeSweep(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		c.write("old", point(0, "a", 1))
 		for range 20 {
@@ -235,7 +227,7 @@ func TestADeleteWaitsForAnUploadThatAClientAndTheStoreDatedAhead(t *testing.T) {
 }
 
 func TestADeleteWaitsForACopyWhoseIDIsALittleAhead(t *testing.T) {
-	fromLevelThree(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes
 			time.Sleep(phase)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -52,7 +51,7 @@ func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
 }
 
 func TestAWiderWindowThatWouldFreezeThePresentIsRefused(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)
 		c.expiringHour()
 		_, err := c.tryOrder(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "sums", Window: int64(time.Hour)}}})

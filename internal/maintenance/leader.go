@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -101,7 +100,7 @@ func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, 
 	for _, job := range batch {
 		l.own(job.Id)
 	}
-	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.nonce, Jobs: batch, Each: len(batch) > 1 && l.Replica.View().Level() >= level.Three}
+	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.nonce, Jobs: batch, Each: len(batch) > 1}
 	view, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: intent}})
 	if err != nil {
 		for _, job := range batch {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -45,7 +44,7 @@ func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *
 	e.conclude = func(latest *state.View) {
 		for _, c := range copies {
 			if _, live := latest.Catalog().Lookup(c.input.Table, c.input.ID, c.input.Span); live {
-				c.report(e.result, view)
+				c.report(e.result)
 			}
 		}
 	}
@@ -59,7 +58,7 @@ func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned
 		return nil, nil
 	}
 	outputs, account, err := w.rewrite(ctx, c, model.RewriteTask{
-		Inputs: []model.File{file}, OnlyIfHidden: view.Level() >= level.Three, Budget: model.Budget{Memory: w.pool().MemoryFor(file.Bytes)},
+		Inputs: []model.File{file}, OnlyIfHidden: true, Budget: model.Budget{Memory: w.pool().MemoryFor(file.Bytes)},
 	})
 	if err != nil {
 		return nil, err
@@ -67,7 +66,7 @@ func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned
 	return &fileCopy{file, outputs, account}, nil
 }
 
-func (c *fileCopy) report(result *logpb.JobResult, view *state.View) {
+func (c *fileCopy) report(result *logpb.JobResult) {
 	if c.account.Unchanged {
 		result.Unchanged = append(result.Unchanged, jobs.InputOf(c.input))
 		return
@@ -84,14 +83,11 @@ func (c *fileCopy) report(result *logpb.JobResult, view *state.View) {
 		}
 		c.account.Deleted = map[uint64]uint64{c.input.PendingDeletes[0].Index: gone}
 	}
-	reportRemoved(result, view, c.account)
+	reportRemoved(result, c.account)
 }
 
 // reportRemoved adds the rows that a rewrite left out to the accounts of their deletes.
-func reportRemoved(result *logpb.JobResult, view *state.View, account model.Rewritten) {
-	if view.Level() < level.Three {
-		return
-	}
+func reportRemoved(result *logpb.JobResult, account model.Rewritten) {
 	for _, index := range slices.Sorted(maps.Keys(account.Deleted)) {
 		i := slices.IndexFunc(result.Removed, func(r *logpb.JobResult_Removal) bool { return r.Delete == index })
 		if i < 0 {
@@ -105,10 +101,6 @@ func reportRemoved(result *logpb.JobResult, view *state.View, account model.Rewr
 // views, and missed a file that was added behind it by a job which had read before the delete.
 func reportPasses(result *logpb.JobResult, view *state.View, job *plan.Job) {
 	if len(job.Passes) == 0 {
-		return
-	}
-	if view.Level() < level.Three { // where no such file can land
-		result.Foreign = new(job.Passes[0].Foreign)
 		return
 	}
 	missed := map[uint64]bool{}

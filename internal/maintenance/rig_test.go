@@ -56,7 +56,7 @@ func scenario(t *testing.T, play func(c *cluster)) { scenarioAt(t, level.Newest,
 
 // atEachLevel runs a scenario under today's rules, and under those of a cluster that has not been upgraded.
 func atEachLevel(t *testing.T, play func(c *cluster)) {
-	for _, at := range []level.Level{level.Two, level.Newest} {
+	for _, at := range []level.Level{level.Served, level.Newest} {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { scenarioAt(t, at, play) })
 	}
 }
@@ -72,9 +72,7 @@ func scenarioAt(t *testing.T, at level.Level, play func(c *cluster)) {
 		defer cancel()
 		c.replica.Restore(statetest.GenesisAt(at))
 		c.tick()
-		if at >= level.Three {
-			c.declare("data/", true) // the toy's objects
-		}
+		c.declare("data/", true) // the toy's objects
 		c.running.Go(func() {
 			for machine.System().Sleep(ctx, 250*time.Millisecond) == nil {
 				c.tick()
@@ -89,7 +87,7 @@ func (c *cluster) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.leaderless {
-		c.applyLocked(statetest.EncodeTick(c.replica.Roster().Level, state.Tick{Wall: time.Now().Add(c.skew), Vouched: time.Now(), Elapsed: 250 * time.Millisecond, Settings: settings}))
+		c.applyLocked(state.Tick{Wall: time.Now().Add(c.skew), Vouched: time.Now(), Elapsed: 250 * time.Millisecond, Settings: settings}.Encode(c.replica.Roster().Level))
 	}
 }
 
@@ -192,7 +190,7 @@ func (c *cluster) delete(table string, span model.Span, turbine string) model.Po
 	d := &logpb.RowDelete{Id: model.NewID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
 	if turbine != "" {
 		d.Tags = []*logpb.RowDelete_Tag{{Name: "turbine", Value: turbine}}
-		d.Opaque = !c.keepsTags && c.view().Level() >= level.Three
+		d.Opaque = !c.keepsTags
 	}
 	return c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: d}})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -43,7 +42,7 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
 	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}
-	result.Untagged = view.Level() >= level.Four && len(inputs) > 0 && !w.streamer.Abilities().KeepsTags
+	result.Untagged = len(inputs) > 0 && !w.streamer.Abilities().KeepsTags
 	return task, result, nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -92,29 +91,6 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 	})
 }
 
-// Level 2 takes the late point, and the delete does not reach the rollup.
-func TestAFrozenWindowKeepsItsRollupAtLevel2(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
-		c.rollUp("raw", "sums", time.Hour)
-		c.write("raw", point(-3*time.Hour, "a", 1))
-		c.write("raw", point(-2*time.Hour-time.Minute, "b", 2))
-		c.write("raw", point(-time.Hour, "b", 4))
-		c.retain("raw", 90*time.Minute)
-		c.elect()
-		c.await("raw", 4)
-
-		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-2*time.Hour-time.Minute))), []string{"sums"})
-		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-time.Hour))), []string{})
-		c.delete("raw", model.AllTime(), "b")
-		c.await("raw")
-		c.await("sums", 3)
-
-		c.retain("raw", 24*time.Hour)
-		c.write("raw", point(-10*time.Hour, "a", 8), point(-3*time.Hour, "a", 16))
-		c.await("sums", 8, 3)
-	})
-}
-
 func TestAWindowThatTheCutoffDividesKeepsItsRowsAndItsSum(t *testing.T) {
 	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Hour)
@@ -154,24 +130,11 @@ func TestARollupOfAChangedPolicyDoesNotLand(t *testing.T) {
 		freezer := c.newFreezer()
 		c.elect(freezer.before("create data/sums"))
 		freezer.await()
-		if c.view().Level() >= level.Three { // where a second rollup does not replace the first
-			c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
-		}
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
 		c.rollUp("raw", "hours", time.Hour)
 		freezer.thaw()
 		c.await("hours", 3)
 		c.equal("the old target", c.values("sums"), []int{})
-	})
-}
-
-func TestACoarserWindowReplacesTheOldRows(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
-		c.dueWindow()
-		c.write("raw", point(-8*time.Minute, "a", 4))
-		c.elect()
-		c.await("sums", 3, 4)
-		c.rollUp("raw", "sums", time.Hour)
-		c.await("sums", 7)
 	})
 }
 

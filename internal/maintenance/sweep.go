@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -51,7 +50,7 @@ func sweepDue(view *state.View) bool {
 // did. That one may have been held back by an upload, which is barred two horizons later.
 func erasureAwaitsPass(view *state.View) bool {
 	last, settings, horizon := lastVouched(view), view.Settings(), view.Clock().Horizon
-	if view.Level() < level.Three || last+int64(settings.Horizon) >= horizon {
+	if last+int64(settings.Horizon) >= horizon {
 		return false
 	}
 	for erasure := range view.Jobs().Erasures() {
@@ -108,9 +107,7 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 	result := &logpb.JobResult{Cursor: view.Jobs().Sweep().Cursor}
 	if result.Cursor == "" {
 		s.known, s.read, s.began, s.newest = nil, 0, view.Position().Index, 0
-		if view.Level() >= level.Three {
-			result.Horizon = view.Clock().Horizon
-		}
+		result.Horizon = view.Clock().Horizon
 	}
 	store := watchedLister{s.worker, job}
 	claims, rest := NewClaims(view, store), territoryOf(view).from(result.Cursor)
@@ -132,7 +129,7 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 			}
 		}
 	}
-	if s.Replica.View().Jobs().SweepOrderedSince(job.Index) { // Below level 4 the log would count it toward the new pass.
+	if s.Replica.View().Jobs().SweepOrderedSince(job.Index) { // The log would refuse the result.
 		return effects{}
 	}
 	if len(rest) == 0 {
@@ -163,7 +160,7 @@ func (s *sweeper) mayRedate(id []byte) bool {
 
 // finishedAhead reports whether a finished delete waits for a time that is far from having come.
 func finishedAhead(erasure *logpb.Erasure, view *state.View) bool {
-	return view.Level() >= level.Four && garbage.Dated(erasure) > farAhead(view).UnixNano()
+	return garbage.Dated(erasure) > farAhead(view).UnixNano()
 }
 
 // farAhead returns the latest time in an id that can be committed.
@@ -213,12 +210,10 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 func judgeUpload(view *state.View, limit time.Time, o bucket.Object, id model.ID, result *logpb.JobResult) {
 	clock, uploaded := view.Clock(), id.Timestamp()
 	// One from a fast clock would not pass the horizon for long. No commit can name it now, so its id is spent at no cost.
-	postdated := view.Level() >= level.Four && uploaded.After(limit) && (o.Modified.UnixNano() < clock.Horizon || o.Modified.After(limit))
+	postdated := uploaded.After(limit) && (o.Modified.UnixNano() < clock.Horizon || o.Modified.After(limit))
 	switch {
 	case view.Jobs().Barred(o.Key, clockOf(view)), postdated && view.Spent(id):
 		result.Orphans = append(result.Orphans, o.Key)
-		return
-	case view.Level() < level.Three:
 		return
 	case postdated && len(result.Spent) < jobs.MaxFiles:
 		result.Spent = append(result.Spent, id[:])

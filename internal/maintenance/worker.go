@@ -10,7 +10,6 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -115,10 +114,8 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.conclude != nil {
 		e.conclude(w.Replica.View())
 	}
-	end, needless := &logpb.JobEnd{Result: e.result}, e.needless()
-	if w.Replica.View().Level() >= level.Four {
-		end.Written = needless
-	}
+	needless := e.needless()
+	end := &logpb.JobEnd{Result: e.result, Written: needless}
 	err := w.end(ctx, job, end, e.failure)
 	written := append(keysOf(e.result), needless...)
 	refusal, refused := errors.AsType[*model.Refusal](err)
@@ -209,11 +206,8 @@ func (w *worker) setBack(ctx context.Context, job *logpb.Job, failure error) {
 // close ends a job that can no longer write, and condemns the objects that it has written. If that fails,
 // the leader settles it later.
 func (w *worker) close(ctx context.Context, job *logpb.Job, failure error, written ...string) {
-	end := &logpb.JobEnd{}
-	if w.Replica.View().Level() >= level.Three {
-		end.Written = written
-	}
-	if left, named := errors.AsType[*bucket.UndeletedError](failure); named && len(left.Keys) <= bucket.MaxBatch && w.Replica.View().Level() >= level.Four {
+	end := &logpb.JobEnd{Written: written}
+	if left, named := errors.AsType[*bucket.UndeletedError](failure); named && len(left.Keys) <= bucket.MaxBatch {
 		end.Undeleted = left.Keys
 	}
 	_ = w.end(ctx, job, end, failure)

@@ -41,7 +41,6 @@ type errand struct {
 }
 
 type errandResult struct {
-	// Confirmed is missing from the answer of an earlier release.
 	Confirmed bool          `json:"confirmed,omitempty"`
 	Stands    trust.Stored  `json:"stands"`
 	Records   trust.Records `json:"records"`

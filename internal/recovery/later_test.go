@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -284,30 +283,6 @@ func TestARestoredStateHasNoOpenJob(t *testing.T) {
 	r.open(t, &logpb.Job{Kind: jobs.Delete, Table: "wind", Cause: r.erase(t, "wind", model.Span{}), Outputs: []string{r.File("wind", "0", firstHour).Key}})
 	if h := r.restore(t, r.backUp(t)); len(h.State.View().Jobs().Open()) != 0 || h.State.View().Jobs().TombstoneCount() != 0 {
 		t.Errorf("the open jobs are %v", h.State.View().Jobs().Open())
-	}
-}
-
-// The way back from an upgrade goes to rules under which a delete reaches no frozen window, and there is no drop and no hold.
-func TestTheWayBackKeepsWhatLaterLevelsErased(t *testing.T) {
-	for _, drops := range []bool{false, true} {
-		r := newRuinAt(t, level.Two)
-		raw := r.save(t, firstHour)
-		r.rollUp(t, "hours", firstHour)
-		r.expire(t, raw)
-		backup := r.backUp(t)
-		check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
-		r.hold(t, "after-finish")
-		if drops {
-			r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
-		} else {
-			r.erase(t, "wind", firstHour)
-		}
-		r.checkpoint(t)
-		h := r.restore(t, backup)
-		filled := h.State.View().Jobs().Table("hours").Rollup != nil
-		if h.report.Deletes[0].NotApplied != "" || pending(h.State, "hours") != 1 || filled == drops || len(h.report.Staying) != 1 || h.report.Staying[0].Name != "after-finish" {
-			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, h.report)
-		}
 	}
 }
 

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -182,10 +181,10 @@ func (s repeater) dropEarly(d *Delete) error {
 // deleteEarly orders a delete on each table that it is to reach. Below level 3 it would get to no
 // frozen window, and to no cleared rollup.
 func (s repeater) deleteEarly(d *Delete, p freezer) error {
-	restored, foot := s.View().Jobs(), d.Table
+	restored := s.View().Jobs()
 	orders := []*logpb.Order{deleteOrder(d, d.Table, d.rows(d.span(), d.Shard))}
 	if windows := d.windows(d.Window); d.root() != "" && windows.Min <= windows.Max {
-		foot, d.TookBelow = d.root(), true
+		d.TookBelow = true
 		for _, table := range d.Below {
 			orders = append(orders, deleteOrder(d, table, d.rows(windows, nil)))
 		}
@@ -206,8 +205,8 @@ func (s repeater) deleteEarly(d *Delete, p freezer) error {
 		if direct && windows.Min <= windows.Max {
 			orders, remade = append(orders, deleteOrder(d, table, d.rows(windows, nil))), without(d.span(), windows)
 		}
-		for _, span := range remade {
-			if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED && (restored.Table(table).Rollup == nil || slices.Contains(restored.FrozenRollups(foot, span), table)) {
+		for range remade {
+			if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED && restored.Table(table).Rollup == nil {
 				kept = append(kept, table)
 				break
 			}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
@@ -66,11 +65,8 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.Header.Del(framedHeader)
 		if r.Body != nil {
 			body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
-			attempt.Trailer, attempt.Body = body.trailer, io.NopCloser(body)
-			if f.node.Replica().Roster().Level >= level.Four {
-				attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
-				attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
-			}
+			attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
+			attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 			holdBack(attempt, body.begun)
 		}
 		response, err := f.transport.RoundTrip(attempt)

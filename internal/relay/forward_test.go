@@ -60,7 +60,7 @@ func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
 		paused, stale time.Duration
 		want          string
 	}{{0, 0, "0s"}, {3 * time.Second, 0, "3s"}, {time.Minute, 0, "out of touch"}, {0, time.Minute, "out of touch"}} {
-		for _, at := range []level.Level{level.Three, level.Four} {
+		for _, at := range []level.Level{level.Served, level.Newest} {
 			arrivals, reply := &Arrivals{Now: clock}, httptest.NewRecorder()
 			arrivals.note(time.Now().Add(-c.paused), now.Add(-c.paused))
 			forward := Forward(readerOf(t, age, time.Now().Add(-c.stale), at), arrivals, nil)
@@ -188,7 +188,7 @@ func (l *farewell) Accept() (net.Conn, error) {
 }
 
 func TestAWriteThatCrossesAWritersFarewellIsSentAgain(t *testing.T) {
-	for _, at := range []level.Level{level.Three, level.Four} {
+	for _, at := range []level.Level{level.Served, level.Newest} {
 		writer := httptest.NewUnstartedServer(Receive(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			_, _ = w.Write(body)

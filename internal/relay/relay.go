@@ -21,7 +21,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/rpc"
@@ -55,7 +54,8 @@ func transportToWriters(node *service.Service, config *tls.Config) *rpc.Transpor
 func (r *Relay) Commit(ctx context.Context, change model.Change) (model.Position, error) {
 	token := r.credentials.Token()
 	if token == "" {
-		return r.commitWithoutToken(ctx, change)
+		return model.Position{}, model.Refuse(model.Denied, "a %s's credential may not commit: make a token with `keelson issue token NAME --right ingest`, "+
+			"and put it in the file %q of this node's credential directory", r.credentials.Holder().Role, identity.TokenFile)
 	}
 	if err := change.Validate(); err != nil {
 		return model.Position{}, err
@@ -63,16 +63,6 @@ func (r *Relay) Commit(ctx context.Context, change model.Change) (model.Position
 	var res api.CommitResponse
 	err := r.call(ctx, "Bearer "+token, api.CatalogServiceCommitProcedure, api.CommitRequestOf(change), &res)
 	return model.Position{Index: res.Index, Term: res.Term}, err
-}
-
-// commitWithoutToken uses the feed, which takes a change only at level 1.
-func (r *Relay) commitWithoutToken(ctx context.Context, change model.Change) (model.Position, error) {
-	at, err := r.node.Commit(ctx, change)
-	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Unreachable && r.node.Replica().Roster().Level >= level.Two && !r.node.Stopping() {
-		err = model.Refuse(model.Denied, "a %s's credential may not commit: make a token with `keelson issue token NAME --right ingest`, "+
-			"and put it in the file %q of this node's credential directory", r.credentials.Holder().Role, identity.TokenFile)
-	}
-	return at, err
 }
 
 // Intercept relays the changes that come with a token.

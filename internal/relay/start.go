@@ -17,8 +17,7 @@ const (
 )
 
 // AwaitStart holds a request that was passed on while this node has yet to catch up for the first time. The node that
-// chose it cannot try another once the body has gone, and those of the third release choose a writer that is down as
-// readily as any.
+// chose it cannot try another once the body has gone.
 func AwaitStart(node *service.Service, next http.Handler) http.Handler {
 	starting := func() bool {
 		_, read := node.Replica().Read(time.Now())

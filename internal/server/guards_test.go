@@ -21,7 +21,7 @@ func startAt(t *testing.T, at level.Level) *rig {
 }
 
 func TestTheGuardOfARetentionCountsTheWindowThatItsCutoffCuts(t *testing.T) {
-	for at := level.Two; at <= level.Newest; at++ {
+	for at := level.Served; at <= level.Newest; at++ {
 		r := startAt(t, at)
 		r.add("t", 15) // in the window that begins in 1970, and is still open
 		r.maintain("SetRollup", fmt.Sprintf(`{"id":"ID","table":"t","into":"u","window":"%ds"}`, 2*time.Now().Unix()), http.StatusOK)
@@ -31,7 +31,7 @@ func TestTheGuardOfARetentionCountsTheWindowThatItsCutoffCuts(t *testing.T) {
 
 func TestAReopenIsRefusedUnderATierThatWouldDropItsRows(t *testing.T) {
 	const reopen = `{"id":"ID","table":"t","minTime":"2000-01-01T00:00:00Z","maxTime":"2000-01-02T00:00:00Z"}`
-	for at := level.Three; at <= level.Newest; at++ {
+	for at := level.Served; at <= level.Newest; at++ {
 		r := startAt(t, at)
 		r.maintain("SetRollup", `{"id":"ID","table":"t","into":"minutes","window":"60s"}`, http.StatusOK)
 		r.maintain("SetRetention", `{"id":"ID","table":"minutes","keep":"86400s"}`, http.StatusOK)

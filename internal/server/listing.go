@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
@@ -28,16 +27,6 @@ const (
 	// maxMessageBytes is within the 4 MiB that gRPC clients take by default.
 	maxMessageBytes = 4_000_000
 )
-
-// fitLevel leaves out what the third release's API lacks, while a member may be of it. Files are removed as they
-// were listed, through any node, and that release refuses unknown JSON.
-func (s *Server) fitLevel(files []*api.File) {
-	if s.node.Replica().Roster().Level < level.Four {
-		for _, file := range files {
-			file.Striping, file.AsOf = nil, 0
-		}
-	}
-}
 
 func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
 	if holder, elsewhere := c.s.holderElsewhere(req); elsewhere {
@@ -56,7 +45,6 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 		return nil, admit.ErrNoRoomToReply
 	}
 	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
-	c.s.fitLevel(page.Files)
 	if req.Msg.PageToken != "" {
 		page.Read = api.ReadOf(replica.Aged(l.read, l.readAt, time.Now()))
 		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.

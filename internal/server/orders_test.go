@@ -14,9 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -168,45 +166,6 @@ func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 	r.maintain("SetRollup", rollup("b"), http.StatusOK)
 	other.halt()
 	r.maintain("SetRollup", rollup("c"), http.StatusOK)
-}
-
-func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
-	members := roster.Found("test", 1, servertest.Founder, 1)
-	members.Level = level.Two
-	r := startWith(t, members).reading()
-	r.add("t", 1)
-	r.add("raw", 1)
-	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"raw","window":"60s"}`, http.StatusBadRequest, "rows of its own")
-	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
-	r.maintain("Delete", `{"table":"t",`+allTime+`,"tags":{"a":"b"},"dryRun":true}`, http.StatusOK, `"table":"u"`)
-	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
-	for _, c := range [][2]string{
-		{"SetRollup", `{"id":"ID","table":"t","into":"v","window":"60s"}`},
-		{"SetStripe", `{"id":"ID","table":"t","tag":"a"}`},
-		{"Delete", `{"id":"ID","table":"t",` + allTime + `,"cutWindows":"keep"}`},
-		{"Reopen", `{"id":"ID","table":"t",` + allTime + `}`},
-		{"DropTable", `{"table":"raw","dryRun":true}`},
-		{"DropTable", `{"id":"ID","table":"raw"}`},
-		{"ListDeletes", `{}`},
-	} {
-		r.maintain(c[0], c[1], http.StatusBadRequest, "keelson upgrade finish", refusedDetail)
-	}
-}
-
-func TestADeleteThatTheFinishOvertakesIsRepeatedForRollupsWithoutTags(t *testing.T) {
-	members := roster.Found("test", 1, servertest.Founder, 1)
-	members.Level = level.Two
-	r := startWith(t, members).reading()
-	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
-	r.solo.Change(func(c *servertest.Solo) {
-		c.Proposed = func() {
-			c.Replica.Apply([]state.Entry{{Index: c.Replica.Position().Index + 1, Term: 1, Data: state.EncodeRaise(level.Three)}})
-		}
-	})
-	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
-	if orders := slices.Collect(r.solo.Replica.View().Jobs().Orders()); !orders[0].GetDelete().GetOpaque() {
-		t.Errorf("the last order is %v", orders[0])
-	}
 }
 
 // downBucket takes no new object while it is down.

@@ -29,8 +29,6 @@ func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.Watc
 		}
 		for _, event := range events {
 			message := api.WatchResponseOf(event)
-			c.s.fitLevel(message.Add)
-			c.s.fitLevel(message.Remove)
 			if err := checkReceivable(req.Peer().Protocol, message); err != nil {
 				return err
 			}

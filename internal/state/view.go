@@ -62,10 +62,9 @@ func (v *View) Catalog() catalog.View { return v.catalog }
 // Jobs returns the state of maintenance.
 func (v *View) Jobs() *tables.View { return v.jobs }
 
-// WholeUntil is what a read is told of a span of a rollup's table: how whole its record and its files both show it to be.
+// WholeUntil is what a read is told of a span of a rollup's table.
 func (v *View) WholeUntil(table string, span model.Span) (int64, bool) {
-	until, rolledUp := v.jobs.WholeUntil(table, span, v.clock.Wall)
-	return min(until, v.jobs.CountedUntil(table, span, v, v.roster.Raised)), rolledUp
+	return v.jobs.WholeUntil(table, span, v.clock.Wall)
 }
 
 // RememberedIDs returns the number of ids in memory.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -35,8 +34,6 @@ type Fleet struct {
 	// reports and census are replaced, never changed, since Status hands them out.
 	reports map[uint64]roster.Report
 	census  map[model.Role]roster.Census
-	// lost stands in for the roster's record of the same, which is kept only from level 3.
-	lost []roster.Event
 }
 
 type learner struct {
@@ -60,9 +57,6 @@ func New(now *time.Duration) *Fleet { return &Fleet{now: now, byID: map[uint64]*
 
 // Reports returns what is known of each learner, as of the last Attendance. The map must not be changed.
 func (f *Fleet) Reports() map[uint64]roster.Report { return f.reports }
-
-// Lost returns the learners that were dropped for their silence, where the roster does not record that.
-func (f *Fleet) Lost() []roster.Event { return f.lost }
 
 // Census sums the Reports up by role. The map must not be changed.
 func (f *Fleet) Census() map[model.Role]roster.Census { return f.census }
@@ -192,7 +186,7 @@ func (f *Fleet) Enrolment(members roster.Roster, led time.Duration) *logpb.Enrol
 	for _, m := range members.Members {
 		if m.Role != model.Writer && f.gone(f.byID[m.ID], led, attending[m.Name]) {
 			enrol.Remove = append(enrol.Remove, m.ID)
-			if l := f.byID[m.ID]; members.Level >= level.Three && !attending[m.Name] && (l == nil || !l.leaving && !l.removed) {
+			if l := f.byID[m.ID]; !attending[m.Name] && (l == nil || !l.leaving && !l.removed) {
 				enrol.Silent = append(enrol.Silent, m.ID)
 			}
 		}
@@ -211,28 +205,6 @@ func (f *Fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
 		silence = min(silence, *f.now-l.heard)
 	}
 	return l != nil && (l.leaving || l.removed) || silence > expireAfter || namesakeAttends && silence > learnerLiveWindow
-}
-
-// Follow notes the learners that a change of the roster has added, or has dropped for their silence.
-func (f *Fleet) Follow(before, after roster.Roster, wall time.Time) {
-	if after.Level >= level.Three && len(f.lost) == 0 || slices.Equal(before.Members, after.Members) {
-		return
-	}
-	enrol := &logpb.Enrol{}
-	for _, m := range after.Members {
-		if _, was := before.Member(m.ID); !was && m.Role != model.Writer {
-			enrol.Add = append(enrol.Add, m.Proto())
-		}
-	}
-	for _, m := range before.Members {
-		// The leader's count of the silence may be a little ahead of this writer's.
-		l := f.byID[m.ID]
-		silent := l != nil && !l.leaving && !l.removed && *f.now-l.heard > expireAfter*3/4
-		if _, stays := after.Named(m.Name); silent && !stays && after.Level < level.Three {
-			enrol.Silent = append(enrol.Silent, m.ID)
-		}
-	}
-	f.lost = roster.Roster{Lost: f.lost}.Note(before, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, 0, wall).Lost
 }
 
 // Lacks reports whether a learner that this node feeds lacks the entry at index.

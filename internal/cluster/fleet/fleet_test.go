@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -58,34 +57,5 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 		if size := len(members.Members); size > hosts*roster.MaxPerOrigin+3 {
 			t.Errorf("%d hosts have filled the roster to %d", hosts, size)
 		}
-	}
-}
-
-func TestBelowLevelThreeAWriterRemembersTheReadersThatFellSilent(t *testing.T) {
-	now, members := time.Duration(0), roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)
-	f := New(&now)
-	members.Level = level.Two
-	attend := func(id uint64, leaving bool) {
-		f.Attend(members, roster.Member{ID: id, Name: fmt.Sprint("reader-", id), Role: model.Reader, Address: "reader:7401"}, "host", &peerpb.Ask{Leaving: leaving})
-	}
-	enrol := func() {
-		before, cmd := members, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: f.Enrolment(members, now)}}
-		var err error
-		if members, err = before.Apply(cmd, model.Position{}, false); err != nil {
-			t.Fatal(err)
-		}
-		f.Follow(before, members, time.Now())
-	}
-	attend(2, false)
-	attend(3, false)
-	enrol()
-	attend(3, true)
-	now += expireAfter + time.Second
-	if enrol(); len(f.lost) != 1 || f.lost[0].Name != "reader-2" {
-		t.Fatalf("with one silent and one stopped: %v", f.lost)
-	}
-	attend(4, false)
-	if enrol(); len(f.lost) != 0 {
-		t.Fatalf("once another has joined: %v", f.lost)
 	}
 }

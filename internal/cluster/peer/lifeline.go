@@ -64,7 +64,7 @@ func (rs *routes) serveLifeline(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// beat ends when the lifeline closes, or is full: an earlier release reads nothing of it.
+// beat ends when the lifeline closes, or is full.
 func beat(line *socket) {
 	for machine.Sleep(line.open, lifelineBeat) && errors.Join(line.writer.WriteByte(0), line.Flush()) == nil {
 		continue

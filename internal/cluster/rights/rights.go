@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -45,17 +44,13 @@ func LearnerID(boot uint64) uint64 {
 	return 1 + binary.BigEndian.Uint64(sum[:])>>1
 }
 
-// bound reports whether the learner is held to its role. At level 1 it may be of the first release,
-// which draws its id at random and passes its clients' changes over the feed.
-func (l Learner) bound(view *state.View) bool { return l.Certified && view.Level() >= level.Two }
-
 // OwnsID reports whether the learner may speak for the member that it says it is.
-func (l Learner) OwnsID(view *state.View) bool { return !l.bound(view) || l.ID == LearnerID(l.Boot) }
+func (l Learner) OwnsID() bool { return !l.Certified || l.ID == LearnerID(l.Boot) }
 
 // Check refuses a request that is not the work of the learner's role. A reader may confirm reads. A
 // compactor may also claim a compaction, and end a claim that is in its own name.
 func (l Learner) Check(view *state.View, op *peerpb.Op) error {
-	if !l.bound(view) {
+	if !l.Certified {
 		return nil
 	}
 	if op.GetTransfer() == nil && op.GetRemove() == 0 {
@@ -66,7 +61,7 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 		if l.Role == model.Compactor && proto.Unmarshal(op.GetCommand(), &cmd) == nil {
 			switch work := cmd.GetJobs().GetChange().(type) {
 			case *logpb.JobsCommand_Claim:
-				return l.checkClaim(work.Claim, view.Level())
+				return l.checkClaim(work.Claim)
 			case *logpb.JobsCommand_End:
 				return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
 			}
@@ -77,11 +72,8 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 		"%s is a %s, which cannot vouch for a caller's certificate: send changes to a writer, or send them with a token", l.Name, l.Role)
 }
 
-func (l Learner) checkClaim(claim *logpb.Job, at level.Level) error {
-	most := 1
-	if at >= level.Three {
-		most = model.StripeCount
-	}
+func (l Learner) checkClaim(claim *logpb.Job) error {
+	const most = model.StripeCount
 	switch keys := len(claim.GetOutputs()); {
 	case claim.GetNode() != l.Name, claim.GetMember() != 0 && claim.GetMember() != l.ID:
 		return model.Refuse(model.Denied, "%s may claim only in its own name", l.Name)
@@ -92,7 +84,7 @@ func (l Learner) checkClaim(claim *logpb.Job, at level.Level) error {
 }
 
 // MayEnd reports whether a claim is a compactor's to end: it has made it, or it has the name of a maker that is no member
-// any more, as after a restart. Below level 4 a claim has only the name, which any compactor can take.
+// any more, as after a restart.
 func MayEnd(view *state.View, compactor roster.Member, claim *logpb.Job) bool {
 	_, present := view.Roster().Member(claim.GetMember())
 	return claim.GetNode() == compactor.Name && (claim.GetMember() == compactor.ID || !present)

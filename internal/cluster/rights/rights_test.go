@@ -93,17 +93,16 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 	}
 }
 
-func TestALearnerIsBoundOnlyWithCredentialsFromLevelTwo(t *testing.T) {
+func TestALearnerIsBoundOnlyWithCredentials(t *testing.T) {
 	for _, c := range []struct {
-		level            level.Level
 		certified, bound bool
-	}{{level.One, true, false}, {level.Two, false, false}, {level.Two, true, true}} {
-		view, honest := viewAt(c.level), certified(model.Reader)
+	}{{false, false}, {true, true}} {
+		view, honest := viewAt(level.Newest), certified(model.Reader)
 		honest.Certified = c.certified
 		impostor := honest
 		impostor.ID = rights.LearnerID(honest.Boot + 1)
-		if !honest.OwnsID(view) || impostor.OwnsID(view) == c.bound {
-			t.Errorf("%+v: owns its own id %v, and another's %v", c, honest.OwnsID(view), impostor.OwnsID(view))
+		if !honest.OwnsID() || impostor.OwnsID() == c.bound {
+			t.Errorf("%+v: owns its own id %v, and another's %v", c, honest.OwnsID(), impostor.OwnsID())
 		}
 		if err := honest.Check(view, &peerpb.Op{Remove: 1}); (err != nil) != c.bound {
 			t.Errorf("%+v: a removal got %v", c, err)

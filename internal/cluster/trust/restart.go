@@ -32,7 +32,7 @@ type Records struct {
 	// the entry of each witness. After a loss the newest is of the new history, and speaks for no other.
 	Witnessed model.Position
 	Each      []model.Position
-	// Term is the highest in any witness. It shows a leader of the first release, which writes no ledger.
+	// Term is the highest in any witness.
 	Term uint64
 }
 

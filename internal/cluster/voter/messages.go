@@ -77,8 +77,8 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 			from.voted = c.awake
 		}
 		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
-		// for the longer one. The first release does not say whom it answers.
-		if len(m.GetContext()) == 0 || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {
+		// for the longer one.
+		if bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {
 			c.step(m)
 		}
 	case raftpb.MsgTimeoutNow:

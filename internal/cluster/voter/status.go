@@ -14,7 +14,7 @@ import (
 func (c *Core) Status() roster.Status {
 	s := roster.Status{
 		Self: c.Self, Term: c.term(), Leading: c.leading != nil, Waiting: c.waiting(),
-		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.Reports(), Archive: c.archiveStatus(), Census: c.fleet.Census(), Lost: c.fleet.Lost(),
+		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.Reports(), Archive: c.archiveStatus(), Census: c.fleet.Census(),
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
 			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: c.epoch.inDoubt(),

@@ -54,51 +54,7 @@ type flat struct {
 	Fields map[string]flat
 }
 
-// flatten takes an addressable value. The only functions that it knows pick series, and it lists those that they pick.
-func flatten(v reflect.Value) (f flat) {
-	switch v.Kind() { //nolint:exhaustive // The rest panic.
-	case reflect.Bool:
-		if v.Bool() {
-			f.Number = 1
-		}
-	case reflect.Int, reflect.Int8, reflect.Int64:
-		f.Number = v.Int()
-	case reflect.Uint8, reflect.Uint64:
-		f.Number = int64(v.Uint())
-	case reflect.String:
-		f.Text = v.String()
-	case reflect.Interface:
-		f.Text = string(must(json.Marshal(v.Interface())))
-	case reflect.Pointer:
-		if !v.IsNil() {
-			f.Items = []flat{flatten(v.Elem())}
-		}
-	case reflect.Slice:
-		for i := range v.Len() {
-			f.Items = append(f.Items, flatten(v.Index(i)))
-		}
-	case reflect.Map:
-		for key, value := range v.Seq2() {
-			f.Items = append(f.Items, flatten(copyOf(key)), flatten(copyOf(value)))
-		}
-	case reflect.Struct:
-		f.Fields = map[string]flat{}
-		for i := range v.NumField() {
-			f.Fields[v.Type().Field(i).Name] = flatten(fieldOf(v, i))
-		}
-	case reflect.Func:
-		for _, name := range append([]string{""}, series...) {
-			if v.Interface().(func(string) bool)(name) {
-				f.Items = append(f.Items, flat{Text: name})
-			}
-		}
-	default:
-		panic("cannot hand over a " + v.Type().String())
-	}
-	return f
-}
-
-// fill undoes flatten.
+// fill undoes flatten, which the release runs.
 func (f flat) fill(v reflect.Value) reflect.Value {
 	filled := func(i int, of reflect.Type) reflect.Value { return f.Items[i].fill(reflect.New(of).Elem()) }
 	switch t := v.Type(); v.Kind() { //nolint:exhaustive // No other was flattened.
@@ -138,12 +94,6 @@ func (f flat) fill(v reflect.Value) reflect.Value {
 		}))
 	}
 	return v
-}
-
-func copyOf(v reflect.Value) reflect.Value {
-	copied := reflect.New(v.Type()).Elem()
-	copied.Set(v)
-	return copied
 }
 
 // fieldOf returns a field that may be read and set, even if it is private.

@@ -30,7 +30,7 @@ import (
 var (
 	//go:embed handover.go
 	handoverSource string
-	//go:embed testdata/release/play_test.go
+	//go:embed handover_release_test.go
 	playSource string
 )
 

@@ -74,7 +74,7 @@ func planExpiry(t *turn) {
 func (e *expiryTurn) findStranded(now int64) {
 	for span := range e.view.Jobs().Stranded(e.table, now) {
 		for file := range e.files(e.name, span) {
-			if !e.modern() || len(e.wide) == MaxRewrites {
+			if len(e.wide) == MaxRewrites {
 				return
 			}
 			if slices.ContainsFunc(file.Expired, span.Overlaps) && (e.owns(file) || e.table.HidesAll(&file)) {
@@ -99,7 +99,6 @@ func (e *expiryTurn) jobIn(span model.Span) *Job {
 		switch {
 		case span.Covers(file.Span):
 			drop, expiring = append(drop, file), spans.Hull(expiring, file.Span)
-		case !e.modern():
 		case shows && shown < e.cutoff-hideAfter(e.keep):
 			expiring = spans.Hull(expiring, model.Span{Min: shown, Max: min(span.Max, file.Span.Max)})
 		case e.isWide(&file):

@@ -120,7 +120,7 @@ func (s *folds) hold(bytes int64) (allowed int64) {
 // takes every stripe, and no stripe may land twice for the same inputs.
 func (r *rollupTurn) beginFolds() {
 	s, seen := &r.folds, 0
-	if s.Begin == nil || !r.modern() {
+	if s.Begin == nil {
 		return
 	}
 	for window, due := range r.view.Jobs().Filling(r.rollup, r.wall()) {

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -34,12 +33,12 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind) (freed []string) {
 	clock := jobs.Clock(view.Clock())
 	for _, job := range view.Jobs().Open() {
 		if job.Kind == kind {
-			o.see(view, job)
+			o.see(job)
 		}
 	}
 	for setback := range view.Jobs().Setbacks(clock) {
 		if setback.Job.Kind == kind && view.Jobs().BacksOff(setback, view.Position().Term, clock) {
-			o.see(view, setback.Job)
+			o.see(setback.Job)
 		}
 	}
 	for job, known := range o.known {
@@ -56,22 +55,11 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind) (freed []string) {
 	return freed
 }
 
-func (o *obstacles) see(view *state.View, job *logpb.Job) {
+func (o *obstacles) see(job *logpb.Job) {
 	known := o.known[job]
 	if known == nil {
-		known = &obstacle{lane: laneOf(view, job)}
+		known = &obstacle{lane: jobs.Written(job)}
 		o.known[job], o.byLane[known.lane] = known, append(o.byLane[known.lane], job)
 	}
 	known.seen = o.updates
-}
-
-// laneOf returns the table of a job's lane, which for a rollup is its target.
-func laneOf(view *state.View, job *logpb.Job) string {
-	if job.Kind != jobs.Rollup || job.Into != "" {
-		return cmp.Or(job.Into, job.Table)
-	}
-	for r := range view.Jobs().RollupsOf(job.Table) { // below level 3 there is only one
-		return r.Into
-	}
-	return ""
 }

@@ -74,7 +74,7 @@ func (t *turn) startPasses() {
 			}
 			d.Span = spans.Hull(d.Span, twin.Span)
 		}
-		i := slices.IndexFunc(lane.passes, func(p *pass) bool { return t.modern() && !p.ended && alike(p.span, d.Span, extent) })
+		i := slices.IndexFunc(lane.passes, func(p *pass) bool { return !p.ended && alike(p.span, d.Span, extent) })
 		switch {
 		case i < 0:
 			lane.passes = append(lane.passes, &pass{span: d.Span, tallies: []tally{{delete: d.Index}}})
@@ -138,7 +138,7 @@ func (p *pass) visit(t *rewriteTurn, job *Job, file model.File) bool {
 	if len(touching) == 0 {
 		return true
 	}
-	fate := t.fateOf(&file, touching[0].delete)
+	fate := t.fateOf(&file)
 	if (fate == dropped || fate == rewritten) && !job.hasRoomFor(file, t.memory) {
 		return false
 	}

@@ -244,7 +244,7 @@ func (p *Planner) End(job *Job, outcome Outcome, now time.Duration) {
 // its room. The next attempt is not, so an executor that is merely slow and silent still gets it done.
 func (p *Planner) Displaces(stalled *logpb.Job) bool {
 	for _, k := range p.kinds {
-		lane := k.lanes[laneOf(p.view, stalled)]
+		lane := k.lanes[jobs.Written(stalled)]
 		if k.Kind != stalled.Kind || !k.pool.exhausted || lane == nil {
 			continue
 		}

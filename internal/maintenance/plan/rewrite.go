@@ -49,7 +49,7 @@ func planRewrites(turn *turn) {
 }
 
 // obstructs reports whether a pass must wait, because a job of its own would collide with the next. That is one
-// which names no file: it only drops, or the cluster is below level 3.
+// which names no file, since it only drops.
 func (t *rewriteTurn) obstructs(p *pass) bool {
 	return slices.ContainsFunc(t.taken, func(job *logpb.Job) bool { return len(job.Inputs) == 0 && job.Cause == p.tallies[0].delete })
 }
@@ -88,12 +88,12 @@ const (
 	foreign // this node cannot read it
 )
 
-// fateOf is given a delete that touches the file.
-func (t *rewriteTurn) fateOf(file *model.File, by uint64) fate {
+// fateOf is for a file that a delete touches.
+func (t *rewriteTurn) fateOf(file *model.File) fate {
 	switch {
 	case t.busy[file.ID]:
 		return held
-	case t.modern() && t.table.HidesAll(file) || !t.modern() && pending(t.table, by).Covers(file):
+	case t.table.HidesAll(file):
 		return dropped
 	case !t.owns(*file):
 		return foreign
@@ -115,7 +115,7 @@ func (p *Planner) trim(table string, wide []model.File) {
 func (t *rewriteTurn) offerTrims() {
 	job := t.newJob(model.Span{}, 0)
 	for _, file := range t.lane.wide {
-		switch fate := t.fateOf(&file, 0); {
+		switch fate := t.fateOf(&file); {
 		case fate == dropped:
 			job.Drop = append(job.Drop, file)
 		case fate == rewritten && job.hasRoomFor(file, t.memory):
@@ -132,7 +132,7 @@ func (t *rewriteTurn) offerRewrite(job *Job) bool {
 	if len(job.Drop) == jobs.MaxFiles {
 		job.rest = batchRest
 	}
-	if t.modern() && len(job.Rewrite) > 0 {
+	if len(job.Rewrite) > 0 {
 		for _, file := range job.Rewrite {
 			job.Record.Inputs = append(job.Record.Inputs, file.ID.Bytes())
 		}

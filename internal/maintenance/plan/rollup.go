@@ -188,7 +188,7 @@ func (r *rollupTurn) seriesFor(s stretch, free model.Striping) model.Striping {
 
 // byStripes needs the tags too, since a revision hides the old rows of its stripes by them.
 func (r *rollupTurn) byStripes() bool {
-	return r.modern() && r.executor != nil && r.executor.Abilities().Stripes && r.executor.Abilities().KeepsTags
+	return r.executor != nil && r.executor.Abilities().Stripes && r.executor.Abilities().KeepsTags
 }
 
 // jobFor returns a job that, if it proves too large, teaches the lane to give the next more memory, or
@@ -231,7 +231,7 @@ func (r *rollupTurn) countNamed() {
 	work, inAll := r.view.Jobs(), 0
 	for setback := range work.Setbacks(jobs.Clock(r.view.Clock())) {
 		job := setback.Job
-		if inAll++; job.Kind == jobs.Rollup && laneOf(r.view, job) == r.name && StillDue(r.view, job) {
+		if inAll++; job.Kind == jobs.Rollup && jobs.Written(job) == r.name && StillDue(r.view, job) {
 			r.named = append(r.named, spans.Of(job))
 		}
 	}

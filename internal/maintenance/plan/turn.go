@@ -4,7 +4,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -30,10 +29,6 @@ type turn struct {
 	unfinished bool
 }
 
-// modern reports whether the log takes what level 3 added: stripes, expiries that drop no file, and
-// rewrites that belong to no one delete.
-func (t *turn) modern() bool { return t.view.Level() >= level.Three }
-
 func (t *turn) files(table string, span model.Span) iter.Seq[model.File] {
 	return t.counted(t.view.Files(model.Selection{Table: table, Span: span}))
 }
@@ -57,7 +52,7 @@ func (t *turn) offer(job *Job) bool {
 		running = 0
 	}
 	job.began, job.suspect = t.now, t.lane.suspect
-	if !t.kind.pool.admit(job, running, jobs.MaxOpenAt(t.view.Level()), t.memory) {
+	if !t.kind.pool.admit(job, running, jobs.MaxOpen, t.memory) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false
 	}

@@ -130,11 +130,7 @@ func (s *Service) Commit(ctx context.Context, change model.Change) (model.Positi
 	if err != nil {
 		return model.Position{}, err
 	}
-	at, err := s.proposeChange(ctx, command, change.Durability)
-	if err == nil {
-		s.markCloseDeletes(ctx, change.Add, at.Index)
-	}
-	return at, err
+	return s.proposeChange(ctx, command, change.Durability)
 }
 
 func (s *Service) proposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error) {

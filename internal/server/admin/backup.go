@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -103,18 +102,11 @@ func (r Recovery) HoldBackup(ctx context.Context, req *connect.Request[api.HoldB
 	return respond(r.hold(ctx, req.Msg.Id, &hold))
 }
 
-// hold places a hold. Below level 3 the log cannot, so it leaves a note for the end of the upgrade.
+// hold places a hold.
 func (s *operator) hold(ctx context.Context, id string, hold *logpb.Hold) (*api.BackupHold, error) {
 	order := &logpb.Order{Action: &logpb.Order_Hold{Hold: hold}}
 	if err := tables.ValidateOrder(order); err != nil {
 		return nil, err
-	}
-	if view := s.node.Replica().View(); view != nil && view.Level() < level.Three {
-		caveat := fmt.Sprintf("its objects are held only once `keelson upgrade finish` has run, so run that within the delete grace of %s", view.Settings().Grace)
-		if err := recovery.NoteHold(ctx, s.store, view, hold); err != nil {
-			caveat = jobs.Brief(fmt.Sprintf("below level 3 its objects cannot be held, and no note could be left for the upgrade: %v", err))
-		}
-		return &api.BackupHold{Name: hold.Name, Index: hold.Index, Caveat: caveat}, nil
 	}
 	index, err := s.order(ctx, id, order)
 	if err == nil {
@@ -147,15 +139,6 @@ func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
 		return nil
 	}
 	return err
-}
-
-// holdNoted places the holds of the backups that were taken below level 3. The last of those is the way back
-// from the upgrade.
-func (s *operator) holdNoted(ctx context.Context) error {
-	return recovery.TakeNotedHolds(ctx, s.store, s.node.Replica().View, func(hold *logpb.Hold) error {
-		_, err := s.hold(ctx, model.NewIDAt(s.node.Now()).String(), hold)
-		return err
-	})
 }
 
 // ListBackups implements api.RecoveryServiceHandler.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -29,31 +28,23 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: d}}
-	var opaque bool
 	if len(d.Tags) > 0 {
 		view, err := s.beforeTaggedDelete(ctx, order)
 		if err != nil {
 			return nil, err
 		}
-		opaque = !s.writersKeepTags(ctx, view, order.Table)
-		d.Opaque = opaque && view.Level() >= level.Three
+		d.Opaque = !s.writersKeepTags(ctx, view, order.Table)
 	}
 	if req.Msg.DryRun {
 		return respond(s.dryRunDelete(ctx, order))
 	}
 	index, view, err := s.orderAndSee(ctx, req.Msg.Id, order)
-	if err == nil && opaque && !d.Opaque && view.Level() >= level.Three && index > view.Roster().Raised {
-		// An upgrade was finished while the order was on its way, so it was applied as if the rollups had tags.
-		id := model.NewID()
-		d.Id, d.Opaque, d.Cut = id[:], true, logpb.RowDelete_CUT_KEEP
-		index, view, err = s.orderAndSee(ctx, id.String(), order)
-	}
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, spans.Of(d)), Backups: health.BackupsBefore(view, index)}
+	res := &api.DeleteResponse{Index: index, Backups: health.BackupsBefore(view, index)}
 	if d.Cut == logpb.RowDelete_CUT_KEEP {
-		res.FrozenRollups = append(res.FrozenRollups, health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())...)
+		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
 	return connect.NewResponse(res), nil
 }
@@ -105,7 +96,7 @@ func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api
 		return nil, err
 	}
 	d := order.GetDelete()
-	reaches, err := reachOfDelete(view, order)
+	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	if err != nil {
 		return nil, err
 	}
@@ -113,32 +104,14 @@ func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, spans.Of(d))}
+	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:]}
 	res.Backups = health.BackupsBefore(view, view.Position().Index+1)
 	var parts []*logpb.Erasure_Part
 	for _, reach := range reaches {
 		parts = append(parts, &logpb.Erasure_Part{Table: reach.Table, Kept: len(reach.Kept) > 0})
 	}
-	res.FrozenRollups = append(res.FrozenRollups, health.KeptBy(view.Jobs(), parts)...)
+	res.FrozenRollups = health.KeptBy(view.Jobs(), parts)
 	return res, nil
-}
-
-func reachOfDelete(view *state.View, order *logpb.Order) ([]tables.Reach, error) {
-	if view.Level() >= level.Three {
-		return view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
-	}
-	if order.GetDelete().Cut != logpb.RowDelete_CUT_UNSPECIFIED {
-		return nil, needLevelThree(view, "cutWindows")
-	}
-	// The earlier levels refuse nothing, and a table has one rollup, which is made again.
-	reaches := []tables.Reach{{Table: order.Table, Hidden: order.GetDelete()}}
-	for t := view.Jobs().Table(order.Table); len(t.Targets) > 0; {
-		t = view.Jobs().Table(t.Targets[0])
-		span := spans.Of(order.GetDelete())
-		span.Min = spans.Window(span.Min, t.Rollup.Window).Min
-		reaches = append(reaches, tables.Reach{Table: t.Name, Remade: []model.Span{span}})
-	}
-	return reaches, nil
 }
 
 // Reopen implements api.MaintenanceServiceHandler.
@@ -155,7 +128,7 @@ func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.Reopen
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.ReopenResponse{Index: index}, err)
 	}
-	rollups, err := s.rehearse(ctx, "a reopen", order)
+	rollups, err := s.rehearse(ctx, order)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +143,7 @@ func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.Reopen
 	return connect.NewResponse(res), nil
 }
 
-// screenReopen refuses what the log of level 3 would take. It leaves a retry to the log, which has its first answer.
+// screenReopen refuses what the log would take. It leaves a retry to the log, which has its first answer.
 func (s Maintenance) screenReopen(ctx context.Context, idText string, order *logpb.Order) error {
 	view, err := s.beforeOrder(ctx, order)
 	if err != nil {
@@ -193,7 +166,7 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.DropTableResponse{Index: index}, err)
 	}
-	impacts, err := s.rehearse(ctx, "dropping a table", order)
+	impacts, err := s.rehearse(ctx, order)
 	if err != nil {
 		return nil, err
 	}
@@ -203,12 +176,9 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 	return connect.NewResponse(&api.DropTableResponse{Impact: impacts[0]}), nil
 }
 
-// rehearse measures each table that an order of level 3 reaches.
-func (s Maintenance) rehearse(ctx context.Context, what string, order *logpb.Order) (impacts []*api.Impact, err error) {
+// rehearse measures each table that an order reaches.
+func (s Maintenance) rehearse(ctx context.Context, order *logpb.Order) (impacts []*api.Impact, err error) {
 	view, err := s.beforeOrder(ctx, order)
-	if err == nil {
-		err = needLevelThree(view, what)
-	}
 	if err != nil {
 		return nil, err
 	}

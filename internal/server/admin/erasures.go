@@ -20,9 +20,6 @@ const listedErasures = 1000
 // ListDeletes implements api.MaintenanceServiceHandler.
 func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.ListDeletesRequest]) (*connect.Response[api.ListDeletesResponse], error) {
 	view, read, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
-	if err == nil {
-		err = needLevelThree(view, "following a delete")
-	}
 	if err != nil {
 		return nil, err
 	}

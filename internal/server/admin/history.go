@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -25,7 +24,7 @@ const (
 
 // noteAsker saves the caller's name for a transfer or a removal. Those cure a sick cluster, so they do not depend on it.
 func (s Cluster) noteAsker(ctx context.Context, note *logpb.Order) {
-	if s.node.Replica().Roster().Level < level.Four || access.CallerName(ctx) == "" {
+	if s.node.Replica().View() == nil || access.CallerName(ctx) == "" {
 		return
 	}
 	ctx, ended := context.WithTimeout(context.WithoutCancel(ctx), removalTime)

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -87,13 +86,6 @@ func (s *operator) beforeOrder(ctx context.Context, order *logpb.Order) (*state.
 	}
 	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
 	return view, err
-}
-
-func needLevelThree(view *state.View, what string) error {
-	if view.Level() >= level.Three {
-		return nil
-	}
-	return model.Refuse(model.Precondition, "%s needs level %d, and the cluster is at level %d: run `keelson upgrade finish`", what, level.Three, view.Level())
 }
 
 func parseDuration(field string, d *durationpb.Duration) (nanos int64, err error) {

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -67,23 +66,10 @@ func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
 	return policy, err
 }
 
-// screenRollup refuses a new rollup for what the log cannot judge: that no writer can read its table, or that
-// the rules of an earlier level would let it go wrong.
+// screenRollup refuses a new rollup for what the log cannot judge: that no writer can read its table.
 func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *logpb.Order) error {
-	work, policy := view.Jobs(), order.GetSet()
-	standing := work.Standing(order.Table, policy)
-	if view.Level() < level.Three {
-		if standing == nil && len(work.Table(order.Table).Targets) > 0 {
-			return needLevelThree(view, "a second rollup of a table")
-		}
-		// Those levels forget a cleared rollup, whose rows would then pass for raw ones.
-		if cleared := standing == nil && work.Table(policy.Into).Grain != 0; !cleared {
-			if _, err := work.Check(order, view, jobs.Clock(view.Clock())); err != nil {
-				return err
-			}
-		}
-	}
-	if standing != nil {
+	policy := order.GetSet()
+	if view.Jobs().Standing(order.Table, policy) != nil {
 		return nil
 	}
 	return s.checkReadable(ctx, view, order.Table, policy.From)
@@ -108,9 +94,6 @@ func lastSet(view *state.View, order *logpb.Order, applied uint64) (uint64, erro
 		if set := past.GetSet(); past.Index <= applied && past.Table == order.Table && set.GetKind() == order.GetSet().Kind && set.Into == order.GetSet().Into {
 			return past.Index, nil
 		}
-	}
-	if view.Level() < level.Three { // Every order is a change there.
-		return applied, nil
 	}
 	return 0, model.ErrOutcomeExpired
 }

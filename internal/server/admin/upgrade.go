@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,9 +38,6 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 			return nil, err
 		}
 		view = s.node.Replica().View()
-	}
-	if err := s.holdNoted(ctx); err != nil {
-		return nil, fmt.Errorf("the upgrade is finished, but the objects of the backups from before it are not held yet; finish it again: %v", err) //nolint:errorlint // it must not read as a refusal
 	}
 	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised}), nil
 }

@@ -52,7 +52,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		if read.Staleness > maxVoterStaleness {
 			doubtJoiners(status.Members)
 		}
-		status.Lost = lostOf(slices.Concat(news.Lost, r.Lost), now)
+		status.Lost = lostOf(r.Lost, now)
 		if checkpoint := view.Jobs().Checkpoint(); checkpoint != nil {
 			status.CheckpointTime = api.TimeOf(checkpoint.Wall)
 		}
@@ -76,7 +76,7 @@ func MembersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 			cmp.Compare(slices.Index(roleOrder, a.Role), slices.Index(roleOrder, b.Role)),
 			cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	})
-	crew, relayed := crewOf(r, reports), buildsAreRelayed(r, reports)
+	crew := crewOf(r, reports)
 	members := make([]*api.Member, len(sorted))
 	for i, m := range sorted {
 		members[i] = &api.Member{
@@ -88,7 +88,7 @@ func MembersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 		}
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
-			members[i].Report.Build = buildOf(report, m.Role == model.Writer || relayed)
+			members[i].Report.Build = buildOf(report)
 			members[i].Report.Unheard = cutFrom(report, r, reports)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
@@ -91,17 +90,10 @@ func mixedProblems(work *tables.View) (found problems) {
 	return found
 }
 
-// buildOf returns a member's build, or nil if it is not known. The first release reports none, so
-// silence names that release, provided that a newer one would have been heard.
-func buildOf(r roster.Report, wouldBeHeard bool) *api.Build {
-	if r.Build.Level == 0 && !wouldBeHeard {
+// buildOf returns a member's build, or nil if it is not known yet.
+func buildOf(r roster.Report) *api.Build {
+	if r.Build.Level == 0 {
 		return nil
 	}
-	return &api.Build{Version: r.Build.Version, NewestLevel: uint32(level.FromStored(r.Build.Level))}
-}
-
-// buildsAreRelayed reports whether each learner's build reaches this node. A writer of the first
-// release leaves it out of the reports that it passes on.
-func buildsAreRelayed(r roster.Roster, reports map[uint64]roster.Report) bool {
-	return !slices.ContainsFunc(r.Writers(), func(m roster.Member) bool { return reports[m.ID].Build.Level == 0 })
+	return &api.Build{Version: r.Build.Version, NewestLevel: r.Build.Level}
 }

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -24,15 +23,6 @@ const (
 	// maxRequeuedTables bounds the tables that are known to have objects which cannot be deleted. Past that, any may.
 	maxRequeuedTables = 256
 )
-
-// SetBatch gives a job that is not open yet its tombstones, in the form of the cluster's level.
-func SetBatch(job *logpb.Job, batch *logpb.Collection, at level.Level) {
-	if at < level.Three {
-		job.CollectBelow = batch.Below
-	} else {
-		job.Collection = &logpb.Collection{Hold: batch.Hold, Below: batch.Below}
-	}
-}
 
 // Collectable returns an empty batch at the front of each queue that may be collected: the first, and those of
 // some holds which have ended. So an object that cannot be deleted blocks no other hold.

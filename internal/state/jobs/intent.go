@@ -85,7 +85,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := check(job, env); err != nil {
 			return err
 		}
-		if err := checkFits(job, open, MaxOpenAt(env.Level)); err != nil {
+		if err := checkFits(job, open, maxOpenAt(env.Level)); err != nil {
 			return err
 		}
 		if err := reserve(job, env.Catalog); err != nil {
@@ -98,8 +98,8 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 	return nil
 }
 
-// MaxOpenAt is the bound on the open jobs of each kind, at a level.
-func MaxOpenAt(at level.Level) int {
+// maxOpenAt is the bound on the open jobs of each kind, at a level.
+func maxOpenAt(at level.Level) int {
 	if at < level.Three {
 		return 256
 	}

@@ -24,8 +24,6 @@ type Status struct {
 	Near, Fleet map[uint64]Report
 	// Census, on a writer, sums Fleet up by role. It may not be changed either.
 	Census map[model.Role]Census
-	// Lost holds the learners that this writer saw fall silent below level 3, where the roster keeps none.
-	Lost []Event
 	// Archive is set on a writer, from level 5.
 	Archive *Archive
 }

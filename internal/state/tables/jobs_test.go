@@ -96,6 +96,9 @@ func (p *planner) job(kind jobs.Kind, table string, span model.Span) *logpb.Job 
 		job.Cause = work.Table(table).Retention.GetIndex()
 	case jobs.Rollup:
 		job = work.NewRollupJob(work.Table(work.Table(table).Targets[0]).Rollup, span, model.Striping{})
+		if p.State.Level() < level.Three { // whose jobs name no target
+			job.Into = ""
+		}
 	}
 	job.Id = p.ID().Bytes()
 	return job

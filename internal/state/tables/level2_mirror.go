@@ -3,8 +3,6 @@ package tables
 import (
 	"slices"
 	"time"
-
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // mirror shows the tables that the old rules have changed in today's form, so that one planner and
@@ -37,14 +35,4 @@ func (s level2) convert(t *level2Table) Table {
 		converted.Rollup = &Tier{Policy: source.Rollup, Source: source.Name, dirty: source.dirty, frozen: source.frozen}
 	}
 	return converted
-}
-
-// FrozenRollups names the rollups that a delete does not reach below level 3.
-func (v *View) FrozenRollups(table string, span model.Span) (frozen []string) {
-	for r := range v.above(table) {
-		if span = r.align(span); v.early && (len(frozen) > 0 || r.frozen.Overlaps(span)) {
-			frozen = append(frozen, r.Into)
-		}
-	}
-	return frozen
 }

@@ -91,8 +91,8 @@ func (s *State) obey(order *logpb.Order, env jobs.Env) error {
 	return err
 }
 
-// Check returns the refusal that level 3 would give an order about a table, or else what a delete, a
-// reopen or a drop would do to each table. Below that level, the log accepts more.
+// Check returns the refusal that the log would give an order about a table, or else what a delete, a
+// reopen or a drop would do to each table.
 func (v *View) Check(order *logpb.Order, files jobs.Lister, clock jobs.Clock) ([]Reach, error) {
 	if err := ValidateOrder(order); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (v *View) Check(order *logpb.Order, files jobs.Lister, clock jobs.Clock) ([
 	return plan.reaches, nil
 }
 
-// Changes reports whether level 3 would change anything for an order that it accepts.
+// Changes reports whether the log would change anything for an order that it accepts.
 func (v *View) Changes(order *logpb.Order, files jobs.Lister, clock jobs.Clock) bool {
 	plan, err := v.plan(order, files, clock)
 	return err != nil || plan.apply != nil

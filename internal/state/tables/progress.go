@@ -17,12 +17,8 @@ func (s *State) noteProgress(job *logpb.Job, env jobs.Env) {
 }
 
 // Idle is how long it is since work of a kind last landed in a table, or at most as long as it has waited.
-// The time that an open job has run does not count, unless it has stalled or failed. That of jobs which came to nothing does. Below
-// level 3 this is not known, and it returns zero.
+// The time that an open job has run does not count, unless it has stalled or failed. That of jobs which came to nothing does.
 func (v *View) Idle(kind jobs.Kind, table string, waited time.Duration, now time.Time) time.Duration {
-	if v.early {
-		return 0
-	}
 	idle := max(0, min(waited, now.Sub(time.Unix(0, v.Table(table).progress[kind]))))
 	for _, job := range v.Open() {
 		if idle > 0 && job.Kind == kind && jobs.Written(job) == table && !v.Failing(job) {

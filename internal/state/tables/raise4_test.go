@@ -143,8 +143,6 @@ func TestTheFinishDoesNotVouchForAWindowThatLevel3FrozeOverABackfill(t *testing.
 		p.add("raw", minute(earlier, 1))
 		p.raise()
 		p.must(p.rollUp("raw", "minutes", time.Minute))
-		until, _ := p.State.View().WholeUntil("minutes", earlier)
-		p.equal("whole at level 3 until", until, minute(earlier, 1).Min)
 		p.equal("expired", p.expire("raw", day), 1)
 		forget(p)
 		p.raiseToFour()

@@ -10,19 +10,15 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// NewRollupJob returns the job that makes some whole windows, as the cluster's level can express it.
+// NewRollupJob returns the job that makes some whole windows.
 func (v *View) NewRollupJob(r *Tier, span model.Span, striping model.Striping) *logpb.Job {
-	job := &logpb.Job{Kind: jobs.Rollup, Table: r.Source, MinTime: span.Min, MaxTime: span.Max, Cause: r.Index}
-	if !v.early {
-		job.Into, job.Striping = r.Into, spans.StripingProto(striping)
-	}
-	return job
+	return &logpb.Job{Kind: jobs.Rollup, Table: r.Source, Into: r.Into, MinTime: span.Min, MaxTime: span.Max, Striping: spans.StripingProto(striping), Cause: r.Index}
 }
 
 // RollupOf returns the rollup that a job carries out, or nil if that has been changed or cleared.
 func (v *View) RollupOf(job *logpb.Job) *Tier {
 	for r := range v.RollupsOf(job.Table) {
-		if r.Index == job.Cause && !r.Cleared && (v.early || r.Into == job.Into) {
+		if r.Index == job.Cause && !r.Cleared && r.Into == job.Into {
 			return r
 		}
 	}

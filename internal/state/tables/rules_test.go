@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -54,6 +55,9 @@ func (p *planner) begin(into string, span model.Span) (land func()) {
 	p.t.Helper()
 	r := p.jobs().Table(into).Rollup
 	job := p.jobs().NewRollupJob(r, span, model.Striping{})
+	if p.State.Level() < level.Three { // whose jobs name no target
+		job.Into = ""
+	}
 	job.Id, job.Outputs = p.ID().Bytes(), []string{p.File(into, model.RollupShard, span).Key}
 	p.open(job)
 	result := &logpb.JobResult{ReadIndex: p.index(), InputIndex: r.InputIndex(span)}

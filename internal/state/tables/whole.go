@@ -147,8 +147,7 @@ func (v *View) WholeFrom(r *Tier, files jobs.Lister, wall int64) int64 {
 func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, bool) {
 	r := v.Table(table).Rollup
 	if r == nil {
-		// Below level 3, nothing is known of a rollup that has been cleared.
-		return span.Min, v.Table(table).Grain != 0
+		return span.Min, false
 	}
 	until := min(spans.Plus(span.Max, 1), spans.Window(wall, r.Window).Min)
 	stopAt := func(lacking iter.Seq[model.Span]) {

@@ -50,7 +50,7 @@ type Variant struct {
 	Edits map[string][]string
 }
 
-// TestProgram is Program for the package's tests.
+// TestProgram is Program for the package's tests, with the build tag "release".
 func (v Variant) TestProgram(t testing.TB) string {
 	t.Helper()
 	return v.cached(t, fmt.Sprintf("test-%s-%.8x", v.Commit, sha256.Sum256(fmt.Append(nil, v))), func(source string) error {
@@ -67,7 +67,7 @@ func (v Variant) TestProgram(t testing.TB) string {
 				return err
 			}
 		}
-		_, err := output(source, "go", "test", "-c", "-vet=off", "-trimpath", "-o", built, "./"+v.Package)
+		_, err := output(source, "go", "test", "-c", "-vet=off", "-tags=release", "-trimpath", "-o", built, "./"+v.Package)
 		return err
 	})
 }
