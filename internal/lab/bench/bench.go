@@ -39,6 +39,8 @@ type Options struct {
 	Pause    time.Duration `default:"1s" help:"Calm between trials." json:"-"`
 	Seed     uint64        `default:"1" help:"Seed of the traffic." json:"seed"`
 
+	Resource string `default:"cores" enum:"cores,memory" help:"What the overload exhausts." json:"resource"`
+
 	Ladder []float64 `default:"2000,4000,8000,12000,16000,24000,32000,48000,64000,80000,100000" help:"Rates that the ladder climbs." json:"-"`
 	Fleet  []int     `default:"60,400,1000" help:"Numbers of readers that the fleet grows to." json:"-"`
 	Churn  int       `default:"50" help:"Readers that come and go in each stretch of churn." json:"-"`
@@ -52,8 +54,8 @@ func (o *Options) Validate() error {
 		return errors.New("--writers, --readers, --trials, --churn and --expire must be at least 1")
 	case o.Rate <= 0 || o.Duration <= 0 || slices.ContainsFunc(o.Ladder, func(rate float64) bool { return rate <= 0 }):
 		return errors.New("--rate, --duration and the rates of --ladder must be above zero")
-	case o.Compactors < 0 || o.Files < 0 || o.Points < 0 || o.Burst < 0 || o.Pause < 0:
-		return errors.New("--compactors, --files, --points, --burst and --pause cannot be negative")
+	case o.Compactors < 0 || o.WriterCores < 0 || o.WriterMemory < 0 || o.Files < 0 || o.Points < 0 || o.Burst < 0 || o.Pause < 0:
+		return errors.New("--compactors, --writer-cores, --writer-memory, --files, --points, --burst and --pause cannot be negative")
 	}
 	scenarios, err := scenariosNamed(o.Scenarios)
 	if err == nil && wantsFarm(scenarios) {
@@ -128,6 +130,9 @@ func newRun(options Options, report *Report, progress io.Writer) *run {
 
 func (r *run) measure(ctx context.Context, system System, scenarios []scenario) (err error) {
 	r.tell("starting %s", system.Name())
+	if scenarios[0].name == "overload" {
+		scarce[r.Resource](&r.Setup)
+	}
 	if r.cluster, err = system.Start(ctx, r.Setup, scenarios[0].fault); err != nil {
 		return r.skipIfUnsupported(err, scenarios...)
 	}

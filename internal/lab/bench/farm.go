@@ -181,9 +181,13 @@ func (f *farm) work(ctx context.Context) {
 	}
 }
 
+// postBytes is enough for the text of a post.
+func postBytes(feed turbines.Feed) int {
+	return (70 + 18*len(feed.Fields)) * turbines.PointsPerPost / len(feed.Fields)
+}
+
 func (f *farm) send(ctx context.Context, post turbines.Post) (lines []byte) {
-	lineBytes := 70 + 18*len(f.feed.Fields)
-	lines = f.feed.AppendPost(make([]byte, 0, lineBytes*turbines.PointsPerPost/len(f.feed.Fields)), post)
+	lines = f.feed.AppendPost(make([]byte, 0, postBytes(f.feed)), post)
 	due := time.Unix(0, post.Due)
 	machine.Sleep(ctx, time.Until(due))
 	t := f.tally.Load()

@@ -70,6 +70,9 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 			if n.Role == model.Reader && l.SmallReaders {
 				n.Env = append(n.Env, "GOMAXPROCS=2")
 			}
+			if n.Role == model.Writer && setup.WriterMemory > 0 {
+				n.Env = append(n.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", setup.WriterMemory*9/10)) // Every release reads this.
+			}
 			c.rig.Disk(n.Name).Set(c.disk)
 			return nil
 		},
@@ -81,7 +84,13 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 		c.rig.Network.SetDelay(RealisticRoundTrip / 2)
 		c.rig.Bucket.SetLatency(realisticBucket)
 	}
-	if err = c.start(ctx, config); err == nil && setup.GoClient {
+	if setup.WriterCores > 0 {
+		c.unpin, err = pinWriters(&config, setup.WriterCores)
+	}
+	if err == nil {
+		err = c.start(ctx, config)
+	}
+	if err == nil && setup.GoClient {
 		err = c.useGoClients(c.access)
 	}
 	if err != nil {
@@ -101,6 +110,8 @@ type localCluster struct {
 	smallReaders bool
 	dir          string
 	keep         bool
+	// unpin is set if the writers have cores of their own.
+	unpin func() error
 
 	bucketWrites, bucketReads atomic.Int64
 }
@@ -204,7 +215,11 @@ func (c *localCluster) Close() error {
 		c.processes.Close()
 	}
 	c.rig.Close()
-	if err := c.givenCluster.Close(); err != nil || c.keep {
+	err := c.givenCluster.Close()
+	if c.unpin != nil {
+		err = errors.Join(err, c.unpin())
+	}
+	if err != nil || c.keep {
 		return err
 	}
 	return os.RemoveAll(c.dir)

@@ -45,6 +45,8 @@ var allScenarios = []scenario{
 	{name: "stored", group: "maintenance", run: (*run).stored, alone: true},
 
 	farmScenario("endure", "", (*farm).endure),
+	farmScenario("moves", "", (*farm).moves),
+	{name: "overload", run: (*run).overload, alone: true},
 	{name: "pauses", run: (*run).pauses},
 	{name: "degraded", run: (*run).degraded, alone: true},
 	{name: "ladder", run: (*run).ladder},
