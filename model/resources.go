@@ -1,6 +1,9 @@
 package model
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Resources is a node's one budget of cores and memory. Work that asks it first cannot starve consensus, take
 // another kind of work's share, or push the process past its limit on memory.
@@ -36,6 +39,8 @@ type Cores interface {
 	// Acquire waits for a core, and returns the cause of ctx if that ends first. Release the core
 	// before waiting for anything slow, such as the bucket.
 	Acquire(ctx context.Context) (release func(), err error)
+	// Backlog is how long the first task in line has waited. It lets a request be refused before it has cost anything.
+	Backlog() time.Duration
 }
 
 // Part names a part of the memory.

@@ -33,9 +33,15 @@ type queue struct {
 	most   int
 
 	held    int
-	waiters []chan struct{}
+	waiters []task
 	// served is the virtual time that it has had, and used the real time.
 	served, used time.Duration
+}
+
+// task is a call of Acquire that waits.
+type task struct {
+	granted chan struct{}
+	since   time.Time
 }
 
 // entryFee is charged as a task begins, so that a kind cannot take every free core before any of its time is known.
@@ -67,13 +73,22 @@ func (s *scheduler) queueOf(work model.Work) *queue {
 
 func (q *queue) Size() int { return q.most }
 
+func (q *queue) Backlog() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiters) == 0 {
+		return 0
+	}
+	return time.Since(q.waiters[0].since)
+}
+
 func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 	granted := make(chan struct{})
 	q.mu.Lock()
 	if len(q.waiters) == 0 {
 		q.served = max(q.served, q.clock)
 	}
-	q.waiters = append(q.waiters, granted)
+	q.waiters = append(q.waiters, task{granted, time.Now()})
 	q.dispatch()
 	q.mu.Unlock()
 	select {
@@ -88,10 +103,10 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 }
 
 // withdraw reports false if the waiter was granted first.
-func (q *queue) withdraw(waiter chan struct{}) bool {
+func (q *queue) withdraw(granted chan struct{}) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := slices.Index(q.waiters, waiter)
+	i := slices.IndexFunc(q.waiters, func(t task) bool { return t.granted == granted })
 	if i >= 0 {
 		q.waiters = slices.Delete(q.waiters, i, i+1)
 	}
@@ -117,7 +132,7 @@ func (s *scheduler) dispatch() {
 			s.retrySoon()
 			return
 		}
-		close(q.waiters[0])
+		close(q.waiters[0].granted)
 		q.waiters, q.held, s.busy = q.waiters[1:], q.held+1, s.busy+1
 		s.clock, q.served = max(s.clock, q.served), q.served+entryFee/time.Duration(q.weight)
 	}

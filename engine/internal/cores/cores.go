@@ -11,10 +11,11 @@ import (
 // Patience bounds a request's wait for a core or for memory. Refusing it then is better than doing the work after
 // its client has given up and sent it again.
 func Patience(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, limit, errNoCore)
+	return context.WithTimeoutCause(ctx, limit, ErrBusy)
 }
 
-var errNoCore = model.Refuse(model.Overloaded, "this node is too busy to start on the request")
+// ErrBusy refuses a request that would wait too long.
+var ErrBusy = model.Refuse(model.Overloaded, "this node is too busy to start on the request")
 
 // Turn is one task's use of a core, which it may give up while it waits for something else.
 type Turn struct {
@@ -58,6 +59,8 @@ type serial struct {
 }
 
 func (serial) Size() int { return 1 }
+
+func (s serial) Backlog() time.Duration { return s.turn.Cores.Backlog() }
 
 func (s serial) Acquire(ctx context.Context) (release func(), err error) {
 	select {

@@ -72,6 +72,10 @@ func (in *Service) write(r *http.Request, o options) error {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
 	}
+	// Keeping a body costs a third as much as parsing it, so one that would wait in vain is not kept.
+	if in.cores.Backlog() > writePatience/2 {
+		return cores.ErrBusy
+	}
 	if in.catalog.Policy("").Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
 	}

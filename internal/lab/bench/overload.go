@@ -40,7 +40,9 @@ func (r *run) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := &poster{writer: leader.(*keelsonNode), feed: r.feedOf("overload")}
+	gateways := leader.(*keelsonNode).apart()
+	defer gateways.close()
+	p := &poster{writer: gateways, feed: r.feedOf("overload")}
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
 	fits := p.findLimit(ctx)
 	r.tell("%.0f posts a second fit", fits)
