@@ -1877,7 +1877,7 @@ type Policy struct {
 	WholeUntil *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	// The target of the rollup that its due work waits for, if it waits for one.
 	HeldBackBy string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
-	// Of a retention: expired rows stay until TakeBack has run, since their rollups may yet get points from it.
+	// Of a retention: release 79c5c2f has restored the cluster, and expired rows stay until its take-back has run or the sweep is released.
 	AwaitsTakeBack bool `protobuf:"varint,14,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
 	// How much of that wait has passed with nothing landing and no job running.
 	Idle          *durationpb.Duration `protobuf:"bytes,20,opt,name=idle,proto3" json:"idle,omitempty"`

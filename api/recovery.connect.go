@@ -43,9 +43,9 @@ const (
 	// RecoveryServiceReleaseBackupProcedure is the fully-qualified name of the RecoveryService's
 	// ReleaseBackup RPC.
 	RecoveryServiceReleaseBackupProcedure = "/keelson.v1.RecoveryService/ReleaseBackup"
-	// RecoveryServiceTakeBackProcedure is the fully-qualified name of the RecoveryService's TakeBack
+	// RecoveryServiceCopyFilesProcedure is the fully-qualified name of the RecoveryService's CopyFiles
 	// RPC.
-	RecoveryServiceTakeBackProcedure = "/keelson.v1.RecoveryService/TakeBack"
+	RecoveryServiceCopyFilesProcedure = "/keelson.v1.RecoveryService/CopyFiles"
 	// RecoveryServiceGetUntakenProcedure is the fully-qualified name of the RecoveryService's
 	// GetUntaken RPC.
 	RecoveryServiceGetUntakenProcedure = "/keelson.v1.RecoveryService/GetUntaken"
@@ -74,10 +74,9 @@ type RecoveryServiceClient interface {
 	ListBackups(context.Context, *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error)
 	// ReleaseBackup ends a hold now. The objects that only it kept are deleted.
 	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
-	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
-	// It is safe to repeat.
-	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
-	// GetUntaken says whether to release the sweep would let rows go that a restore left and TakeBack has not added.
+	// CopyFiles adds to a table the rows that some files of a backup show, in one change.
+	CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error)
+	// GetUntaken says whether to release the sweep would let rows go that the last restore gave up.
 	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
 	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
@@ -124,10 +123,10 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("ReleaseBackup")),
 			connect.WithClientOptions(opts...),
 		),
-		takeBack: connect.NewClient[TakeBackRequest, TakeBackResponse](
+		copyFiles: connect.NewClient[CopyFilesRequest, CopyFilesResponse](
 			httpClient,
-			baseURL+RecoveryServiceTakeBackProcedure,
-			connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
+			baseURL+RecoveryServiceCopyFilesProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("CopyFiles")),
 			connect.WithClientOptions(opts...),
 		),
 		getUntaken: connect.NewClient[GetUntakenRequest, GetUntakenResponse](
@@ -169,7 +168,7 @@ type recoveryServiceClient struct {
 	holdBackup     *connect.Client[HoldBackupRequest, BackupHold]
 	listBackups    *connect.Client[ListBackupsRequest, ListBackupsResponse]
 	releaseBackup  *connect.Client[ReleaseBackupRequest, OrderResponse]
-	takeBack       *connect.Client[TakeBackRequest, TakeBackResponse]
+	copyFiles      *connect.Client[CopyFilesRequest, CopyFilesResponse]
 	getUntaken     *connect.Client[GetUntakenRequest, GetUntakenResponse]
 	setSweptPrefix *connect.Client[SetSweptPrefixRequest, OrderResponse]
 	markState      *connect.Client[MarkStateRequest, MarkStateResponse]
@@ -197,9 +196,9 @@ func (c *recoveryServiceClient) ReleaseBackup(ctx context.Context, req *connect.
 	return c.releaseBackup.CallUnary(ctx, req)
 }
 
-// TakeBack calls keelson.v1.RecoveryService.TakeBack.
-func (c *recoveryServiceClient) TakeBack(ctx context.Context, req *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
-	return c.takeBack.CallUnary(ctx, req)
+// CopyFiles calls keelson.v1.RecoveryService.CopyFiles.
+func (c *recoveryServiceClient) CopyFiles(ctx context.Context, req *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error) {
+	return c.copyFiles.CallUnary(ctx, req)
 }
 
 // GetUntaken calls keelson.v1.RecoveryService.GetUntaken.
@@ -238,10 +237,9 @@ type RecoveryServiceHandler interface {
 	ListBackups(context.Context, *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error)
 	// ReleaseBackup ends a hold now. The objects that only it kept are deleted.
 	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
-	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
-	// It is safe to repeat.
-	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
-	// GetUntaken says whether to release the sweep would let rows go that a restore left and TakeBack has not added.
+	// CopyFiles adds to a table the rows that some files of a backup show, in one change.
+	CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error)
+	// GetUntaken says whether to release the sweep would let rows go that the last restore gave up.
 	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
 	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
@@ -284,10 +282,10 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("ReleaseBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
-	recoveryServiceTakeBackHandler := connect.NewUnaryHandler(
-		RecoveryServiceTakeBackProcedure,
-		svc.TakeBack,
-		connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
+	recoveryServiceCopyFilesHandler := connect.NewUnaryHandler(
+		RecoveryServiceCopyFilesProcedure,
+		svc.CopyFiles,
+		connect.WithSchema(recoveryServiceMethods.ByName("CopyFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceGetUntakenHandler := connect.NewUnaryHandler(
@@ -330,8 +328,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceListBackupsHandler.ServeHTTP(w, r)
 		case RecoveryServiceReleaseBackupProcedure:
 			recoveryServiceReleaseBackupHandler.ServeHTTP(w, r)
-		case RecoveryServiceTakeBackProcedure:
-			recoveryServiceTakeBackHandler.ServeHTTP(w, r)
+		case RecoveryServiceCopyFilesProcedure:
+			recoveryServiceCopyFilesHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetUntakenProcedure:
 			recoveryServiceGetUntakenHandler.ServeHTTP(w, r)
 		case RecoveryServiceSetSweptPrefixProcedure:
@@ -367,8 +365,8 @@ func (UnimplementedRecoveryServiceHandler) ReleaseBackup(context.Context, *conne
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.ReleaseBackup is not implemented"))
 }
 
-func (UnimplementedRecoveryServiceHandler) TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.TakeBack is not implemented"))
+func (UnimplementedRecoveryServiceHandler) CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.CopyFiles is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error) {

@@ -478,30 +478,37 @@ func (x *ReleaseBackupRequest) GetBackup() string {
 	return ""
 }
 
-type TakeBackRequest struct {
+type CopyFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero, and then the next of the previous answer.
-	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Reads the objects and changes nothing.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// A new one for each call.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The table that gets the rows.
+	Into string `protobuf:"bytes,2,opt,name=into,proto3" json:"into,omitempty"`
+	// Refuses unless that table has no file and no policy. Set it in the first call of a copy.
+	First bool `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// Up to 256 files as the backup lists them, with their pending deletes and expired spans.
+	Files []*File `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	// If set, only the rows between these times are copied, with both.
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TakeBackRequest) Reset() {
-	*x = TakeBackRequest{}
+func (x *CopyFilesRequest) Reset() {
+	*x = CopyFilesRequest{}
 	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TakeBackRequest) String() string {
+func (x *CopyFilesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TakeBackRequest) ProtoMessage() {}
+func (*CopyFilesRequest) ProtoMessage() {}
 
-func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
+func (x *CopyFilesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -513,57 +520,76 @@ func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TakeBackRequest.ProtoReflect.Descriptor instead.
-func (*TakeBackRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CopyFilesRequest.ProtoReflect.Descriptor instead.
+func (*CopyFilesRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *TakeBackRequest) GetFrom() uint64 {
+func (x *CopyFilesRequest) GetId() string {
 	if x != nil {
-		return x.From
+		return x.Id
 	}
-	return 0
+	return ""
 }
 
-func (x *TakeBackRequest) GetDryRun() bool {
+func (x *CopyFilesRequest) GetInto() string {
 	if x != nil {
-		return x.DryRun
+		return x.Into
+	}
+	return ""
+}
+
+func (x *CopyFilesRequest) GetFirst() bool {
+	if x != nil {
+		return x.First
 	}
 	return false
 }
 
-type TakeBackResponse struct {
+func (x *CopyFilesRequest) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *CopyFilesRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *CopyFilesRequest) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+type CopyFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The objects that were taken back, and their rows that no delete or expiry has removed since.
-	Objects uint64                   `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
-	Rows    uint64                   `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Left    []*TakeBackResponse_Left `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`
-	// Zero at the end.
-	Next uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
-	// How many of left may hold saved rows, which go if the sweep is released.
-	Untaken uint64 `protobuf:"varint,5,opt,name=untaken,proto3" json:"untaken,omitempty"`
-	// The objects that were taken back, but perhaps not as they had been answered.
-	Doubts []*TakeBackResponse_Left `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// The keys of restored files that have left the catalog, since the old leader deleted their objects after the restore.
-	Dropped       []string `protobuf:"bytes,7,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The new files, and their rows.
+	Files         uint64 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	Rows          uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TakeBackResponse) Reset() {
-	*x = TakeBackResponse{}
+func (x *CopyFilesResponse) Reset() {
+	*x = CopyFilesResponse{}
 	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TakeBackResponse) String() string {
+func (x *CopyFilesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TakeBackResponse) ProtoMessage() {}
+func (*CopyFilesResponse) ProtoMessage() {}
 
-func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
+func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -575,58 +601,23 @@ func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TakeBackResponse.ProtoReflect.Descriptor instead.
-func (*TakeBackResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CopyFilesResponse.ProtoReflect.Descriptor instead.
+func (*CopyFilesResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *TakeBackResponse) GetObjects() uint64 {
+func (x *CopyFilesResponse) GetFiles() uint64 {
 	if x != nil {
-		return x.Objects
+		return x.Files
 	}
 	return 0
 }
 
-func (x *TakeBackResponse) GetRows() uint64 {
+func (x *CopyFilesResponse) GetRows() uint64 {
 	if x != nil {
 		return x.Rows
 	}
 	return 0
-}
-
-func (x *TakeBackResponse) GetLeft() []*TakeBackResponse_Left {
-	if x != nil {
-		return x.Left
-	}
-	return nil
-}
-
-func (x *TakeBackResponse) GetNext() uint64 {
-	if x != nil {
-		return x.Next
-	}
-	return 0
-}
-
-func (x *TakeBackResponse) GetUntaken() uint64 {
-	if x != nil {
-		return x.Untaken
-	}
-	return 0
-}
-
-func (x *TakeBackResponse) GetDoubts() []*TakeBackResponse_Left {
-	if x != nil {
-		return x.Doubts
-	}
-	return nil
-}
-
-func (x *TakeBackResponse) GetDropped() []string {
-	if x != nil {
-		return x.Dropped
-	}
-	return nil
 }
 
 type GetUntakenRequest struct {
@@ -1226,59 +1217,6 @@ func (x *Audit) GetReplicas() []*Audit_Replica {
 	return nil
 }
 
-// Left is an object that cannot be taken back, or not all of it.
-type TakeBackResponse_Left struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeBackResponse_Left) Reset() {
-	*x = TakeBackResponse_Left{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeBackResponse_Left) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeBackResponse_Left) ProtoMessage() {}
-
-func (x *TakeBackResponse_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeBackResponse_Left.ProtoReflect.Descriptor instead.
-func (*TakeBackResponse_Left) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8, 0}
-}
-
-func (x *TakeBackResponse_Left) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *TakeBackResponse_Left) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
 type Audit_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1293,7 +1231,7 @@ type Audit_Replica struct {
 
 func (x *Audit_Replica) Reset() {
 	*x = Audit_Replica{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1243,7 @@ func (x *Audit_Replica) String() string {
 func (*Audit_Replica) ProtoMessage() {}
 
 func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,21 +1321,17 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\">\n" +
-	"\x0fTakeBackRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xac\x02\n" +
-	"\x10TakeBackResponse\x12\x18\n" +
-	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\x04R\x04rows\x125\n" +
-	"\x04left\x18\x03 \x03(\v2!.keelson.v1.TakeBackResponse.LeftR\x04left\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x18\n" +
-	"\auntaken\x18\x05 \x01(\x04R\auntaken\x129\n" +
-	"\x06doubts\x18\x06 \x03(\v2!.keelson.v1.TakeBackResponse.LeftR\x06doubts\x12\x18\n" +
-	"\adropped\x18\a \x03(\tR\adropped\x1a0\n" +
-	"\x04Left\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x13\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xe2\x01\n" +
+	"\x10CopyFilesRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12&\n" +
+	"\x05files\x18\x04 \x03(\v2\x10.keelson.v1.FileR\x05files\x125\n" +
+	"\bmin_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"=\n" +
+	"\x11CopyFilesResponse\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\"\x13\n" +
 	"\x11GetUntakenRequest\".\n" +
 	"\x12GetUntakenResponse\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\"U\n" +
@@ -1445,14 +1379,14 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12!\n" +
-	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\x88\x06\n" +
+	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\x8b\x06\n" +
 	"\x0fRecoveryService\x12A\n" +
 	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12C\n" +
 	"\n" +
 	"HoldBackup\x12\x1d.keelson.v1.HoldBackupRequest\x1a\x16.keelson.v1.BackupHold\x12N\n" +
 	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12L\n" +
-	"\rReleaseBackup\x12 .keelson.v1.ReleaseBackupRequest\x1a\x19.keelson.v1.OrderResponse\x12E\n" +
-	"\bTakeBack\x12\x1b.keelson.v1.TakeBackRequest\x1a\x1c.keelson.v1.TakeBackResponse\x12K\n" +
+	"\rReleaseBackup\x12 .keelson.v1.ReleaseBackupRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
+	"\tCopyFiles\x12\x1c.keelson.v1.CopyFilesRequest\x1a\x1d.keelson.v1.CopyFilesResponse\x12K\n" +
 	"\n" +
 	"GetUntaken\x12\x1d.keelson.v1.GetUntakenRequest\x1a\x1e.keelson.v1.GetUntakenResponse\x12N\n" +
 	"\x0eSetSweptPrefix\x12!.keelson.v1.SetSweptPrefixRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
@@ -1472,7 +1406,7 @@ func file_keelson_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_recovery_proto_rawDescData
 }
 
-var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 0: keelson.v1.BackupRequest
 	(*BackupResponse)(nil),        // 1: keelson.v1.BackupResponse
@@ -1481,8 +1415,8 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*ListBackupsRequest)(nil),    // 4: keelson.v1.ListBackupsRequest
 	(*ListBackupsResponse)(nil),   // 5: keelson.v1.ListBackupsResponse
 	(*ReleaseBackupRequest)(nil),  // 6: keelson.v1.ReleaseBackupRequest
-	(*TakeBackRequest)(nil),       // 7: keelson.v1.TakeBackRequest
-	(*TakeBackResponse)(nil),      // 8: keelson.v1.TakeBackResponse
+	(*CopyFilesRequest)(nil),      // 7: keelson.v1.CopyFilesRequest
+	(*CopyFilesResponse)(nil),     // 8: keelson.v1.CopyFilesResponse
 	(*GetUntakenRequest)(nil),     // 9: keelson.v1.GetUntakenRequest
 	(*GetUntakenResponse)(nil),    // 10: keelson.v1.GetUntakenResponse
 	(*SetSweptPrefixRequest)(nil), // 11: keelson.v1.SetSweptPrefixRequest
@@ -1493,53 +1427,53 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*AuditBucketRequest)(nil),    // 16: keelson.v1.AuditBucketRequest
 	(*AuditBucketResponse)(nil),   // 17: keelson.v1.AuditBucketResponse
 	(*Audit)(nil),                 // 18: keelson.v1.Audit
-	(*TakeBackResponse_Left)(nil), // 19: keelson.v1.TakeBackResponse.Left
-	(*Audit_Replica)(nil),         // 20: keelson.v1.Audit.Replica
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*Read)(nil),                  // 23: keelson.v1.Read
-	(*File)(nil),                  // 24: keelson.v1.File
-	(*OrderResponse)(nil),         // 25: keelson.v1.OrderResponse
+	(*Audit_Replica)(nil),         // 19: keelson.v1.Audit.Replica
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Read)(nil),                  // 22: keelson.v1.Read
+	(*File)(nil),                  // 23: keelson.v1.File
+	(*OrderResponse)(nil),         // 24: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
-	21, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
+	20, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.BackupResponse.held:type_name -> keelson.v1.BackupHold
 	3,  // 2: keelson.v1.BackupResponse.hold_with:type_name -> keelson.v1.HoldBackupRequest
-	22, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
-	22, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
+	21, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
+	21, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
 	2,  // 5: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.BackupHold
-	23, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
-	19, // 7: keelson.v1.TakeBackResponse.left:type_name -> keelson.v1.TakeBackResponse.Left
-	19, // 8: keelson.v1.TakeBackResponse.doubts:type_name -> keelson.v1.TakeBackResponse.Left
-	24, // 9: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	24, // 10: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	17, // 11: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	20, // 12: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 13: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 14: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 15: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 16: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 17: keelson.v1.RecoveryService.TakeBack:input_type -> keelson.v1.TakeBackRequest
-	9,  // 18: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	11, // 19: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	12, // 20: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	14, // 21: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	16, // 22: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 23: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 24: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 25: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	25, // 26: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	8,  // 27: keelson.v1.RecoveryService.TakeBack:output_type -> keelson.v1.TakeBackResponse
-	10, // 28: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	25, // 29: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	13, // 30: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	15, // 31: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	17, // 32: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
+	23, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
+	21, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	21, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	23, // 10: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	23, // 11: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	17, // 12: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	19, // 13: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 14: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 15: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 16: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 17: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 18: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	9,  // 19: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	11, // 20: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	12, // 21: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	14, // 22: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	16, // 23: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 24: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 25: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 26: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	24, // 27: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	8,  // 28: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	10, // 29: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	24, // 30: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	13, // 31: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	15, // 32: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	17, // 33: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	24, // [24:34] is the sub-list for method output_type
+	14, // [14:24] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }
@@ -1559,7 +1493,7 @@ func file_keelson_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_recovery_proto_rawDesc), len(file_keelson_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

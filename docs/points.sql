@@ -91,7 +91,7 @@ anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.
     and coalesce(len([_tag for _tag in map_entries(h.tags) if tag_of(_row, _tag.key) != _tag.value]), 0) = 0
     and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
 
--- The rows that hold the last value of a field. After a take-back, two files may hold the same version of a point.
+-- The rows that hold the last value of a field. After an earlier release's take-back, two files may hold the same version of a point.
 create macro last_values(_field) as table
 from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null))))
 qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;

@@ -31,20 +31,13 @@ func (c cluster) backUp(args ...string) (file, id string) {
 	return file, answer.ID
 }
 
-// erase deletes a turbine from wind, waits until a checkpoint knows of that, and returns the delete's index.
+// erase deletes a turbine from wind, and returns the delete's index.
 func (c cluster) erase(turbine string) (index uint64) {
 	c.t.Helper()
 	var answer struct {
 		Index uint64 `json:"index,string"`
 	}
 	c.check(json.Unmarshal([]byte(c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+turbine, "--yes", "--json")), &answer))
-	c.eventually("a checkpoint has the delete", func(ctx context.Context) error {
-		manifest, err := checkpoint.Newest(ctx, c.objects(), checkpoint.AnyEpoch)
-		if err == nil && manifest.Position().Index < answer.Index {
-			return errors.New("the newest is older")
-		}
-		return err
-	})
 	return answer.Index
 }
 
@@ -95,48 +88,67 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	c.awaitGone(listed)
 }
 
-func TestRunbookTakeBackWhatARestoreDropped(t *testing.T) {
+func TestRunbookUndoAMistakeAndKeepAllThatCameLater(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
-	c.try("take-back", "--yes").expect(t, 1, "no restore")
-	from, sold, gone := hoursAgo(2), turbineNames[0], turbineNames[1]
+	from, sold, mistaken := hoursAgo(2), turbineNames[0], turbineNames[1]
 	second := func(i time.Duration) []point { return readings(from.Add(i*time.Second), 1) }
 	kept := second(0)
 	c.write("wind", slices.Concat(kept, second(1)))
-	backup, _ := c.backUp()
+	mistake := c.erase(mistaken)
 
-	// The lost history corrects one restored second and one of its own, and erases a turbine that then reports again.
-	corrected := slices.Concat(second(1), second(2))
-	c.write("wind", slices.Concat(second(2), second(3)))
+	// The later history corrects an earlier second and one of its own, and erases a turbine that then reports again.
+	corrected, again := slices.Concat(second(1), second(2)), second(4)
+	c.write("wind", second(2))
 	c.write("wind", corrected)
 	c.erase(sold)
-	time.Sleep(1500 * time.Millisecond) // within a second of a write, a delete counts as the later
-	again := second(4)
 	c.write("wind", again)
-	foreign := c.uploaded("other")
-	body, _, err := c.objects().Get(c.ctx(), c.files("wind")[0].Key)
-	c.check(err)
-	neighbours := "staging/data/wind/" + model.NewID().String() + ".parquet"
-	_, err = c.objects().Create(c.ctx(), neighbours, body)
-	c.check(err)
 	c.killWriters()
-	if report := c.restore("--from", backup); len(report.Recent()) < 4 {
-		t.Fatalf("the report is %+v", report)
-	}
+	c.restore()
 
-	// What happens after the restore is later than all of that.
 	newest := second(3)
 	c.write("wind", newest)
-	c.erase(gone)
-	want := except(gone, slices.Concat(except(sold, slices.Concat(kept, corrected)), newest, again))
-	c.try("take-back", "--dry-run").expect(t, 0, "Would take back", foreign.Key, neighbours)
-	for range 2 {
-		c.try("take-back", "--yes").expect(t, 0, "Took back")
-		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
+	c.killWriters()
+	if report := c.restore("--undo", fmt.Sprint(mistake), "--confirm-time", "now"); !report.Lossless || report.ConfirmedTime.IsZero() {
+		t.Fatalf("the report is %+v", report)
 	}
+	want := slices.Concat(except(sold, slices.Concat(kept, corrected)), newest, again)
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
 	c.awaitRollups(c.client(), "wind_1m", want)
+}
+
+func TestRunbookCopyATableOutOfABackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true, Flags: shortGrace})
+	from, sold := hoursAgo(2), turbineNames[0]
+	first, corrected := readings(from, 70), readings(from.Add(10*time.Second), 10)
+	c.write("wind", first)
+	c.write("wind", corrected)
+	c.erase(sold)
+	want := except(sold, slices.DeleteFunc(slices.Clone(first), func(p point) bool {
+		return !p.at.Before(from.Add(10*time.Second)) && p.at.Before(from.Add(20*time.Second))
+	}))
+	want = append(want, except(sold, corrected)...)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.awaitRollups(c.client(), "wind_1m", want)
+	foreign := c.uploaded("foreign")
+	backup, _ := c.backUp()
+	c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--yes", "--wait")
+
+	c.keelson("backups", "copy", backup, "wind", "--into", "again", "--url", c.Nodes(model.Reader)[0].URL())
+	c.check(holdsExactly(c.ctx(), c.client(), "again", time.Second, want))
+	c.keelson("backups", "copy", backup, "wind_1m", "--into", "again_1m")
+	c.check(holdsExactly(c.ctx(), c.client(), "again_1m", time.Minute, want))
+	c.keelson("backups", "copy", backup, "wind", "--into", "part", "--from", from.Add(10*time.Second).Format(time.RFC3339), "--to", from.Add(19*time.Second).Format(time.RFC3339))
+	c.check(holdsExactly(c.ctx(), c.client(), "part", time.Second, except(sold, corrected)))
+
+	c.try("backups", "copy", backup, "wind", "--into", "again").expect(t, 1, "nothing was changed", "copy into a new table")
+	c.try("backups", "copy", backup, "wind", "--into", "wind_1m").expect(t, 1, "copy into a new table")
+	c.try("backups", "copy", backup, "wnid", "--into", "other").expect(t, 1, "no file of table")
+	c.try("backups", "copy", backup, "foreign", "--into", "other").expect(t, 1, "cannot read", foreign.Key)
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, nil))
 }
 
 func TestAWriterShowsWithNoCredentialThatItAppliesChanges(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -72,33 +71,35 @@ func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	kept := readings(hoursAgo(2), 70)
 	c.write("wind", kept)
-	saved, store := c.files("wind"), c.objects()
-	c.eventually("a checkpoint holds the points", func(ctx context.Context) error {
-		manifest, err := checkpoint.Newest(ctx, store, 1)
-		if err == nil && slices.ContainsFunc(saved, func(f model.File) bool { return f.Index > manifest.Position().Index }) {
-			return errors.New("the newest is older")
-		}
-		return err
-	})
-	lost := c.uploaded("late")
+	orphan := foreignFile("late", time.Now())
+	_, err := c.objects().Create(c.ctx(), orphan.Key, make([]byte, orphan.Bytes))
+	c.check(err)
+	committed, sold := c.uploaded("late"), turbineNames[0]
+	c.erase(sold)
+	last := readings(hoursAgo(3), 5)
+	c.write("wind", last)
 	for _, w := range c.Nodes(model.Writer) {
 		c.check(w.Wipe())
 	}
 
-	c.tryRestore().expect(t, 1, "nothing was changed", "--yes", lost.Key)
-	report := c.restore()
-	if !slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == lost.Key }) || len(report.Missing) > 0 {
-		t.Errorf("the report must name %s as unlisted, and no file as missing: %+v", lost.Key, report)
+	c.tryRestore().expect(t, 1, "nothing was changed", "--yes")
+	c.tryRestore("--to", "1", "--yes").expect(t, 1, "nothing was changed", "no checkpoint from before")
+	c.tryRestore("--dry-run").expect(t, 0, "every point, delete and policy that was confirmed")
+	if report := c.restore(); !report.Lossless || len(report.Missing) > 0 {
+		t.Errorf("the report is %+v", report)
 	}
-	if files := c.files("late", reader); len(files) > 0 {
-		t.Errorf("the reader still lists %v from the old epoch", files)
+	if files := c.files("late", reader); len(files) != 1 || files[0].ID != committed.ID {
+		t.Errorf("the reader lists %v, want only %s", files, committed.Key)
 	}
+	kept = append(except(sold, kept), last...)
 	c.check(holdsExactly(c.ctx(), c.client(reader), "wind", time.Second, kept))
 
 	more := readings(hoursAgo(1), 70)
 	c.write("wind", more)
 	c.awaitRollups(c.client(reader), "wind_1m", append(kept, more...))
-	c.awaitCleanAudit("which nothing deletes: 1\n  " + lost.Key)
+	c.awaitCleanAudit("Files with no object: 0")
+	c.checkPresent([]model.File{orphan})
+	c.keelson("job", "release-sweep")
 }
 
 func TestRunbookMajorityIsLost(t *testing.T) {
@@ -116,7 +117,7 @@ func TestRunbookMajorityIsLost(t *testing.T) {
 	}
 	c.try("backup", backup).expect(t, 1, "--stale")
 	c.keelson("backup", backup, "--stale")
-	if report := c.restore("--from", backup); len(report.Missing)+len(report.Unlisted) > 0 {
+	if report := c.restore("--from", backup); !report.Lossless || len(report.Missing)+len(report.Unlisted) > 0 {
 		t.Errorf("the survivors had everything, but the report is %+v", report)
 	}
 	c.check(holdsExactly(c.ctx(), c.client(c.Nodes(model.Reader)...), "wind", time.Second, points))
@@ -170,7 +171,7 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 	c.keelson("job", "sweep-prefix", "/", "--yes")
 	c.awaitCleanAudit("kept while the sweep is held: 1\n  " + newer.Key)
 	c.checkPresent([]model.File{newer})
-	c.try("job", "release-sweep").expect(t, 1, "1 object", "take-back", "--yes")
+	c.try("job", "release-sweep").expect(t, 1, "1 object", "gave up", "--yes")
 	c.keelson("job", "release-sweep", "--yes")
 	c.awaitGone([]model.File{newer})
 }

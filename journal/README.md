@@ -56,6 +56,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Checkpoints in the bucket](checkpoints.md)
 - [Holding a backup's objects](holds.md)
 - [Restoring a cluster](restore.md)
+- [Restore by replay](replay.md)
 
 ## Overload
 

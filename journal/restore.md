@@ -1,5 +1,7 @@
 # Restoring a cluster
 
+Taking back, and the fates of objects, have since given way to [a replay](replay.md).
+
 After a majority of the disks is lost, the bucket holds a checkpoint, a fence from a later time, and objects that the checkpoint
 does not know. Readers hold a newer state than either, and clients hold indexes and ids from it.
 

@@ -14,9 +14,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,7 +39,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	partial := fmt.Sprintf("%s.%s.partial", c.File, model.NewID())
 	defer os.Remove(partial)
 	hold, err := c.fetch(ctx, s, partial)
-	var saved *state.State
+	var saved *recovery.Backup
 	if err == nil {
 		saved, err = readBackup(partial)
 	}
@@ -50,7 +49,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	if err != nil {
 		return errors.Join(err, s.releaseUnused(ctx, hold))
 	}
-	view := saved.View()
+	view := saved.State.View()
 	index, files, at := view.Position().Index, view.Catalog().Len(), time.Unix(0, view.Clock().Wall).UTC()
 	if s.JSON {
 		answer := map[string]any{"file": c.File, "index": index, "time": at, "files": files, "id": hold.GetId(), "caveat": hold.GetCaveat()}
@@ -60,6 +59,9 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 		return json.NewEncoder(s.Out).Encode(answer)
 	}
 	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s.\n", c.File, count(files, "file"), index, at.Format(time.RFC3339))
+	if c.Stale {
+		fmt.Fprintln(s.Out, "Give it to `keelson restore --from`, which uses it if it is ahead of the bucket.")
+	}
 	if hold.GetCaveat() == "" {
 		fmt.Fprintf(s.Out, "It restores whole until %s: the cluster keeps its objects in the bucket, as backup %s.\n", formatCell(hold.Until.AsTime()), hold.Id)
 	} else {
@@ -121,13 +123,13 @@ func (s *session) releaseUnused(ctx context.Context, hold *api.BackupHold) error
 }
 
 // readBackup loads a backup file, which checks all of it.
-func readBackup(path string) (*state.State, error) {
+func readBackup(path string) (*recovery.Backup, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	s, err := snapshot.Read(f)
+	s, err := recovery.ReadBackup(f)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -9,6 +9,7 @@ import (
 type backupsCommand struct {
 	List    backupsList    `cmd:"" default:"1" help:"List the backups, and until when each restores whole."`
 	Release backupsRelease `cmd:"" help:"Let the objects go that only this backup keeps."`
+	Copy    backupsCopy    `cmd:"" help:"Copy a table of a backup, or a range of it, into a new table."`
 	remote
 }
 

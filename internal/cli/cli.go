@@ -43,9 +43,8 @@ type commands struct {
 	Values   valuesCommand   `cmd:"" group:"Operate" help:"List the values of a tag."`
 
 	Backup   backupCommand   `cmd:"" group:"Recover" help:"Save the catalog and the policies to a file, and hold its objects."`
-	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held."`
-	Restore  restoreCommand  `cmd:"" group:"Recover" help:"Begin again from a checkpoint or a backup, after losing the majority."`
-	TakeBack takeBackCommand `cmd:"" group:"Recover" help:"Add the rows that were written after the state which was restored."`
+	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held, or copy a table out of one."`
+	Restore  restoreCommand  `cmd:"" group:"Recover" help:"Bring the cluster back from its bucket, after losing the majority or to undo a mistake."`
 	DropFile dropFileCommand `cmd:"" group:"Recover" help:"Take a file whose object is lost out of the catalog."`
 	Audit    auditCommand    `cmd:"" group:"Recover" help:"Compare the catalog with the bucket, and the replicas with each other."`
 

@@ -27,13 +27,13 @@ type scriptedNode struct {
 	api.UnimplementedRecoveryServiceHandler
 	status    *api.GetStatusResponse
 	deleteErr error
-	// With untaken objects, a delete and a drop find no file.
+	// untaken counts the objects whose rows a restore gave up.
 	untaken uint64
 
 	mu sync.Mutex
 	// starting counts the calls for the status that are answered before the node has a state.
 	starting int
-	drops    int
+	releases int
 	deletes  []*api.DeleteRequest
 }
 
@@ -54,19 +54,14 @@ func (n *scriptedNode) GetUntaken(context.Context, *connect.Request[api.GetUntak
 	return connect.NewResponse(&api.GetUntakenResponse{Objects: n.untaken}), nil
 }
 
-func (n *scriptedNode) DropTable(_ context.Context, r *connect.Request[api.DropTableRequest]) (*connect.Response[api.DropTableResponse], error) {
+func (n *scriptedNode) ReleaseSweep(context.Context, *connect.Request[api.SweepRequest]) (*connect.Response[api.OrderResponse], error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !r.Msg.DryRun {
-		n.drops++
-	}
-	return connect.NewResponse(&api.DropTableResponse{Impact: &api.Impact{}}), nil
+	n.releases++
+	return connect.NewResponse(&api.OrderResponse{Index: 7}), nil
 }
 
 func (n *scriptedNode) Delete(_ context.Context, r *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
-	if r.Msg.DryRun && n.untaken > 0 {
-		return connect.NewResponse(&api.DeleteResponse{Impact: &api.Impact{}}), nil
-	}
 	if r.Msg.DryRun {
 		return connect.NewResponse(&api.DeleteResponse{Impact: &api.Impact{Files: 9, TableFiles: 10, Large: true}}), nil
 	}
@@ -100,18 +95,15 @@ func TestALargeDeleteNeedsTheTablesName(t *testing.T) {
 	}
 }
 
-func TestADeleteOrADropAsksWhileRowsAwaitTakeBack(t *testing.T) {
-	for _, command := range [][]string{deleteWind, {"drop", "wind"}} {
-		for typed, want := range map[string]int{"wind\n": 1, "\n": 0} {
-			n := &scriptedNode{untaken: 5}
-			_, out := n.keelson(t, typed, command...)
-			if len(n.deletes)+n.drops != want || !strings.Contains(out, "5 objects") {
-				t.Errorf("%s, typing %q:\n%s", command[0], typed, out)
-			}
+func TestReleasingTheSweepAsksAfterARestoreThatGaveUpRows(t *testing.T) {
+	for typed, want := range map[string]int{"release\n": 1, "\n": 0} {
+		n := &scriptedNode{untaken: 5}
+		if _, out := n.keelson(t, typed, "job", "release-sweep"); n.releases != want || !strings.Contains(out, "5 objects") {
+			t.Errorf("typing %q:\n%s", typed, out)
 		}
 	}
-	if code, out := (&scriptedNode{}).keelson(t, "", "drop", "wind"); code != 0 {
-		t.Errorf("with nothing to take back, exit code %d:\n%s", code, out)
+	if code, out := (&scriptedNode{}).keelson(t, "", "job", "release-sweep"); code != 0 {
+		t.Errorf("with nothing given up, exit code %d:\n%s", code, out)
 	}
 }
 

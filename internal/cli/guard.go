@@ -55,20 +55,11 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 	for _, rollup := range impacts[1:] {
 		summary += fmt.Sprintf("\nIt reaches the rollup %s, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
 	}
-	unmeasured := ""
-	if erases(answer) && (g.DryRun || !g.Yes) {
-		unmeasured = warnOfUntaken(ctx, s, "That does not count the rows of %s which a restore has left, and this takes any of those too. Run `keelson take-back` first.")
-	}
-	if unmeasured != "" {
-		summary += "\n" + unmeasured
-	}
 	switch {
 	case g.DryRun:
 		return false, s.showf(answer, "%s Nothing was changed.", summary)
-	case g.Yes || !answer.GetImpact().GetLarge() && unmeasured == "":
+	case g.Yes || !answer.GetImpact().GetLarge():
 		return true, nil
-	case !s.Interactive && unmeasured != "":
-		return false, unchanged(fmt.Errorf("%s Or confirm it with --yes", summary))
 	case !s.Interactive:
 		return false, unchanged(fmt.Errorf("%s That is a large change: confirm it with --yes", summary))
 	}
@@ -77,15 +68,6 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		return false, unchanged(errors.New("it was not confirmed"))
 	}
 	return true, nil
-}
-
-// erases reports whether a change also takes the rows that await take-back. Past a retention those are named, and stay in their objects.
-func erases(answer rehearsal) bool {
-	switch answer.(type) {
-	case *api.DeleteResponse, *api.DropTableResponse:
-		return true
-	}
-	return false
 }
 
 // confirm has the user type a word, unless --yes was given.

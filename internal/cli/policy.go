@@ -220,7 +220,7 @@ func describeState(p *api.Policy) string {
 		state += "; waits for " + p.HeldBackBy
 	}
 	if p.AwaitsTakeBack {
-		state += "; waits for take-back"
+		state += "; waits for the sweep's release"
 	}
 	return state
 }

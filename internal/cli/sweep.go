@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell-grid/keelson/api"
 )
 
@@ -16,7 +14,7 @@ func (c *jobHoldSweep) Run(ctx context.Context, s *session) error {
 }
 
 type jobReleaseSweep struct {
-	Yes bool `short:"y" help:"Do not ask, even if rows that a restore left have not been taken back."`
+	Yes bool `short:"y" help:"Do not ask, even if a restore has left objects whose rows it gave up."`
 	retriable
 }
 
@@ -29,23 +27,16 @@ func (c *jobReleaseSweep) Run(ctx context.Context, s *session) error {
 	return order(ctx, s, &c.retriable, s.Maintenance.ReleaseSweep, &api.SweepRequest{Id: c.id()}, "Released the sweep")
 }
 
+// warning is empty unless the sweep would delete the only copy of confirmed rows.
 func (c *jobReleaseSweep) warning(ctx context.Context, s *session) string {
 	if c.Yes {
 		return ""
 	}
-	return warnOfUntaken(ctx, s, "The restore left %s whose rows have not all been taken back, and they will be deleted. "+
-		"`keelson take-back` adds what it can, and names the rest.")
-}
-
-// warnOfUntaken puts the count of the objects that await take-back into a warning. That is empty if there are none, or
-// if the node is of a release that cannot tell.
-func warnOfUntaken(ctx context.Context, s *session, warning string) string {
-	switch untaken, err := call(ctx, s, s.Recovery.GetUntaken, &api.GetUntakenRequest{}); {
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
+	switch left, err := call(ctx, s, s.Recovery.GetUntaken, &api.GetUntakenRequest{}); {
 	case err != nil:
 		return fmt.Sprintf("It is not known whether a restore has left rows that would be deleted: %v.", err)
-	case untaken.Objects > 0:
-		return fmt.Sprintf(warning, count(untaken.Objects, "object"))
+	case left.Objects > 0:
+		return fmt.Sprintf("The last restore left %s whose rows it gave up, and they will be deleted.", count(left.Objects, "object"))
 	}
 	return ""
 }

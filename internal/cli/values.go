@@ -24,6 +24,7 @@ func valueMappers() []kong.Option {
 		kong.TypeMapper(reflect.TypeFor[*time.Time](), instant),
 		kong.TypeMapper(reflect.TypeFor[moment](), mapper(parseMoment)),
 		kong.TypeMapper(reflect.TypeFor[*moment](), mapper(parseMoment)),
+		kong.TypeMapper(reflect.TypeFor[*logPlace](), mapper(parseLogPlace)),
 		kong.NamedMapper("path", mapper(parsePath)),
 	}
 }

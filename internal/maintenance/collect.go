@@ -55,11 +55,7 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 			if err := l.term.AwaitArchived(ctx, job.Index); err != nil {
 				return effects{failure: err}
 			}
-			wanted, err := l.wantedKeys(ctx, view)
-			if err != nil {
-				return effects{failure: err}
-			}
-			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job), wanted), paced: l.collectPace.rate > minCollectRate}
+			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectPace.rate > minCollectRate}
 		})
 		switch {
 		case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
@@ -100,14 +96,13 @@ func awaitsCheckpoint(view *state.View, tombstone garbage.Tombstone) bool {
 
 // doomed returns the keys that an open collection deletes. An orphan's grace is an operator's time to think
 // again, so one is spared if the sweep could no longer condemn it. A later pass may find it again.
-func doomed(view *state.View, batch *logpb.Collection, wanted map[string]bool) (keys []string) {
+func doomed(view *state.View, batch *logpb.Collection) (keys []string) {
 	territory := territoryOf(view)
 	for tombstone, held := range view.Jobs().Queued(batch) {
 		if tombstone.Number >= batch.Below {
 			break
 		}
-		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key)) ||
-			wanted[tombstone.Key] && territory.holds(tombstone.Key)
+		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key))
 		if !held && !spared {
 			keys = append(keys, tombstone.Key)
 		}

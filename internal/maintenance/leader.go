@@ -30,7 +30,6 @@ type leader struct {
 
 	// Only the chore of their kind uses these.
 	collectPace  collectPace
-	wanted       map[string]bool
 	sweeper      sweeper
 	checkpointer checkpointer
 	// nextTrim is when the archive is next trimmed, or zero until this term has written a checkpoint.

@@ -52,7 +52,7 @@ type Lister interface {
 	List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error)
 }
 
-// Claims tells whose an object is, for the sweep, an audit and taking back alike. It has one user at a time.
+// Claims tells whose an object is, for the sweep and an audit alike. It has one user at a time.
 type Claims struct {
 	view      *state.View
 	store     Lister

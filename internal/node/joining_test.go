@@ -267,9 +267,13 @@ func (c *cluster) backUp() *state.State {
 }
 
 func (c *cluster) restore(from *state.State, expectWriters int) {
-	restore, err := recovery.Survey(c.Context(), c.bucket, from, recovery.Watch{})
+	var request recovery.Request
+	if from != nil {
+		request = recovery.Request{From: &recovery.Backup{State: from}}
+	}
+	restore, err := recovery.Plan(c.Context(), recovery.Config{Runtime: machine.System(), Store: c.bucket}, request)
 	c.must(err)
-	c.must(restore.Apply(c.Context(), expectWriters))
+	c.must(restore.Apply(c.Context(), recovery.Options{ExpectWriters: expectWriters}))
 }
 
 // A first state that was made now would have this process's address, and so differ from the real one.

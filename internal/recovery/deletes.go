@@ -33,12 +33,6 @@ type Delete struct {
 	Drop   bool                `json:"drop,omitempty"`
 	Cut    logpb.RowDelete_Cut `json:"cut,omitempty"`
 	Opaque bool                `json:"opaque,omitempty"`
-	// RowsUntil, unless zero, is a time after which it took no row.
-	RowsUntil int64 `json:"rowsUntil,omitempty"`
-	// Released is set if the objects that a restore left have been let go since, with any rows that it kept from being taken back.
-	Released bool `json:"released,omitempty"`
-	// Above are the rollups that it reached.
-	Above []string `json:"above,omitempty"`
 	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
 	// left in the delete's windows, which are of Window. So where those rows come back, the delete takes them too.
 	Below  []string      `json:"below,omitempty"`
@@ -48,21 +42,20 @@ type Delete struct {
 
 	// TookBelow is set if the restored state could keep the rows out of the rollup only by deleting those below.
 	TookBelow bool `json:"tookBelow,omitempty"`
-	// Spared says where a restore has repeated it and left the rows below. Their merges are newer than it, and have not heeded it.
-	Spared []model.Span `json:"spared,omitempty"`
 	// Stands is set if the restored state takes them from the rollup when that is made, since another has yet to count them.
 	Stands bool `json:"stands,omitempty"`
 	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
 	// cannot any more, so that delete's series go from all of the window.
 	Widened []string `json:"widened,omitempty"`
 
-	// obeyed is set if the source has obeyed it.
-	obeyed bool
-	// moved is set if a state remembers it at the index and time of a repeat. Only the reports then have its own.
-	moved bool
-	// blind is set if it came on a rollup after the restore, when raw rows that would have had it refused were yet to be taken back.
-	blind bool
+	// RepeatedAt is the index at which the restore has recorded its repeat.
+	RepeatedAt uint64 `json:"repeatedAt,omitempty"`
+	// Earlier is set if it is from before the source, and is only named again.
+	Earlier bool `json:"earlier,omitempty"`
 }
+
+// undoneByOperator is why a delete is not applied, in this restore and in every later one.
+const undoneByOperator = "the operator has undone it"
 
 // deleteIn returns the delete or the drop that an order is.
 func deleteIn(order *logpb.Order) (Delete, bool) {
@@ -84,7 +77,7 @@ func deleteIn(order *logpb.Order) (Delete, bool) {
 	return d, true
 }
 
-func (d *Delete) span() model.Span { return Range{From: d.From, To: d.To}.span() }
+func (d *Delete) span() model.Span { return spanOf(d.From, d.To) }
 
 func (d *Delete) id() model.ID {
 	var id model.ID
@@ -104,15 +97,6 @@ func (d *Delete) rows(span model.Span, shard *string) *logpb.RowDelete {
 // windows returns the windows of a rollup from which the delete takes its series. Min is above Max if there are none.
 func (d *Delete) windows(size time.Duration) model.Span {
 	return tables.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
-}
-
-// spanBelow returns where a delete on a rollup takes the rows that come back into the tables below. If its caller
-// made no choice for the windows that it cuts, those were empty, and must not count its rows when they are made.
-func (d *Delete) spanBelow() model.Span {
-	if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED {
-		return d.span()
-	}
-	return d.windows(d.Window)
 }
 
 // root returns the raw table below the delete's, or "".
@@ -174,158 +158,59 @@ func (c chains) lower(d *Delete) {
 	slices.Sort(d.Beside)
 }
 
-// deletes returns, in the order in which they were first saved, all that the past shows. It also returns the index up to
-// which those after the source are complete, but for the gaps of earlier restores.
-func (p *past) deletes() (all []Delete, knownUpTo uint64) {
-	found, knownUpTo := p.deletesOfLatest()
-	obeyedAt := map[string]uint64{}
-	for _, view := range []*state.View{p.source, p.fork} {
-		if view == nil {
-			continue
+// deletes returns those that the source lacks, in the order in which they were first saved. An order may be the
+// repeat of one, so the first with an id counts. An earlier restore knew best which rollups it met.
+func (p *past) deletes() []Delete {
+	found := p.deletesInOrders()
+	for _, report := range p.reports {
+		for _, d := range report.Deletes {
+			d.NotApplied, d.TookBelow, d.Stands, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, nil, 0, false
+			if again, known := found[d.ID]; known && report.Format < 2 { // The earliest reports lack these.
+				d.Drop, d.Cut, d.Opaque = again.Drop, again.Cut, again.Opaque
+			}
+			found[d.ID] = d
 		}
-		for _, order := range ordersAfter(view, 0) {
-			if d, is := deleteIn(order); is {
-				if known, was := found[d.ID]; was {
-					d = known
-				}
-				// The source may have forgotten an order that a fork remembers.
-				d.obeyed = d.obeyed || view == p.source || d.Index <= view.Jobs().Checkpoint().GetIndex()
-				if _, met := obeyedAt[d.ID]; !met && view == p.source {
-					obeyedAt[d.ID] = order.Index
-				}
+	}
+	maps.DeleteFunc(found, func(_ string, d Delete) bool { return d.Index <= p.source.Position().Index })
+	if p.fork != nil { // With no archive to stop it, it may have confirmed deletes at indexes that the source has used too.
+		for _, order := range ordersAfter(p.fork, p.fork.Jobs().Checkpoint().GetIndex()) {
+			if d, is := deleteIn(order); is && found[d.ID].ID == "" {
 				found[d.ID] = d
 			}
 		}
 	}
-	for _, report := range slices.Backward(p.reports) {
-		for i, first := range slices.Concat(report.EarlierDeletes, report.Deletes) {
-			again, repeated := found[first.ID]
-			if repeated && again.Index == first.Index && i < len(report.EarlierDeletes) { // That restore had nothing to add.
-				continue
-			}
-			if repeated && report.Format < reportFormat {
-				first.Drop, first.Cut, first.Opaque = again.Drop, again.Cut, again.Opaque
-				if again.Index < first.Index {
-					first.Index, first.Time = again.Index, again.Time
-				}
-			}
-			if first.RowsUntil != 0 { // A repeat knows only of the restored rows.
-				first.RowsUntil = max(first.RowsUntil, again.RowsUntil)
-			}
-			first.moved = again.moved || repeated && again.Index != first.Index
-			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
-			if obeyedAt[first.ID] == first.Index && first.NotApplied != undone { // The source is of the history that saved it.
-				first.NotApplied = ""
-			}
-			found[first.ID] = first
+	for _, order := range ordersAfter(p.source, 0) {
+		if d, is := deleteIn(order); is {
+			delete(found, d.ID)
 		}
 	}
-	return slices.SortedFunc(maps.Values(found), func(a, b Delete) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) }), knownUpTo
+	return slices.SortedFunc(maps.Values(found), func(a, b Delete) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) })
 }
 
-// deletesOfLatest returns, by id, the deletes that the latest state remembers or that have receipts, each with the rollups that it met.
-func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
-	source := p.source.Position().Index
-	reached := map[string][]string{} // by the deletes that level 3 accepted
-	rowsUntil := map[string]int64{}
+// deletesInOrders returns, by id, the deletes among the later orders, each with the tables that were then below its own.
+func (p *past) deletesInOrders() map[string]Delete {
+	// Below level 3, a delete on a rollup did not wait for the raw rows to go. Later levels record an erasure for each.
+	recorded := map[string]bool{}
 	for erasure := range p.latest.Jobs().Erasures() {
-		id := model.ID(erasure.Delete.Id).String()
-		rowsUntil[id] = max(rowsUntil[id], erasure.RowsUntil)
-		for _, part := range erasure.Parts {
-			reached[id] = append(reached[id], part.Table)
-		}
+		recorded[model.ID(erasure.Delete.Id).String()] = true
 	}
 	found, tiers, last := map[string]Delete{}, chainsOf(p.source), chainsOf(p.latest)
 	if p.latest.Roster().Epoch != p.source.Roster().Epoch {
 		maps.Copy(tiers, last) // The source may be on another branch.
 	}
-	orders := slices.Concat(ordersAfter(p.latest, 0), p.receipts)
-	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
-	for i, order := range orders {
+	for i, order := range p.orders {
 		d, is := deleteIn(order)
-		d.obeyed = order.Index <= source && p.fork != p.source
 		if _, again := found[d.ID]; is && !again {
 			// A cleared rollup that has no rows is forgotten with no order.
 			droppedLater := func(o *logpb.Order) bool { return o.GetDrop() != nil && o.Table == d.Table }
-			if _, stays := last[d.Table]; !d.obeyed && (len(reached[d.ID]) > 0 || p.source.Level() >= level.Three) &&
-				(stays || slices.ContainsFunc(orders[i:], droppedLater)) {
+			if _, stays := last[d.Table]; (recorded[d.ID] || p.source.Level() >= level.Three) && (stays || slices.ContainsFunc(p.orders[i:], droppedLater)) {
 				tiers.lower(&d)
 			}
-			// The source may be of another branch, and an object that it lacks older than a delete that it has obeyed.
-			if r := p.latest.Jobs().Table(d.Table).Rollup; d.obeyed && len(reached[d.ID]) > 0 && r != nil && r.Index < d.Index {
-				last.lower(&d)
-			}
-			if tables := reached[d.ID]; len(tables) > 1 {
-				d.Above = tables[1:]
-			}
-			d.RowsUntil = rowsUntil[d.ID]
 			found[d.ID] = d
 		}
-		if !d.obeyed {
-			tiers.follow(order)
-		}
-		if order.Index > p.latest.Position().Index {
+		if tiers.follow(order); order.Index > p.latest.Position().Index {
 			last.follow(order)
 		}
 	}
-	if !remembersAll(p.latest, ordersAfter(p.latest, source)) {
-		return found, min(source, p.whole.Index)
-	}
-	return found, p.whole.Index
-}
-
-// sortDeletes reports the deletes that are to be repeated or named, and the earlier ones that an unlisted object must heed.
-func (r *Restore) sortDeletes() {
-	own := Gap{r.DeletesKnown, r.Start.Index}
-	for _, report := range slices.Backward(r.past.reports) {
-		r.DeletesKnown = min(r.DeletesKnown, report.DeletesKnown)
-		for _, gap := range report.Gaps() {
-			if !slices.Contains(r.DeleteGaps, gap) {
-				r.DeleteGaps = append(r.DeleteGaps, gap)
-			}
-		}
-	}
-	r.DeleteGaps = append(r.DeleteGaps, own)
-	r.Deletes = []Delete{}
-	var released uint64
-	if r.past.latest.Roster().Epoch > 1 {
-		released = lastRelease(r.past.latest)
-	}
-	for i := range r.deletes {
-		d := &r.deletes[i]
-		if d.Released = d.Released || d.Index < released; !d.isSettled() {
-			r.Deletes = append(r.Deletes, *d)
-		}
-	}
-	r.findEarlierDeletes()
-}
-
-// isSettled reports whether the source lacks all of the delete's rows.
-func (d *Delete) isSettled() bool { return d.obeyed && d.NotApplied == "" }
-
-func (r *Restore) findEarlierDeletes() {
-	seen, since := uint64(math.MaxUint64), instant(math.MaxInt64)
-	for _, o := range r.unlistedBut(func(o Object) bool { return o.isVoid() && o.Was == nil }) {
-		if o = *cmp.Or(o.Was, &o); o.Fate == Listed {
-			seen = min(seen, o.Seen)
-		} else if made := o.id().Timestamp().Add(-commitWithin); made.Before(since) { // A write's index is older than its id.
-			since = made
-		}
-	}
-	for _, o := range r.Unlisted {
-		if o.UnknownAt != 0 { // It may prove to be backdated.
-			seen = min(seen, o.UnknownAt)
-		}
-	}
-	r.EarlierDeletes = slices.DeleteFunc(slices.Clone(r.deletes), func(d Delete) bool {
-		return !d.isSettled() || !d.moved && d.Index <= seen && !d.Time.After(since)
-	})
-}
-
-// follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
-func (d *Delete) follows(o Object) bool {
-	if d.Index <= o.After.Index && d.Time.UnixNano() <= o.After.At {
-		return false
-	}
-	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-tables.OrderSlack)))
+	return found
 }

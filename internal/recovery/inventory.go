@@ -1,5 +1,3 @@
-// Package recovery compares the catalog with the bucket, and restores a cluster that has lost its
-// majority or its disks.
 package recovery
 
 import (
@@ -11,12 +9,9 @@ import (
 	"iter"
 	"path"
 	"slices"
-	"strings"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -32,16 +27,11 @@ const (
 type Inventory struct {
 	// Objects counts all that was listed.
 	Objects uint64
-	// Omitted counts the live files that the listing left out, and that are there.
-	Omitted int
-	// Refused holds the keys whose writers have marked them as never to be committed.
-	Refused map[string]bool
-	// After holds, by key, a delete that its writer has marked as earlier.
-	After map[string]tables.Stamp
 
-	view *state.View
-	seed maphash.Seed
-	keys []known // by hash
+	runtime machine.Runtime
+	view    *state.View
+	seed    maphash.Seed
+	keys    []known // by hash
 	// last is the highest key that has been listed.
 	last string
 }
@@ -53,8 +43,8 @@ type known struct {
 
 // TakeInventory lists the whole bucket. It passes to unknown each object that looks like a file's,
 // but is not live, in grace, held or a seal.
-func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
-	v := &Inventory{Refused: map[string]bool{}, After: map[string]tables.Stamp{}, view: view, seed: maphash.MakeSeed()}
+func TakeInventory(ctx context.Context, runtime machine.Runtime, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
+	v := &Inventory{runtime: runtime, view: view, seed: maphash.MakeSeed()}
 	dead, deadCount := view.Jobs().DeadKeys()
 	v.keys = make([]known, 0, uint64(view.Catalog().Len())+deadCount)
 	for file := range filesOf(view) {
@@ -92,10 +82,6 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 			v.Objects, v.last = v.Objects+1, max(v.last, o.Key)
 			if k := v.find(o.Key); k != nil {
 				k.size = o.Size
-			} else if key, marks := strings.CutSuffix(o.Key, model.RefusedSuffix); marks && o.Size == 0 {
-				v.Refused[key] = true
-			} else if key, earlier, marks := tables.CutMark(o.Key); marks && o.Size == 0 {
-				v.After[key] = earlier
 			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
 				if err := unknown(o); err != nil {
 					return err
@@ -114,7 +100,7 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 
 // confirm takes no file for absent on the word of a listing. Where that has ended early, it goes on from the file's folder.
 func (v *Inventory) confirm(ctx context.Context, store bucket.Store, absent []model.File, unknown func(bucket.Object) error) error {
-	there, _, err := askFor(ctx, store, absent, func(f model.File) string { return f.Key })
+	there, _, err := askFor(ctx, v.runtime, store, absent)
 	if err != nil {
 		return err
 	}
@@ -126,38 +112,37 @@ func (v *Inventory) confirm(ctx context.Context, store bucket.Store, absent []mo
 			}
 		}
 		if k := v.find(file.Key); k.size == Absent {
-			k.size, v.Omitted = int64(file.Bytes), v.Omitted+1
+			k.size = int64(file.Bytes)
 		}
 	}
 	return nil
 }
 
-// askFor divides things by whether the bucket has their keys.
-func askFor[T any](ctx context.Context, store bucket.Store, things []T, key func(T) string) (there, gone []T, err error) {
-	found := make([]bool, len(things))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(askWidth)
-	for i, thing := range things {
-		group.Go(func() error {
-			_, err := store.GetRange(ctx, key(thing), 0, 1)
-			if found[i] = err == nil; errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
-				return nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+// askFor divides files by whether the bucket has their objects.
+func askFor(ctx context.Context, runtime machine.Runtime, store bucket.Store, files []model.File) (there, gone []model.File, err error) {
+	found := make([]bool, len(files))
+	err = each(runtime, files, askWidth, func(i int, file model.File) error {
+		_, err := store.GetRange(ctx, file.Key, 0, 1)
+		if found[i] = err == nil; errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
 		return nil, nil, err
 	}
-	for i, thing := range things {
+	for i, file := range files {
 		if found[i] {
-			there = append(there, thing)
+			there = append(there, file)
 		} else {
-			gone = append(gone, thing)
+			gone = append(gone, file)
 		}
 	}
 	return there, gone, nil
 }
+
+// sizeOf returns that of the object of a live file, or Absent.
+func (v *Inventory) sizeOf(key string) int64 { return v.find(key).size }
 
 func (v *Inventory) find(key string) *known {
 	if i, ok := slices.BinarySearchFunc(v.keys, maphash.String(v.seed, key), func(k known, hash uint64) int { return cmp.Compare(k.hash, hash) }); ok {
@@ -171,7 +156,7 @@ func (v *Inventory) find(key string) *known {
 func (v *Inventory) Mismatches() iter.Seq2[model.File, int64] {
 	return func(yield func(model.File, int64) bool) {
 		for file := range filesOf(v.view) {
-			if size := v.find(file.Key).size; (size == Absent || file.Bytes != 0 && uint64(size) != file.Bytes) && !yield(file, size) {
+			if size := v.sizeOf(file.Key); (size == Absent || file.Bytes != 0 && uint64(size) != file.Bytes) && !yield(file, size) {
 				return
 			}
 		}

@@ -1,303 +1,252 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
+	"maps"
 	"slices"
-	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/storage/layout"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// A restore that goes back gives up the later writes and policies. It must not bring erased rows back, or destroy what
+// the old cluster had come to keep. So it carries over the later orders that concern those two things.
+
 // past is what the bucket shows of the history that a restore ends.
 type past struct {
-	// source is the state that is restored, before it is changed. latest is the newest that is known: a
-	// checkpoint, or else the source.
+	// source is the state that is restored, before it is changed. latest is the newest that could be rebuilt.
 	source, latest *state.View
-	// whole is a point up to which latest lacks nothing. That is its own, unless it is a fork's.
-	whole Point
-	// horizon is that of the state at whole, or zero if that is unknown.
-	horizon int64
-	// fork is a backup of rolled-back disks, or nil. Its index and its time went on rising after it had left
-	// the true history, so neither says what it has seen.
+	// fork is a survivor's state that is of disks which were rolled back, or nil.
 	fork *state.View
-	// forkWhole is an index up to which the fork is of the true history.
-	forkWhole uint64
-	// ended is the last time at which a leader may have deleted objects.
-	ended time.Time
-	// receipts are those of the orders that matter and that latest does not remember, oldest first.
-	receipts []*logpb.Order
-	// noted are the holds that were waiting in notes, newest first. They have kept nothing so far.
-	noted []*logpb.Hold
-	// reports are those of the restores that led to latest, newest first, as far as they still matter.
+	// orders are all that are known from after the source, oldest first.
+	orders []*logpb.Order
+	// reports are those of the restores since the source, newest first.
 	reports []*Report
-	// released is set if the operator has let go of the objects that the last of those restores left.
-	released bool
-	// spared are those of them that were not taken back, and that the sweep was held again in time for.
-	spared []Object
 }
 
-// learnPast chooses the source, and finds what the bucket knows beyond it. Only a checkpoint that is
-// absent or damaged is done without: going on after any other error would bring erased rows back.
-func (r *Restore) learnPast(ctx context.Context) error {
-	newest, err := checkpoint.Load(ctx, machine.System(), r.store, checkpoint.AnyEpoch)
-	switch {
-	case r.source == nil && errors.Is(err, snapshot.ErrNone):
-		return errors.New("the bucket holds no checkpoint; check the bucket and its prefix, or restore from a backup file")
-	case err != nil && (r.source == nil || !isGone(err)):
-		return fmt.Errorf("the newest checkpoint cannot be read: %w", err)
-	case err != nil:
-		r.addCaveat("No checkpoint can be loaded, so the deletes and the backups that came after this one are unknown: %v", err)
-	case r.source == nil:
-		r.source = newest
-	case newest.View().Roster().Cluster != r.source.View().Roster().Cluster:
-		newest = nil
+// beyondLatest returns the orders that the latest state lacks.
+func (p *past) beyondLatest() []*logpb.Order {
+	return slices.DeleteFunc(slices.Clone(p.orders), func(order *logpb.Order) bool { return order.Index <= p.latest.Position().Index })
+}
+
+// carryOver finds what the source must take over from the history after it.
+func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
+	if err := r.readEarlierRestores(ctx); err != nil {
+		return err
 	}
-	r.past.source = r.source.View()
-	r.past.latest = r.past.source
-	r.past.trust(r.past.source)
-	head, err := r.lastHead(ctx, r.past.source.Roster().Epoch)
+	if !r.Lossless {
+		if err := r.readLaterOrders(ctx); err != nil {
+			return err
+		}
+		r.Deletes = append(r.Deletes, r.past.deletes()...)
+		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
+	}
+	for _, index := range undo {
+		if err := r.leaveOut(index); err != nil {
+			return err
+		}
+	}
+	slices.Sort(r.Undone)
+	r.Undone = slices.Compact(r.Undone)
+	for i, d := range r.Deletes {
+		if slices.Contains(r.Undone, d.Index) && !d.Earlier {
+			r.Deletes[i].NotApplied = undoneByOperator
+		}
+	}
+	for _, order := range ordersAfter(r.past.source, 0) {
+		if slices.Contains(r.Undone, order.Index) {
+			r.addCaveat("An earlier restore undid the order at index %d. This state has obeyed it.", order.Index)
+		}
+	}
+	r.findDoubts()
+	return nil
+}
+
+// leaveOut checks an index to undo that no redo has met. An order after the source is undone by not repeating it.
+func (r *Restore) leaveOut(index uint64) error {
+	switch {
+	case slices.Contains(r.Redone, index):
+	case index <= r.Source.Index && r.RedoneFrom == 0:
+		return fmt.Errorf("the backup is of index %d, and has already obeyed the command at index %d; restore an earlier one, or none", r.Source.Index, index)
+	case !slices.ContainsFunc(r.past.orders, func(order *logpb.Order) bool { return order.Index == index }) &&
+		!slices.ContainsFunc(r.Deletes, func(d Delete) bool { return d.Index == index && !d.Earlier }):
+		return fmt.Errorf("no order that can be undone is known at index %d", index)
+	}
+	r.Undone = append(r.Undone, index)
+	return nil
+}
+
+// readEarlierRestores passes on what they undid, and the deletes that they could not apply to the source.
+func (r *Restore) readEarlierRestores(ctx context.Context) error {
+	for epoch := r.Ended.Epoch; epoch >= max(2, r.Source.Epoch); {
+		report, err := r.history.report(ctx, epoch)
+		if err != nil {
+			return err
+		}
+		if report == nil {
+			r.addCaveat("The report of the restore that began epoch %d is lost, and with it what that restore undid or could not delete.", epoch)
+			epoch--
+			continue
+		}
+		if r.Undone = append(r.Undone, report.Undone...); epoch > r.Source.Epoch {
+			r.past.reports = append(r.past.reports, report)
+		}
+		for _, d := range report.Deletes {
+			if epoch == r.Source.Epoch && d.NotApplied != "" && d.NotApplied != undoneByOperator {
+				d.Earlier = true
+				r.Deletes = append(r.Deletes, d)
+			}
+		}
+		epoch = min(report.Ended.Epoch, epoch-1)
+	}
+	return nil
+}
+
+// readLaterOrders joins the latest state's memory, the archives and the receipts. It reads the archives before the
+// receipts, since an order gets its receipt before its segment is trimmed.
+func (r *Restore) readLaterOrders(ctx context.Context) error {
+	p, after := &r.past, r.Source.Index
+	p.orders = ordersAfter(p.latest, after)
+	if r.Archived && r.Source.Epoch == r.Ended.Epoch && remembersAll(p.latest, p.orders) {
+		return nil
+	}
+	r.cfg.say("Reading the orders that came after index %d.", after)
+	for epoch := r.Source.Epoch; epoch <= r.Ended.Epoch; epoch++ {
+		if err := r.readArchivedOrders(ctx, r.watcher.traces.chain(r.cfg, epoch)); err != nil {
+			return err
+		}
+	}
+	receipts, err := readReceipts(ctx, r.cfg, p.latest, after)
+	p.orders = slices.DeleteFunc(append(p.orders, receipts...), func(order *logpb.Order) bool { return order.Index <= after })
+	slices.SortStableFunc(p.orders, func(a, b *logpb.Order) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.At, b.At)) })
+	p.orders = slices.CompactFunc(p.orders, func(a, b *logpb.Order) bool { return a.Index == b.Index && a.At == b.At })
+	return err
+}
+
+// readArchivedOrders goes on past a hole, since the deletes behind one were confirmed too.
+func (r *Restore) readArchivedOrders(ctx context.Context, chain archive.Chain) error {
+	numbers, err := chain.Numbers(ctx)
 	if err != nil {
 		return err
 	}
-	if isFork(r.past.source, head) {
-		if err := r.leaveFork(ctx, newest); err != nil {
+	for segment, err := range chain.ReadEach(ctx, slices.Values(numbers)) {
+		switch {
+		case errors.Is(err, archive.ErrDamaged):
+			r.addCaveat("Any delete that it held is unknown: %v.", err)
+		case errors.Is(err, bucket.ErrNotFound): // It has been trimmed meanwhile.
+		case err != nil:
 			return err
-		}
-	}
-	if newest != nil && newest.Position().Index > r.source.Position().Index {
-		r.past.latest = newest.View()
-		r.past.trust(newest.View())
-		r.Newer = new(r.past.whole)
-	}
-	if err := r.readReports(ctx); err != nil {
-		return err
-	}
-	after := r.past.sourceWhole()
-	if len(r.past.reports) > 0 { // The objects that the last restore left must heed every delete since.
-		after = min(after, r.past.reports[0].Start.Index)
-	}
-	if r.past.receipts, err = readReceipts(ctx, r.store, r.past.latest, after); err != nil {
-		return err
-	}
-	slices.SortFunc(r.past.receipts, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
-	if r.past.noted, err = r.past.readNotes(ctx, r.store, max(r.found.claim.Epoch, r.past.latest.Roster().Epoch)); err != nil {
-		return err
-	}
-	return r.learnEnd(ctx)
-}
-
-// trust takes a state for the last that is known to be of the true history.
-func (p *past) trust(view *state.View) {
-	p.whole, p.horizon = pointOf(view.Summary()), view.Clock().Horizon
-}
-
-// sourceWhole returns an index up to which the source lacks nothing.
-func (p *past) sourceWhole() uint64 {
-	if p.fork == p.source {
-		return p.forkWhole
-	}
-	return p.source.Position().Index
-}
-
-// forgottenExpiries returns the raw rows that may have expired since the source, where the latest state has lost its record of that.
-func (p *past) forgottenExpiries() (ranges []Range) {
-	for table, span := range p.latest.Jobs().ForgottenExpiries(p.source.Position().Index, p.latest) {
-		if p.source.Jobs().Table(table).Rollup == nil {
-			ranges = append(ranges, rangeOf(table, span))
-		}
-	}
-	return joined(ranges)
-}
-
-// laterOrders returns, by table and oldest first, the orders that the source lacks.
-func (p *past) laterOrders() map[string][]*logpb.Order {
-	orders := slices.Concat(ordersAfter(p.latest, p.sourceWhole()), p.receipts)
-	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
-	later := map[string][]*logpb.Order{}
-	for _, order := range orders {
-		if order.Index > p.sourceWhole() {
-			later[order.Table] = append(later[order.Table], order)
-		}
-	}
-	return later
-}
-
-// left returns, in the order of their ids, the objects of the last restore that may yet be taken back.
-func (p *past) left() []Object {
-	if len(p.reports) == 0 || p.released {
-		return nil
-	}
-	return p.reports[0].unlistedBut(Object.isVoid)
-}
-
-// newerHolds returns the holds that were placed after the latest state.
-func (p *past) newerHolds() (holds []*logpb.Hold) {
-	for _, order := range p.receipts {
-		if hold := order.GetHold(); hold != nil && order.Index > p.whole.Index {
-			holds = append(holds, hold)
-		}
-	}
-	return holds
-}
-
-// dropsLater reports whether a table was dropped after the latest state.
-func (p *past) dropsLater(table string) bool {
-	return slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool {
-		return order.GetDrop() != nil && order.Table == table && order.Index > p.whole.Index
-	})
-}
-
-// endsRollup reports whether the lost history has stopped making the rollup that fills a table, since the source.
-func (p *past) endsRollup(table string) bool {
-	rollup, restored := p.latest.Jobs().Table(table).Rollup, p.source.Jobs().Table(table).Rollup
-	cleared := rollup.Cleared && (restored == nil || !restored.Cleared || restored.Index != rollup.Index)
-	return cleared || p.dropsLater(p.latest.Jobs().Root(table)) || slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool {
-		return order.GetClear() == jobs.Rollup && order.Table == rollup.Source && cmp.Or(order.Into, table) == table && order.Index > p.whole.Index
-	})
-}
-
-// standingHolds returns those that had not ended by the latest state.
-func (p *past) standingHolds() []*logpb.Hold {
-	holds, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())
-	for hold := range p.latest.Jobs().Holds(clock) {
-		if garbage.Stands(hold, clock.Now+1) {
-			holds = append(holds, hold)
-		}
-	}
-	return slices.DeleteFunc(holds, func(hold *logpb.Hold) bool {
-		return slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool { return bytes.Equal(order.GetReleaseHold(), hold.Id) })
-	})
-}
-
-// learnEnd goes by the head, which a leader swaps before it deletes.
-func (r *Restore) learnEnd(ctx context.Context) error {
-	r.past.ended = time.Now()
-	for o, err := range bucket.Objects(ctx, r.store, layout.HeadKey) {
-		if err != nil {
-			return err
-		}
-		if o.Key == layout.HeadKey {
-			r.past.ended = o.Modified.Add(time.Second) // The bucket counts whole seconds.
+		default:
+			r.past.orders = append(r.past.orders, segment.Orders...)
 		}
 	}
 	return nil
 }
 
-func isGone(err error) bool {
-	return errors.Is(err, snapshot.ErrNone) || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, bucket.ErrNotFound)
-}
-
-// isFork reports whether a state has halted, or would at a gate with some head.
-func isFork(view *state.View, head layout.Head) bool {
-	return view.Jobs().Halt() != "" ||
-		head.Epoch == view.Roster().Epoch && head.Index <= view.Position().Index && !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index)
-}
-
-// leaveFork restores the newest checkpoint in place of a fork that lacks some of it.
-func (r *Restore) leaveFork(ctx context.Context, newest *state.State) error {
-	fork := r.past.source
-	last := fork.Jobs().Checkpoint()
-	r.past.fork, r.past.horizon = fork, 0
-	r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
-	// Its last checkpoint may be of an earlier epoch, but no disk is older than the restore that began its own.
-	switch report, err := readReport(ctx, r.store, fork.Roster().Epoch); {
-	case err == nil && !report.Start.Time.IsZero():
-		if r.past.horizon = report.Start.Time.UnixNano(); report.Start.Index > r.past.whole.Index {
-			r.past.whole = report.Start
-		}
-	case err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, errNoReport):
-		return err
-	}
-	r.past.forkWhole = r.past.whole.Index
-	if newest == nil || newest.View().Roster().Epoch != fork.Roster().Epoch {
-		return nil
-	}
-	if r.past.trust(newest.View()); !descends(fork, newest.View()) {
-		r.addCaveat("The backup is of disks that were rolled back to before the newest checkpoint, so that is restored in its place.")
-		r.source, r.past.source = newest, newest.View()
-		r.past.latest = r.past.source
-	}
-	return nil
-}
-
-// descends reports whether a state is writing a checkpoint, or has landed that or a later one. One that a fork has
-// never heard of is of a lost stretch, since a fork does no maintenance.
-func descends(view, checkpointed *state.View) bool {
-	folder := path.Dir(checkpoint.ManifestKey(checkpointed, model.ID{}))
-	return view.Jobs().Checkpoint().GetIndex() >= checkpointed.Position().Index || slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
-		return slices.ContainsFunc(job.Outputs, func(key string) bool { return path.Dir(key) == folder })
-	})
-}
-
-// readReports follows the restores back from the latest state, to the one that began the source's epoch. That one
-// matters only while the objects that it left may yet be taken back.
-func (r *Restore) readReports(ctx context.Context) error {
-	p := &r.past
-	p.released = !p.latest.Jobs().Sweep().Held
-	for epoch := p.latest.Roster().Epoch; epoch > 1; {
-		if epoch <= p.source.Roster().Epoch && (p.released || len(p.reports) > 0) {
-			return nil
-		}
-		report, err := readReport(ctx, r.store, epoch)
-		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errNoReport) {
-			r.addCaveat("The report of an earlier restore is lost, so what that one knew of deletes and objects is too: %v", err)
-			p.whole.Index = min(p.whole.Index, p.source.Position().Index)
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if len(p.reports) == 0 && wasReleased(p.latest, report.Start.Index) {
-			p.released = true
-			if p.spared, err = untakenIn(ctx, r.store, p.latest); err != nil {
-				return err
-			}
-			if epoch <= p.source.Roster().Epoch {
-				return nil
+// stoppedPrefixes returns those that the source sweeps, and that the old cluster had stopped sweeping. Another program
+// may have its objects there by now.
+func (p *past) stoppedPrefixes() (stopped []string) {
+	newer := p.beyondLatest()
+	for _, prefix := range p.source.Jobs().Sweep().Prefixes {
+		swept := slices.Contains(p.latest.Jobs().Sweep().Prefixes, prefix)
+		for _, order := range newer {
+			if change := order.GetSweptPrefix(); change != nil && change.Prefix == prefix {
+				swept = change.Swept
 			}
 		}
-		p.reports, epoch = append(p.reports, report), min(epoch-1, cmp.Or(report.Source.Epoch, 1))
-	}
-	return nil
-}
-
-// wasReleased reports whether the sweep has been released since an index, even if it is held again.
-func wasReleased(view *state.View, since uint64) bool { return lastRelease(view) > since }
-
-// lastRelease returns the index of the last release of the sweep that a state remembers, or zero.
-func lastRelease(view *state.View) uint64 {
-	for order := range view.Jobs().Orders() {
-		if hold, found := order.Action.(*logpb.Order_HoldSweep); found && !hold.HoldSweep {
-			return order.Index
+		if !swept {
+			stopped = append(stopped, prefix)
 		}
 	}
-	return 0
+	return stopped
+}
+
+// findDoubts says where points may be given up. A late point can be for any time. The latest state shows where, by
+// a file that is new or by rows that have gone since. Nothing shows that of a point which it lacks itself.
+func (r *Restore) findDoubts() {
+	source, latest := r.past.source, r.past.latest
+	if r.Lossless {
+		return
+	}
+	recordsNoLoss := latest.Level() < level.Four && r.Source.Index != r.Ended.Index
+	r.DoubtsAll = recordsNoLoss || !r.Archived && (r.Ended.Index < r.watcher.traces.end.Last.Index || r.hasObjectsBeyondLatest())
+	if r.DoubtsAll {
+		return
+	}
+	// Each table gets up to two ranges, since new files and expired rows lie at opposite ends of it.
+	added, gone, expired := hulls{}, hulls{}, hulls{}
+	for table := range latest.Tables() {
+		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
+			added.add(latest.Jobs().Root(table), file.Span)
+		}
+	}
+	for loss := range latest.Jobs().LossesSince(source.Jobs()) {
+		if loss.Counted {
+			expired.add(loss.Table, loss.Span)
+		} else {
+			gone.add(loss.Table, loss.Span)
+		}
+	}
+	for _, order := range r.past.orders {
+		if reopened := order.GetReopen(); reopened != nil {
+			gone.add(order.Table, spans.Of(reopened))
+		}
+	}
+	for _, d := range r.Deletes {
+		if d.NotApplied == undoneByOperator || d.Drop && len(source.Jobs().Table(d.Table).Targets) > 0 {
+			gone.add(source.Jobs().Root(d.Table), d.span())
+		}
+	}
+	known := spans.Through(max(r.Ended.Time.UnixNano(), r.now().UnixNano()))
+	r.Doubted, r.Lapsed = slices.Concat(gone.within(known), added.within(known)), expired.within(known)
+	slices.SortStableFunc(r.Doubted, func(a, b Range) int { return cmp.Compare(a.Table, b.Table) })
+}
+
+// hasObjectsBeyondLatest reports whether an unlisted object may have been committed after the latest state.
+func (r *Restore) hasObjectsBeyondLatest() bool {
+	latest := r.past.latest
+	known := deadKeysOf(latest)
+	for table := range latest.Tables() {
+		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
+			known[file.Key] = kept
+		}
+	}
+	return slices.ContainsFunc(r.Unlisted, func(o Object) bool {
+		return known[o.Key] == 0 && !latest.Jobs().Barred(o.Key, jobs.Clock(latest.Clock()))
+	})
+}
+
+// hulls holds a span for each of some tables.
+type hulls map[string]model.Span
+
+func (h hulls) add(table string, span model.Span) {
+	if known, found := h[table]; found {
+		span = spans.Hull(known, span)
+	}
+	h[table] = span
+}
+
+func (h hulls) within(bounds model.Span) (ranges []Range) {
+	for _, table := range slices.Sorted(maps.Keys(h)) {
+		if span := spans.Clip(h[table], bounds); h[table].Overlaps(bounds) {
+			ranges = append(ranges, Range{table, instant(span.Min), instant(span.Max)})
+		}
+	}
+	return ranges
 }
 
 // ordersAfter returns, oldest first, the orders that a state remembers from after an index.
-func ordersAfter(view *state.View, index uint64) (orders []*logpb.Order) {
-	for order := range view.Jobs().Orders() {
-		if order.Index <= index {
-			break
-		}
-		orders = append(orders, order)
-	}
-	slices.Reverse(orders)
-	return orders
+func ordersAfter(view *state.View, index uint64) []*logpb.Order {
+	return archive.OrdersBetween(view, index, endOfLog)
 }
 
 // remembersAll reports whether ordersAfter returned every order that came after its index.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -18,15 +18,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-var firstHour = model.Span{Max: hour - 1}
-
-func pending(s *state.State, table string) int { return len(s.View().Jobs().Table(table).Deletes) }
-
-func isHeld(s *state.State, id []byte) bool {
-	hold := s.View().Jobs().Hold(id)
-	return hold != nil && garbage.Stands(hold, s.View().Clock().Now+1)
-}
 
 // The deletes of a week finished one after another, and a restore has them all pending at once.
 func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
@@ -38,7 +29,7 @@ func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
 		r.run(t, &logpb.Job{Kind: jobs.Delete, Table: r.kept.Table, Cause: index}, &logpb.JobResult{Passes: []*logpb.JobResult_Pass{{Delete: index}}})
 	}
 	r.checkpoint(t)
-	if got := pending(r.restore(t, backup).State, r.kept.Table); got != deletes {
+	if got := r.restore(t, from(backup)).pending(r.kept.Table); got != deletes {
 		t.Errorf("%d of %d deletes were repeated", got, deletes)
 	}
 }
@@ -58,75 +49,17 @@ func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
 		r.erase(t, "hours", firstHour)
 		r.checkpoint(t)
 
-		h := r.restore(t, backups[stage])
+		h := r.restore(t, from(backups[stage]))
 		d, view := h.report.Deletes[0], h.State.View()
-		if d.NotApplied != "" || d.TookBelow == (stage == "made") || (pending(h.State, "wind") == 1) != d.TookBelow || pending(h.State, "beside") != 0 {
+		if d.NotApplied != "" || d.TookBelow == (stage == "made") || (h.pending("wind") == 1) != d.TookBelow || h.pending("beside") != 0 {
 			t.Errorf("%s: the raw rows must go only if they would be rolled up again, and the other rollup keep its own: %+v", stage, d)
 		}
 		if _, reason := view.Jobs().Policy("wind", view, jobs.Clock(view.Clock())).Door.Closed(firstHour); reason == nil {
 			t.Errorf("%s: a late point would have a window made again", stage)
 		}
 		// To freeze a window that has yet to be made would lose the series that nobody deleted.
-		if stage == "made" && pending(h.State, "hours") != 1 || stage == "due" && view.Jobs().Table("hours").Rollup.InputIndex(firstHour) == 0 {
+		if stage == "made" && h.pending("hours") != 1 || stage == "due" && view.Jobs().Table("hours").Rollup.InputIndex(firstHour) == 0 {
 			t.Errorf("%s: the rollup is %+v", stage, view.Jobs().Table("hours"))
-		}
-	}
-}
-
-// A merged object ranks a correction by its index, so no older object may be taken back above that.
-func TestUnlistedObjectsKeepTheirRankInTheLostHistory(t *testing.T) {
-	r := newRuin(t)
-	backup := r.backUp(t)
-	save := func(remove ...model.File) (model.File, uint64) {
-		file := r.upload(t, "wind", model.Span{})
-		return file, r.Commit([]model.File{file}, remove).Index
-	}
-	large, largeIndex := save()
-	merged, mergedIndex := save()
-	save(merged)
-	lost := r.upload(t, "wind", model.Span{})
-	r.Pass(2 * time.Minute)
-	_, before := save()
-	onItsWay := r.upload(t, "wind", model.Span{})
-	recent, recentIndex := save()
-	r.Pass(time.Second)
-	r.checkpoint(t)
-	late := r.upload(t, "wind", model.Span{})
-
-	report := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})).Report
-	for key, want := range map[string]struct {
-		fate     recovery.Fate
-		from, to uint64
-	}{
-		large.Key: {recovery.Listed, largeIndex, largeIndex}, recent.Key: {recovery.Listed, recentIndex, recentIndex},
-		merged.Key: {recovery.Replaced, report.Source.Index + 1, mergedIndex}, lost.Key: {recovery.NeverSaved, 1, 1},
-		onItsWay.Key: {recovery.Unsure, before + 1, recentIndex - 1}, late.Key: {recovery.Late, report.Reached + 1, report.Start.Index - 1},
-	} {
-		o := report.Unlisted[slices.IndexFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == key })]
-		if o.Fate != want.fate || o.Index < want.from || o.Index > want.to {
-			t.Errorf("got %+v, want %+v", o, want)
-		}
-	}
-}
-
-func TestASecondRestoreKnowsWhatTheFirstDid(t *testing.T) {
-	for _, from := range []string{"the backup", "the checkpoint"} {
-		r := newRuin(t)
-		backup, again := r.backUp(t), r.backUp(t)
-		r.save(t, model.Span{Min: 1, Max: 1})
-		index := r.erase(t, "wind", model.AllTime())
-		r.save(t, model.Span{Min: 2, Max: 2})
-		r.checkpoint(t)
-		h := r.restore(t, backup)
-		known := h.report.DeletesKnown
-		h.Pass(2 * time.Minute)
-		if h.checkpoint(t); from == "the checkpoint" {
-			again = nil
-		}
-		h = h.restore(t, again)
-		deletes := slices.Concat(h.report.EarlierDeletes, h.report.Deletes)
-		if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) || len(deletes) != 1 || deletes[0].Index != index || h.report.DeletesKnown != known {
-			t.Errorf("from %s the table shows %v, after %+v", from, h.shown(), h.report)
 		}
 	}
 }
@@ -161,70 +94,12 @@ func TestARestoreDoesNotGoOnWithoutACheckpointThatItCannotRead(t *testing.T) {
 	backup := r.backUp(t)
 	r.erase(t, "wind", firstHour)
 	r.checkpoint(t)
-	if _, err := recovery.Survey(t.Context(), faulty{Store: r.store, unreadable: "/packs/"}, backup, recovery.Watch{}); !errors.Is(err, errThrottled) {
+	if _, err := recovery.Plan(t.Context(), on(faulty{Store: r.store, unreadable: "/packs/"}), from(backup)); !errors.Is(err, errThrottled) {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestNoFileIsLeftOutOnTheWordOfAListing(t *testing.T) {
-	for name, list := range map[string]func([]bucket.Object) []bucket.Object{
-		"empty":           func([]bucket.Object) []bucket.Object { return nil },
-		"ends too early":  func(page []bucket.Object) []bucket.Object { return page[:min(len(page), 2)] },
-		"skips one table": func(page []bucket.Object) []bucket.Object { return slices.DeleteFunc(page, isOfWind) },
-	} {
-		r := newRuin(t)
-		r.save(t, firstHour)
-		backup := r.backUp(t)
-		later := r.save(t, firstHour)
-		r.checkpoint(t)
-		report := must(recovery.Survey(t.Context(), faulty{Store: r.store, list: list}, backup, recovery.Watch{})).Report
-		found := slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == later.Key })
-		if len(report.Missing) != 1 || report.Missing[0].Key != r.deleted.Key || !found || (len(report.Caveats) == 0) != (name == "ends too early") {
-			t.Errorf("%s: the report is %+v", name, report)
-		}
-	}
-}
-
 func isOfWind(o bucket.Object) bool { return strings.Contains(o.Key, "/wind/") }
-
-func TestAHaltedForkYieldsToTheCheckpoint(t *testing.T) {
-	r := newRuin(t)
-	rolledBack := r.backUp(t)
-	saved := r.save(t, firstHour)
-	r.checkpoint(t)
-	r.State, r.Term = rolledBack, r.Term+1000
-	r.erase(t, "solar", firstHour)
-	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: r.Term, Reason: "rolled back"}}})
-	for range 100 {
-		r.Pass(time.Second)
-	}
-	h := r.restore(t, rolledBack)
-	if _, live := h.State.View().Catalog().Lookup("wind", saved.ID, saved.Span); !live || pending(h.State, "solar") != 1 || len(h.report.Caveats) != 1 {
-		t.Errorf("the checkpoint's file is live: %v; the report is %+v", live, h.report)
-	}
-}
-
-func TestAForkThatHasNotHaltedIsKnownToEveryAttempt(t *testing.T) {
-	r := newRuin(t)
-	rolledBack := r.backUp(t)
-	saved := r.save(t, firstHour)
-	r.checkpoint(t)
-	head, etag, _ := layout.ReadHead(t.Context(), r.store)
-	head.Index = r.State.Position().Index
-	must(layout.WriteHead(t.Context(), r.store, head, etag))
-	r.State, r.Term = rolledBack, r.Term+1000
-	for range 100 {
-		r.Pass(time.Second)
-	}
-	if must(recovery.Survey(t.Context(), dying{r.store, layout.ClaimKey, false}, r.backUp(t), recovery.Watch{})).Apply(t.Context(), 0) == nil {
-		t.Fatal("the first attempt did not fail")
-	}
-	for attempt := range 2 {
-		if _, live := r.restore(t, r.backUp(t)).State.View().Catalog().Lookup("wind", saved.ID, saved.Span); !live {
-			t.Errorf("attempt %d has lost the checkpoint's file", attempt+2)
-		}
-	}
-}
 
 func TestARestoreSweepsUnderNoPrefixThatWasStopped(t *testing.T) {
 	for _, checkpointed := range []bool{false, true} {
@@ -244,14 +119,14 @@ func TestARestoreSweepsUnderNoPrefixThatWasStopped(t *testing.T) {
 		if sweep("stopped/", false); checkpointed {
 			r.checkpoint(t)
 		}
-		if got := r.restore(t, backup).State.View().Jobs().Sweep().Prefixes; !slices.Equal(got, []string{"again/", "kept/"}) {
+		if got := r.restore(t, from(backup)).State.View().Jobs().Sweep().Prefixes; !slices.Equal(got, []string{"again/", "kept/"}) {
 			t.Errorf("with a checkpoint (%v) it sweeps under %q", checkpointed, got)
 		}
 	}
 }
 
 func TestARestoreLearnsFromReceiptsWhatNoCheckpointHas(t *testing.T) {
-	r := newRuin(t)
+	r := newRuinAt(t, level.Four)
 	released, _ := r.hold(t, "released")
 	r.checkpoint(t)
 	backup := r.backUp(t)
@@ -259,7 +134,7 @@ func TestARestoreLearnsFromReceiptsWhatNoCheckpointHas(t *testing.T) {
 	r.leaveReceipt(t, index)
 	r.leaveReceipt(t, r.order(t, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: released}}))
 	r.leaveReceipt(t, r.erase(t, "wind", firstHour))
-	if h := r.restore(t, backup); !isHeld(h.State, own) || h.State.View().Jobs().Hold(own).Lost || isHeld(h.State, released) || pending(h.State, "wind") != 1 {
+	if h := r.restore(t, from(backup)); !h.isHeld(own) || h.State.View().Jobs().Hold(own).Lost || h.isHeld(released) || h.pending("wind") != 1 {
 		t.Errorf("the report is %+v", h.report)
 	}
 }
@@ -271,7 +146,7 @@ func TestAReleasedBackupStaysReleased(t *testing.T) {
 	backup := r.backUp(t)
 	r.order(t, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: id}})
 	r.checkpoint(t)
-	if isHeld(r.restore(t, backup).State, id) {
+	if r.restore(t, from(backup)).isHeld(id) {
 		t.Error("it is held again")
 	}
 }
@@ -281,28 +156,162 @@ func TestARestoredStateHasNoOpenJob(t *testing.T) {
 	r := newRuin(t)
 	r.save(t, firstHour)
 	r.open(t, &logpb.Job{Kind: jobs.Delete, Table: "wind", Cause: r.erase(t, "wind", model.Span{}), Outputs: []string{r.File("wind", "0", firstHour).Key}})
-	if h := r.restore(t, r.backUp(t)); len(h.State.View().Jobs().Open()) != 0 || h.State.View().Jobs().TombstoneCount() != 0 {
+	if h := r.restore(t, from(r.backUp(t))); len(h.State.View().Jobs().Open()) != 0 || h.State.View().Jobs().TombstoneCount() != 0 {
 		t.Errorf("the open jobs are %v", h.State.View().Jobs().Open())
 	}
 }
 
-// A state is up to a tick newer than its time, so an upload that was stored and tried again may look later than it.
-func TestAnObjectOfTheLastTickBeatsNoCorrection(t *testing.T) {
-	r := newRuin(t)
-	backup := r.backUp(t)
-	inTick := func(after time.Duration) model.File {
-		file := r.File("wind", "", model.Span{})
-		file.ID = r.IDAt(r.Now.Add(after))
-		file.Key = "test/wind/" + file.ID.String()
-		must(r.store.Create(t.Context(), file.Key, []byte("rows")))
-		return file
+func TestNoFileIsLeftOutOnTheWordOfAListing(t *testing.T) {
+	for name, list := range map[string]func([]bucket.Object) []bucket.Object{
+		"empty":           func([]bucket.Object) []bucket.Object { return nil },
+		"ends too early":  func(page []bucket.Object) []bucket.Object { return page[:min(len(page), 2)] },
+		"skips one table": func(page []bucket.Object) []bucket.Object { return slices.DeleteFunc(page, isOfWind) },
+	} {
+		r := newRuin(t)
+		r.save(t, firstHour)
+		deleted := r.save(t, firstHour)
+		backup := r.backUp(t)
+		r.save(t, firstHour)
+		r.lose(t, deleted.Key)
+		r.checkpoint(t)
+		report := must(recovery.Plan(t.Context(), on(faulty{Store: r.store, list: list}), from(backup))).Report
+		if len(report.Missing) != 1 || report.Missing[0].Key != deleted.Key || len(report.Doubted) != 1 {
+			t.Errorf("%s: the report is %+v", name, report)
+		}
 	}
-	orphan := inTick(10 * time.Millisecond)
-	corrected := r.Commit([]model.File{inTick(20 * time.Millisecond)}, nil).Index
+}
+
+// The repeat of a delete has an index and a time of its own, and must not pass for a later delete.
+func TestASecondRestoreRepeatsEachDeleteOnce(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, r ruin) {
+		r.save(t, at(1))
+		before, again := r.backUp(t), r.backUp(t)
+		index := r.erase(t, "wind", model.AllTime())
+		r.save(t, at(2))
+		after := r.backUp(t)
+		r.Pass(time.Second)
+		r.checkpoint(t)
+		for _, backup := range []*state.State{before, again} {
+			r = r.restore(t, from(backup))
+			if r.shows(t); len(r.report.Deletes) != 1 || r.report.Deletes[0].Index != index {
+				t.Errorf("the deletes are %+v", r.report.Deletes)
+			}
+			r.checkpoint(t)
+		}
+		r.restore(t, from(after)).shows(t, 2)
+	})
+}
+
+// The latest state has forgotten the delete, so only its segment, or the receipt that replaces that, has it.
+func TestARestoreFindsADeleteThatTheLatestStateHasForgotten(t *testing.T) {
+	for _, trimmed := range []bool{false, true} {
+		r := newRuin(t)
+		r.save(t, at(1))
+		backup := r.backUp(t)
+		index := r.erase(t, "wind", firstHour)
+		if r.archive(t); trimmed {
+			r.leaveReceipt(t, index)
+		}
+		for forgotten := uint64(0); forgotten == 0; _, forgotten = r.State.View().Jobs().OrderCount() {
+			r.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+		}
+		if r.checkpoint(t); trimmed {
+			r.lose(t, layout.SegmentKey("test", 1, 1))
+		}
+		r.restore(t, from(backup)).shows(t)
+	}
+}
+
+func TestABackupOfAnOldLevelIsRaisedBeforeItObeysTheLaterDeletes(t *testing.T) {
+	for _, drops := range []bool{false, true} {
+		r := newRuinAt(t, level.Three)
+		raw := r.save(t, firstHour)
+		r.rollUp(t, "hours", firstHour)
+		r.expire(t, raw)
+		backup := r.backUp(t)
+		check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
+		hold, _ := r.hold(t, "after-finish")
+		if drops {
+			r.drop(t, "hours")
+		} else {
+			r.erase(t, "wind", firstHour)
+		}
+		r.checkpoint(t)
+		r = r.restore(t, from(backup))
+		filled := r.State.View().Jobs().Table("hours").Rollup != nil
+		if r.report.Deletes[0].NotApplied != "" || r.counted("hours") != 0 || filled == drops || !r.isHeld(hold) || r.State.Level() != level.Newest {
+			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, r.report)
+		}
+	}
+}
+
+// Each history adds a late point to an hour that the backup calls whole, and then hides its trace in another way.
+func TestNoWindowIsWholeWithoutAPointThatIsGivenUp(t *testing.T) {
+	for name, later := range map[string]func(r ruin, raw, late model.File) []uint64{
+		"it is live": func(ruin, model.File, model.File) []uint64 { return nil },
+		"it has expired": func(r ruin, raw, _ model.File) []uint64 {
+			r.land(t, "hours", firstHour)
+			r.expire(t, raw)
+			return nil
+		},
+		"so has its window": func(r ruin, raw, _ model.File) []uint64 {
+			sums := r.land(t, "hours", firstHour)
+			r.expire(t, raw)
+			r.expire(t, sums)
+			return nil
+		},
+		"its delete is undone": func(r ruin, _, late model.File) []uint64 {
+			index := r.erase(t, "wind", late.Span)
+			r.purge(t, index, late)
+			return []uint64{index}
+		},
+	} {
+		atBothLevels(t, func(t *testing.T, r ruin) {
+			raw := r.save(t, firstHour)
+			r.rollUp(t, "hours", firstHour)
+			request, again := from(r.backUp(t)), from(r.backUp(t))
+			request.Undo = later(r, raw, r.save(t, at(1)))
+			r.checkpoint(t)
+			for i, request := range []recovery.Request{request, again} {
+				r = r.restore(t, request)
+				if r.rollUp(t, "new", firstHour); r.isWhole("hours", firstHour) || r.isWhole("new", firstHour) {
+					t.Errorf("%s: after restore %d a rollup is whole; the report is %+v", name, i+1, r.report)
+				}
+				r.checkpoint(t)
+			}
+		})
+	}
+}
+
+func TestGoingBackLeavesTheWindowsWholeThatNoLaterPointReached(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	backup := r.backUp(t)
+	r.save(t, at(2*hour))
 	r.checkpoint(t)
-	for _, o := range must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})).Unlisted {
-		if o.Key == orphan.Key && o.Index >= corrected {
-			t.Errorf("%+v ranks above the correction at %d", o, corrected)
+	if r = r.restore(t, from(backup)); !r.isWhole("hours", firstHour) || r.isWhole("hours", at(2*hour)) {
+		t.Errorf("the report is %+v", r.report)
+	}
+	if untaken := must(recovery.Untaken(t.Context(), r.store, r.State.View())); untaken != 1 {
+		t.Errorf("%d objects stand in the way of the sweep", untaken)
+	}
+}
+
+// The object is still there, but its DELETE may be on its way.
+func TestAFileWhoseGraceHasEndedIsNotRestored(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		r := newRuin(t)
+		file := r.save(t, at(1))
+		backup := r.backUp(t)
+		if held {
+			r.hold(t, "backup")
+		}
+		r.Commit(nil, []model.File{file})
+		r.Pass(time.Hour)
+		r.checkpoint(t)
+		if r = r.restore(t, from(backup)); (len(r.shown()) == 1) != held || (len(r.report.Missing) == 0) != held {
+			t.Errorf("with a hold (%v) the report is %+v", held, r.report)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -59,13 +58,13 @@ func LeaveReceipt(ctx context.Context, store bucket.Store, view *state.View, ind
 }
 
 // readReceipts returns, in no order, those of the orders after an index that a state does not remember.
-func readReceipts(ctx context.Context, store bucket.Store, view *state.View, after uint64) (orders []*logpb.Order, _ error) {
+func readReceipts(ctx context.Context, cfg Config, view *state.View, after uint64) (orders []*logpb.Order, _ error) {
 	remembered := map[string]bool{}
 	for _, order := range ordersAfter(view, after) {
 		remembered[receiptKey(view, order)] = true
 	}
 	var keys []string
-	for o, err := range bucket.Objects(ctx, store, receiptPrefix(view)) {
+	for o, err := range bucket.Objects(ctx, cfg.Store, receiptPrefix(view)) {
 		if err != nil {
 			return nil, err
 		}
@@ -75,15 +74,11 @@ func readReceipts(ctx context.Context, store bucket.Store, view *state.View, aft
 		}
 	}
 	bodies := make([][]byte, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(askWidth)
-	for i, key := range keys {
-		group.Go(func() (err error) {
-			bodies[i], _, err = store.Get(ctx, key)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := each(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
+		bodies[i], _, err = cfg.Store.Get(ctx, key)
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("read the receipts of later orders: %w", err)
 	}
 	for i, body := range bodies {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -17,48 +16,28 @@ import (
 type repeater struct{ *state.State }
 
 // repeatAll notes in each delete what it could not do.
-func (s repeater) repeatAll(deletes []Delete, p freezer) {
+func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
-			if d := &deletes[i]; d.NotApplied == undone {
-				s.UndoStanding(d.id())
-			} else if !d.obeyed {
-				d.TookBelow, d.Stands, d.Widened = false, false, nil
-				// The rows that an earlier restore brought back may have been merged since.
-				d.NotApplied = cmp.Or(s.repeat(d, p), d.NotApplied)
+			if d := &deletes[i]; !d.Earlier && d.NotApplied != undoneByOperator {
+				d.NotApplied, d.TookBelow, d.Stands, d.Widened = "", false, false, nil
+				if err := s.repeat(d); err != nil {
+					d.NotApplied = err.Error()
+				}
+				d.RepeatedAt = s.Position().Index
 			}
 		}
 	})
 }
 
-// inheritHolds keeps every backup that the past knows of as good as it was.
-func (s repeater) inheritHolds(index uint64, p *past, revived []*logpb.Hold) {
-	s.InheritHolds(index, p.latest, append(p.newerHolds(), revived...)...)
-	for _, order := range p.receipts {
-		if order.GetReleaseHold() != nil {
-			_ = s.obey(&logpb.Order{By: order.By, Action: order.Action}) // It may have ended already.
-		}
-	}
-}
-
-func (s repeater) repeat(d *Delete, p freezer) (shortfall string) {
-	var err error
-	switch early := s.Level() < level.Three; {
-	case early && d.Drop:
-		err = s.dropEarly(d)
-	case early:
-		err = s.deleteEarly(d, p)
+func (s repeater) repeat(d *Delete) error {
+	switch {
 	case d.Drop:
-		err = s.drop(d)
+		return s.drop(d)
 	case d.root() != "":
-		err = s.deleteFromRollup(d)
-	default:
-		err = s.delete(d)
+		return s.deleteFromRollup(d)
 	}
-	if err != nil {
-		return err.Error()
-	}
-	return ""
+	return s.delete(d)
 }
 
 func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {
@@ -111,11 +90,9 @@ func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
 func (s repeater) deleteFromRollup(d *Delete) error {
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
-		s.noteSpared(d)
 		return nil
 	}
-	if d.Stands = s.Level() >= level.Four && s.Stand(d.order(d.Cut), d.Window, d.Below); d.Stands {
-		s.noteSpared(d)
+	if d.Stands = s.Stand(d.order(d.Cut), d.Window, d.Below); d.Stands {
 		return s.checkCuts(d)
 	}
 	if windows := d.windows(d.Window); windows.Min <= windows.Max {
@@ -127,20 +104,6 @@ func (s repeater) deleteFromRollup(d *Delete) error {
 		d.TookBelow = true
 	}
 	return s.checkCuts(d)
-}
-
-// noteSpared keeps what earlier restores have noted, as the merges of their rows may still be taken back.
-func (s repeater) noteSpared(d *Delete) {
-	windows, periods := d.windows(d.Window), rangesOf("", d.Spared)
-	for file := range s.View().Files(model.Selection{Table: d.root(), Span: windows}) {
-		if windows.Min <= windows.Max {
-			periods = append(periods, rangeOf("", spans.Clip(tables.WholeWindows(file.Span, d.Window, true), windows)))
-		}
-	}
-	d.Spared = nil
-	for _, spared := range joined(periods) {
-		d.Spared = append(d.Spared, spared.span())
-	}
 }
 
 // checkCuts names the windows that a delete on a rollup could cut only because their rows had gone, if those are back.
@@ -162,65 +125,9 @@ func (s repeater) checkCuts(d *Delete) error {
 	return nil
 }
 
-// dropEarly does below level 3 what a drop does. There, no delete reaches a cleared rollup.
-func (s repeater) dropEarly(d *Delete) error {
-	var orders []*logpb.Order
-	table := s.View().Jobs().Table(d.Table)
-	if len(table.Targets) > 0 {
-		orders = append(orders, clearOrder(d, d.Table, jobs.Rollup, ""))
-	}
-	if table.Rollup != nil {
-		orders = append(orders, clearOrder(d, table.Rollup.Source, jobs.Rollup, ""))
-	}
-	if table.Retention != nil {
-		orders = append(orders, clearOrder(d, d.Table, jobs.Retention, ""))
-	}
-	return s.obey(append(orders, deleteOrder(d, d.Table, d.rows(d.span(), nil)))...)
-}
-
-// deleteEarly orders a delete on each table that it is to reach. Below level 3 it would get to no
-// frozen window, and to no cleared rollup.
-func (s repeater) deleteEarly(d *Delete, p freezer) error {
-	restored := s.View().Jobs()
-	orders := []*logpb.Order{deleteOrder(d, d.Table, d.rows(d.span(), d.Shard))}
-	if windows := d.windows(d.Window); d.root() != "" && windows.Min <= windows.Max {
-		d.TookBelow = true
-		for _, table := range d.Below {
-			orders = append(orders, deleteOrder(d, table, d.rows(windows, nil)))
-		}
-	}
-	var kept []string
-	if d.Above = p.above(d); len(d.Above) == 0 && d.root() == "" {
-		var more []*logpb.Order
-		more, kept = p.reachFrozen(restored, d)
-		orders = append(orders, more...)
-	}
-	for _, table := range d.Above {
-		grain := restored.Table(table).Grain
-		if grain == 0 {
-			continue
-		}
-		windows, direct := d.windows(grain), d.Shard == nil && (len(d.Tags) == 0 || !d.Opaque)
-		remade := []model.Span{d.span()}
-		if direct && windows.Min <= windows.Max {
-			orders, remade = append(orders, deleteOrder(d, table, d.rows(windows, nil))), without(d.span(), windows)
-		}
-		for range remade {
-			if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED && restored.Table(table).Rollup == nil {
-				kept = append(kept, table)
-				break
-			}
-		}
-	}
-	if err := s.obey(orders...); err != nil || len(kept) == 0 {
-		return err
-	}
-	return fmt.Errorf("the table's rows are deleted, but below level 3 %q may still count some in windows that are not made again", kept)
-}
-
 func (s repeater) obey(orders ...*logpb.Order) error {
 	for _, order := range orders {
-		command, err := encodeOrder(model.ID{}, order)
+		command, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
 		if err != nil {
 			return err
 		}
@@ -230,8 +137,4 @@ func (s repeater) obey(orders ...*logpb.Order) error {
 		}
 	}
 	return nil
-}
-
-func encodeOrder(id model.ID, order *logpb.Order) ([]byte, error) {
-	return state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
 }

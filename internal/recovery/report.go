@@ -5,86 +5,79 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// reportFormat is that of a report which gives each object a fate, and all that it takes to repeat each delete.
-const reportFormat = 2
+// reportFormat is that of this build's reports. Those of earlier releases have a lower one. Of them, only Source,
+// Start, Deletes and Unlisted are read.
+const reportFormat = 3
 
-// Report says what a restore keeps, and what may have been lost. It is all that TakeBack, and the next
-// restore, know of the history that has ended.
+// Report says what a restore keeps and what it gives up. It also holds all that the restore does to its source, so
+// that a later undo can do the same to another state.
 type Report struct {
-	Format  int    `json:"format,omitempty"`
+	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
 	// Alive is set if the cluster still saves changes, so that the restore cannot be applied.
 	Alive bool `json:"alive"`
 	// Unheard are the addresses of the writers that could not be asked whether they have stopped.
 	Unheard []string `json:"unheard"`
-	// Caveats say what the restore could not learn or keep.
+	// Caveats say what the restore could not learn or use.
 	Caveats []string `json:"caveats,omitempty"`
-	// Source is the state that is restored. Every later change is lost, but for Deletes.
-	Source Point `json:"source"`
-	Files  int   `json:"files"`
+
+	// Ended is the old cluster's last state that could be rebuilt. Archived is set if that has every answer which waited for the archive.
+	Ended    Point `json:"ended"`
+	Archived bool  `json:"archived"`
+	// EndedLevel is the level of that state.
+	EndedLevel level.Level `json:"endedLevel"`
 	// Reached is the highest index of the old cluster that the bucket knows of.
 	Reached uint64 `json:"reached"`
-	// Newer is a checkpoint in the bucket that holds more than the source.
-	Newer *Point `json:"newerCheckpoint,omitempty"`
-	// Deletes are those that came after the source. They are complete up to the index DeletesKnown.
-	Deletes      []Delete `json:"deletes"`
-	DeletesKnown uint64   `json:"deletesKnownUpTo"`
-	// DeleteGaps say where one may be lacking: last after what this restore knows, and before that where earlier ones left a gap.
-	DeleteGaps []Gap `json:"deleteGaps,omitempty"`
-	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have, or that
-	// it knows only from a repeat, which the next restore would take for a later delete.
-	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
-	// Eased are the retentions that are not restored as they were, since the lost history kept more.
-	Eased []Eased `json:"eased,omitempty"`
-	// Unswept are the prefixes under which the source's sweep would delete, and the lost history's no longer did.
-	Unswept []string `json:"unswept,omitempty"`
-	// Lapsed says where rows return that the lost history had removed, perhaps without their later changes.
-	Lapsed []Range `json:"lapsed,omitempty"`
-	// Staying are the backups for which no object is deleted, in a state that can have no hold.
-	Staying []Backup `json:"staying,omitempty"`
-	// Unheld are the backups whose holds end with the restore.
-	Unheld []Backup `json:"unheld,omitempty"`
-	// Missing are the source's files whose objects have been deleted since. They are left out.
-	Missing []MissingFile `json:"missing"`
-	// Vanished are the files that only Newer lists, and whose objects are gone.
-	Vanished []MissingFile `json:"vanished,omitempty"`
-	// Condemned are files that are restored, and whose objects the old leader may have been deleting.
-	Condemned []MissingFile `json:"condemned,omitempty"`
-	// Unlisted are the objects that the source does not know. They hold any rows that were written,
-	// or moved by compaction, after it.
-	Unlisted []Object `json:"unlisted"`
-	// Earlier stand for windows that only a checkpoint before the latest state has. Their keys are among Unlisted.
-	Earlier []Object `json:"earlier,omitempty"`
-	// Returning says where a replaced object may hold rows that are wanted, and that no other has.
-	Returning []Range `json:"returning,omitempty"`
-	// Outliving says where a rollup's object that no state lists may count raw rows whose objects are gone.
-	Outliving []Range `json:"outliving,omitempty"`
-	// Rollups holds, by table, what the lost history's rollups were made from.
-	Rollups map[string]Basis `json:"rollups,omitempty"`
-	// Sharded holds the tables that had raw rows in a shard with a name.
-	Sharded map[string]bool `json:"sharded,omitempty"`
-	// Doubted is set if points of any time may have been lost, so that windows before the source are not called whole either.
-	Doubted bool `json:"doubted,omitempty"`
-	// Start is where the new epoch begins.
-	Start Point `json:"start"`
-	// Orders counts those that the first state of the epoch has ever obeyed.
-	Orders uint64 `json:"orders,omitempty"`
-}
+	// Source is the state that is restored. Lossless is set if it is Ended, and that is Archived.
+	Source   Point `json:"source"`
+	Lossless bool  `json:"lossless"`
+	Files    int   `json:"files"`
+	// RedoneFrom, unless zero, is the index from which the source holds only what clients saved.
+	// Redone holds the indexes that it lacks besides.
+	RedoneFrom uint64   `json:"redoneFrom,omitempty"`
+	Redone     []uint64 `json:"redone,omitempty"`
+	// Undone holds the indexes that this restore and the earlier ones were told to leave out. None is ever repeated.
+	Undone []uint64 `json:"undone,omitempty"`
 
-// Basis is the raw table at the foot of a rollup's chain, and the rollup's window.
-type Basis struct {
-	Root   string        `json:"root"`
-	Window time.Duration `json:"window"`
+	// Deletes are those that came after the source, and those that an earlier restore could not apply to it.
+	Deletes []Delete `json:"deletes"`
+	// Eased are the retentions that are not restored as they were, since the old cluster later kept more.
+	Eased []Eased `json:"eased,omitempty"`
+	// Unswept are the prefixes under which the source's sweep would delete, and the old cluster's no longer did.
+	Unswept []string `json:"unswept,omitempty"`
+	// Doubted says where raw tables may lack points that were saved after the source, and DoubtsAll that any may anywhere.
+	// No rollup is called whole there, nor between the source and Start.
+	Doubted   []Range `json:"doubted,omitempty"`
+	DoubtsAll bool    `json:"doubtsAll,omitempty"`
+	// Lapsed says where raw rows return that had expired, perhaps without later points. Only a new rollup is not whole there.
+	Lapsed []Range `json:"lapsed,omitempty"`
+	// Missing are the source's files whose objects have been deleted, or may be being deleted. They are left out.
+	Missing []MissingFile `json:"missing"`
+	// Unlisted are the objects that may have been committed after the source. Only a restore that is not Lossless
+	// looks for them, and the report in the bucket leaves them out.
+	Unlisted []Object `json:"unlisted"`
+	// UnlistedCount is their number.
+	UnlistedCount uint64 `json:"unlistedCount,omitempty"`
+
+	// Start is where the new epoch begins, and Level its level.
+	Start Point       `json:"start"`
+	Level level.Level `json:"level"`
+	// ConfirmedTime is one that the operator has said has come. Retention goes on from there.
+	ConfirmedTime time.Time `json:"confirmedTime,omitzero"`
+	// RetentionTime is the time from which retention goes on.
+	RetentionTime time.Time `json:"retentionTime,omitzero"`
+	// Seed is the key of the epoch's first state, and SeedIndex its index. The restore's own orders lie between Start and that.
+	Seed      string `json:"seed,omitempty"`
+	SeedIndex uint64 `json:"seedIndex,omitempty"`
 }
 
 // Point is a place in a cluster's history.
@@ -95,25 +88,8 @@ type Point struct {
 	Time  time.Time `json:"time,omitzero"`
 }
 
-// Gap is the indexes between two, without either.
-type Gap struct {
-	After  uint64 `json:"after"`
-	Before uint64 `json:"before"`
-}
-
-// Gaps is DeleteGaps, and has one at least, also for the report of an earlier release.
-func (r *Report) Gaps() []Gap {
-	if len(r.DeleteGaps) == 0 {
-		return []Gap{{r.DeletesKnown, r.Start.Index}}
-	}
-	return r.DeleteGaps
-}
-
-// Backup is one that was to be whole until some time.
-type Backup struct {
-	ID    string    `json:"id"`
-	Name  string    `json:"name"`
-	Until time.Time `json:"until"`
+func pointOf(view *state.View) Point {
+	return Point{view.Roster().Epoch, view.Position().Index, view.Position().Term, instant(view.Clock().Wall)}
 }
 
 // Range is a table's rows from one instant to another, with both.
@@ -123,15 +99,8 @@ type Range struct {
 	To    time.Time `json:"to"`
 }
 
-func rangeOf(table string, span model.Span) Range {
-	return Range{table, instant(span.Min), instant(span.Max)}
-}
-
-func (r Range) span() model.Span { return model.Span{Min: r.From.UnixNano(), Max: r.To.UnixNano()} }
-
-// meets reports whether some of the ranges may hold rows of a file.
-func meets(ranges []Range, file model.File) bool {
-	return slices.ContainsFunc(ranges, func(r Range) bool { return r.Table == file.Table && r.span().Overlaps(file.Span) })
+func spanOf(from, to time.Time) model.Span {
+	return model.Span{Min: from.UnixNano(), Max: to.UnixNano()}
 }
 
 // MissingFile is a file whose object is gone, or may be going.
@@ -152,106 +121,48 @@ type Object struct {
 	Key      string    `json:"key"`
 	Bytes    int64     `json:"bytes"`
 	Modified time.Time `json:"modified"`
-	Fate     Fate      `json:"fate,omitempty"`
-	// Index ranks its rows among those of the lost history, unless they carry their own ranks.
-	Index uint64 `json:"index,omitempty"`
-	// Seen is an index up to which no delete takes its rows. Of the later ones each does if it is Listed, and
-	// otherwise the object itself or the clocks must tell.
-	Seen uint64 `json:"seen,omitempty"`
-	// After, unless zero, is a delete that came before it, as did all of that history up to there.
-	After tables.Stamp `json:"after,omitzero"`
-	// Since, unless zero, is an index from which every delete is of the object's epoch or a later one.
-	Since uint64 `json:"since,omitempty"`
-	// Holds is set if it is known where its rows lie.
-	Holds *Range `json:"holds,omitempty"`
-	// Shard is known if it is Listed.
-	Shard string `json:"shard,omitempty"`
-	// Expired holds what had expired of it by the source.
-	Expired []Range `json:"expired,omitempty"`
-	// Reserved is set if a job that was open in the latest state has made it.
-	Reserved bool `json:"reserved,omitempty"`
-	// Overdue is set if only its age makes it NeverSaved. That is no proof of a database that commits slowly.
-	Overdue bool `json:"overdue,omitempty"`
-	// UnknownAt, if it is Overdue, is the index of the state that does not know it.
-	UnknownAt uint64 `json:"unknownAt,omitempty"`
-	// Sole is set if it may be a merge whose inputs have been deleted.
-	Sole bool `json:"sole,omitempty"`
-	// Was is what a Released object was to the restore that left it, if an undo may want it.
-	Was *Object `json:"was,omitempty"`
-	// Windows is set if it stands for some files of a rollup that can be taken back.
-	Windows *Windows `json:"windows,omitempty"`
-}
-
-func (o Object) id() model.ID {
-	id, _ := model.KeyID(o.Key) // only a key that has one is reported
-	return id
-}
-
-// isVoid reports whether no restore can want the object's rows.
-func (o Object) isVoid() bool { return o.Fate == NeverSaved || o.Fate == Released || o.Fate == Spared }
-
-// isUnsaved reports whether the object was never saved, whatever database made it.
-func (o Object) isUnsaved() bool { return o.Fate == NeverSaved && !o.Overdue }
-
-func byID(a, b Object) int { return a.id().Compare(b.id()) }
-
-var errNoReport = errors.New("it is no report of that restore")
-
-// readReport returns the report of the restore that began an epoch, bucket.ErrNotFound or errNoReport.
-func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report, error) {
-	key, report := layout.ReportKey(epoch), new(Report)
-	body, _, err := store.Get(ctx, key)
-	if err == nil && (json.Unmarshal(body, report) != nil || report.Start.Epoch != epoch) {
-		err = errNoReport
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", key, err)
-	}
-	if report.Format < reportFormat {
-		report.guessFates()
-	}
-	return report, nil
-}
-
-// guessFates ranks the objects of an earlier release's report as that release does, so that a copy which
-// it has made ranks alike.
-func (r *Report) guessFates() {
-	slices.SortFunc(r.Unlisted, byID)
-	for i := range r.Unlisted {
-		o := &r.Unlisted[i]
-		if o.Fate, o.Sole = Unsure, true; o.id().Timestamp().Before(r.Source.Time.Add(-commitWithin)) {
-			o.Fate = NeverSaved
-		} else if o.Index == 0 {
-			o.Index = r.lastRank(i)
-		}
-	}
-}
-
-// lastRank ranks an unlisted object, by its place in the order of the ids, above all of the lost history.
-func (r *Report) lastRank(i int) uint64 { return r.Start.Index - uint64(len(r.Unlisted)-i) }
-
-// Recent returns the unlisted objects that may hold rows which the source lacks, in the order of their ids.
-func (r *Report) Recent() []Object {
-	return r.unlistedBut(func(o Object) bool { return o.isUnsaved() || r.needless(o) })
-}
-
-// needless reports whether an object is known to hold nothing that is to be taken back.
-func (r *Report) needless(o Object) bool {
-	return o.Fate == Remade || o.Fate == Joined || o.Fate == Released || o.Fate == Replaced && len(r.Returning) == 0
-}
-
-func (r *Report) unlistedBut(skip func(Object) bool) []Object {
-	objects := slices.DeleteFunc(slices.Concat(r.Unlisted, r.Earlier), skip)
-	slices.SortFunc(objects, byID)
-	return objects
 }
 
 func (r *Report) addCaveat(format string, args ...any) {
 	r.Caveats = append(r.Caveats, fmt.Sprintf(format, args...))
 }
 
-func pointOf(s *logpb.Summary) Point {
-	return Point{s.GetRoster().GetEpoch(), s.GetIndex(), s.GetTerm(), instant(s.GetWall())}
+// readReport returns that of the restore which began an epoch, or nil if the bucket has none.
+func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report, error) {
+	key, report := layout.ReportKey(epoch), new(Report)
+	body, _, err := store.Get(ctx, key)
+	if err == nil && (json.Unmarshal(body, report) != nil || report.Start.Epoch != epoch) {
+		report, err = nil, bucket.Confirm(ctx, store, key, body)
+	}
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil, nil //nolint:nilnil // An epoch need not have a report.
+	case err != nil:
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	case report != nil && report.Format < reportFormat:
+		report.SeedIndex, report.Ended.Epoch, report.UnlistedCount = report.Start.Index, epoch-1, uint64(len(report.Unlisted))
+		for _, d := range report.Deletes {
+			if d.NotApplied == undoneByOperator {
+				report.Undone = append(report.Undone, d.Index)
+			}
+		}
+	}
+	return report, nil
+}
+
+// write replaces any object at the report's key. The epoch is new, so that is no earlier report.
+func (r Report) write(ctx context.Context, store bucket.Store) error {
+	key := layout.ReportKey(r.Start.Epoch)
+	r.Unlisted = nil // They can be millions, and an audit lists them.
+	body, err := json.MarshalIndent(r, "", "  ")
+	if err == nil {
+		_, etag, _ := store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.
+		_, err = bucket.Replace(ctx, store, key, body, etag)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	return nil
 }
 
 func instant(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }

@@ -9,75 +9,25 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// ruin is the bucket of a cluster that ran on to index 5,000 and term 9, and a backup from before.
-type ruin struct {
-	*statetest.Log
-	store                *bucket.Memory
-	kept, deleted, newer model.File
-	// uploaded holds what each object would say of itself.
-	uploaded map[string]model.File
-}
-
-func newRuin(t *testing.T) ruin { return newRuinAt(t, level.Newest) }
-
-func newRuinAt(t *testing.T, at level.Level) ruin {
-	r := ruin{Log: statetest.New(t), uploaded: map[string]model.File{}}
-	r.store = bucket.NewMemory(time.Now)
-	r.State, r.Now = statetest.GenesisAt(at), time.Now().Add(-time.Minute)
-	r.Pass(0)
-	files := r.Traffic(3)
-	r.kept, r.deleted, r.newer = files[0], files[1], files[2]
-	r.Commit(files[:2], nil)
-	for _, key := range []string{r.kept.Key, r.newer.Key, "notes.txt"} {
-		must(r.store.Create(t.Context(), key, []byte("rows")))
-	}
-	must(discovery.Stake(t.Context(), r.store, discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1}, func() error { return nil }))
-	must(layout.WriteHead(t.Context(), r.store, layout.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
-	return r
-}
-
-// restored returns the state from which the first writer to come would start.
-func (r ruin) restored(t *testing.T) *state.State {
-	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}, nil))
-	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8}, nil)); claim.Founder != 7 || second != claim {
-		t.Fatalf("two writers found the claims %+v and %+v", claim, second)
-	}
-	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, claim.Seed))
-}
-
 func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 	r := newRuin(t)
-	inDoubt := r.Encode(model.Change{Add: []model.File{r.newer}})
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
-	if len(restore.Missing) != 1 || restore.Missing[0].Key != r.deleted.Key || len(restore.Unlisted) != 1 || restore.Unlisted[0].Key != r.newer.Key || restore.Reached != 5000 {
+	deleted, newer := r.save(t, at(1)), r.upload(t, "wind", at(2))
+	r.lose(t, deleted.Key)
+	r.recorder.Drop()
+	inDoubt := r.Encode(model.Change{Add: []model.File{newer}})
+	restore := must(recovery.Plan(t.Context(), on(r.store), from(r.State)))
+	if len(restore.Missing) != 1 || restore.Missing[0].Key != deleted.Key || len(restore.Unlisted) != 1 || restore.Unlisted[0].Key != newer.Key || restore.Reached != 5000 {
 		t.Fatalf("the report is %+v", restore.Report)
 	}
-	check(t, restore.Apply(t.Context(), 0))
+	check(t, restore.Apply(t.Context(), recovery.Options{}))
 
 	r.State, r.Term, r.Now = r.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
 	view := r.State.View()
@@ -94,7 +44,7 @@ func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 	if outcome := r.Apply(inDoubt); !outcome.Expired {
 		t.Errorf("a change from the old epoch got %+v", outcome)
 	}
-	if outcome := r.Apply(r.Encode(model.Change{Add: []model.File{r.newer}})); outcome.Refusal == nil {
+	if outcome := r.Apply(r.Encode(model.Change{Add: []model.File{newer}})); outcome.Refusal == nil {
 		t.Error("a key from the old epoch was registered")
 	}
 	r.Commit(r.Traffic(1), nil)
@@ -102,11 +52,11 @@ func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 
 func TestRestoreYieldsToAClusterThatWorks(t *testing.T) {
 	r := newRuin(t)
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
+	restore := must(recovery.Plan(t.Context(), on(r.store), from(r.State)))
 	head, etag, _ := layout.ReadHead(t.Context(), r.store)
 	head.Attempt++
 	must(layout.WriteHead(t.Context(), r.store, head, etag))
-	if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) || must(discovery.ReadClaim(t.Context(), r.store)).Epoch != 1 {
+	if err := restore.Apply(t.Context(), recovery.Options{}); !errors.Is(err, recovery.ErrAlive) || must(discovery.ReadClaim(t.Context(), r.store)).Epoch != 1 {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -115,10 +65,10 @@ func TestRestoreRefusesAnotherClustersBackupAndAnEmptyBucket(t *testing.T) {
 	r := newRuin(t)
 	members := r.State.View().Roster()
 	members.Cluster = "other"
-	if _, err := recovery.Survey(t.Context(), r.store, state.New(members), recovery.Watch{}); err == nil || !strings.Contains(err.Error(), "belongs to cluster test") {
+	if _, err := recovery.Plan(t.Context(), on(r.store), from(state.New(members))); err == nil || !strings.Contains(err.Error(), "belongs to cluster test") {
 		t.Errorf("another cluster's backup: %v", err)
 	}
-	if _, err := recovery.Survey(t.Context(), bucket.NewMemory(time.Now), nil, recovery.Watch{}); err == nil || !strings.Contains(err.Error(), "no checkpoint") {
+	if _, err := recovery.Plan(t.Context(), on(bucket.NewMemory(time.Now)), recovery.Request{}); err == nil || !strings.Contains(err.Error(), "no checkpoint") {
 		t.Errorf("an empty bucket: %v", err)
 	}
 }
@@ -149,16 +99,21 @@ func (d dying) Swap(ctx context.Context, key string, body []byte, etag string) (
 }
 
 func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
-	for _, prefix := range []string{layout.HeadKey, "_keelson/checkpoints/packs", "_keelson/checkpoints/seeds", "_keelson/restores", layout.ClaimKey} {
+	for _, prefix := range []string{layout.LogPrefix, layout.HeadKey, "_keelson/checkpoints/packs", "_keelson/checkpoints/seeds", "_keelson/restores", layout.ClaimKey} {
 		for _, applies := range []bool{false, true} {
 			r := newRuin(t)
-			if must(recovery.Survey(t.Context(), dying{r.store, prefix, applies}, r.State, recovery.Watch{})).Apply(t.Context(), 0) == nil {
+			r.checkpoint(t)
+			r.save(t, at(1))
+			r.archive(t)
+			if must(recovery.Plan(t.Context(), on(dying{r.store, prefix, applies}), recovery.Request{})).Apply(t.Context(), recovery.Options{}) == nil {
 				t.Fatalf("writing %s did not fail", prefix)
 			}
-			again := must(recovery.Survey(t.Context(), r.store, newRuin(t).State, recovery.Watch{}))
-			check(t, again.Apply(t.Context(), 0))
+			r = r.restore(t, recovery.Request{})
+			if r.shows(t, 1); !r.report.Lossless {
+				t.Errorf("after a failure at %s the report is %+v", prefix, r.report)
+			}
 			head, _, _ := layout.ReadHead(t.Context(), r.store)
-			if view := r.restored(t).View(); view.Roster().Epoch != head.Epoch || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
+			if view := r.State.View(); view.Roster().Epoch != head.Epoch || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
 				t.Errorf("after a failure at %s: epoch %d, and the head %+v", prefix, view.Roster().Epoch, head)
 			}
 		}
@@ -169,8 +124,8 @@ func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 	r, old := newRuin(t), discovery.Cluster{ID: "test", Epoch: 1}
 	ledger := trust.Ledger{Term: 70_000, Saved: model.Position{Index: 9_000_000_000, Term: 69_000}}
 	must(discovery.WriteLedger(t.Context(), machine.System(), r.store, old, trust.Stored{Ledger: ledger}))
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
-	check(t, restore.Apply(t.Context(), 0))
+	restore := must(recovery.Plan(t.Context(), on(r.store), from(r.State)))
+	check(t, restore.Apply(t.Context(), recovery.Options{}))
 	if restore.Reached != ledger.Saved.Index || restore.Start.Index <= ledger.Saved.Index || restore.Start.Term <= ledger.Term {
 		t.Errorf("the report is %+v", restore.Report)
 	}
@@ -182,10 +137,10 @@ func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 func TestRestoreYieldsToAClusterThatHasOnlyLostItsClaim(t *testing.T) {
 	r := newRuin(t)
 	check(t, r.store.Delete(t.Context(), []string{layout.ClaimKey}))
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
+	restore := must(recovery.Plan(t.Context(), on(r.store), from(r.State)))
 	keeper := discovery.NewKeeper(r.store, discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1})
 	check(t, keeper.Raise(t.Context(), discovery.Progress{Term: 9, Commit: model.Position{Index: 5001, Term: 9}}))
-	if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) {
+	if err := restore.Apply(t.Context(), recovery.Options{}); !errors.Is(err, recovery.ErrAlive) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -198,7 +153,7 @@ func TestRestoreReplacesForeignObjectsAtItsKeys(t *testing.T) {
 		for _, key := range keys {
 			must(r.store.Create(t.Context(), key, []byte(body)))
 		}
-		check(t, must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{})).Apply(t.Context(), 0))
+		check(t, must(recovery.Plan(t.Context(), on(r.store), from(r.State))).Apply(t.Context(), recovery.Options{}))
 		if epoch := r.restored(t).View().Roster().Epoch; epoch != 2 {
 			t.Errorf("over %q the restore began epoch %d", body, epoch)
 		}

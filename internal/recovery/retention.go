@@ -24,9 +24,12 @@ type Eased struct {
 	Awaits []string `json:"awaits,omitempty"`
 }
 
-// easedRetentions returns the source's retentions that would take rows which the lost history kept.
+// easedRetentions returns the source's retentions that would take rows which the old cluster kept.
 func (p *past) easedRetentions() (all []Eased) {
-	later := p.laterOrders()
+	later := map[string][]*logpb.Order{}
+	for _, order := range p.orders {
+		later[order.Table] = append(later[order.Table], order)
+	}
 	for _, table := range p.source.Jobs().SortedTables() {
 		restored := table.Retention
 		if restored == nil {
@@ -48,11 +51,11 @@ func (p *past) easedRetentions() (all []Eased) {
 	return all
 }
 
-// mostKept returns the longest that a table's retention was in the lost history, and whether it was ever paused, given the
-// table's orders since the source. If there was a time with no policy, keep is zero.
+// mostKept returns the longest that a table's retention was in the old cluster since the source, and whether it was ever paused, given the
+// table's later orders. If there was a time with no policy, keep is zero.
 func (p *past) mostKept(table string, orders []*logpb.Order) (keep int64, paused bool) {
 	from := p.latest
-	if slices.ContainsFunc(orders, isDrop) {
+	if slices.ContainsFunc(orders, func(order *logpb.Order) bool { return order.GetDrop() != nil }) {
 		from = p.source // A drop clears the policy too, and may be undone.
 	}
 	policy := from.Jobs().Table(table).Retention
@@ -62,7 +65,7 @@ func (p *past) mostKept(table string, orders []*logpb.Order) (keep int64, paused
 	keep, paused = policy.Keep, policy.Paused
 	for _, order := range orders {
 		switch {
-		case setsRetention(order):
+		case order.GetSet().GetKind() == jobs.Retention:
 			keep = max(keep, order.GetSet().Keep)
 		case order.GetClear() == jobs.Retention:
 			return 0, false
@@ -73,7 +76,7 @@ func (p *past) mostKept(table string, orders []*logpb.Order) (keep int64, paused
 	return keep, paused
 }
 
-// laterHolders names the rollups of a table that the source lacks, or that it runs and the lost history has paused.
+// laterHolders names the rollups of a table that the source lacks, or that it runs and the old cluster has paused.
 func (p *past) laterHolders(table string, orders []*logpb.Order) (names []string) {
 	note := func(later *logpb.Policy) {
 		if restored := p.source.Jobs().Standing(table, later); restored == nil || later.Paused && !restored.Paused {
@@ -87,7 +90,7 @@ func (p *past) laterHolders(table string, orders []*logpb.Order) (names []string
 	}
 	for _, order := range orders {
 		switch {
-		case order.Index <= p.whole.Index:
+		case order.Index <= p.latest.Position().Index:
 		case order.GetSet().GetKind() == jobs.Rollup:
 			note(order.GetSet())
 		case order.GetPause() == jobs.Rollup:
@@ -107,14 +110,14 @@ func (s repeater) ease(all []Eased) error {
 	var orders []*logpb.Order
 	for _, eased := range all {
 		if eased.Cleared {
-			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+			orders = append(orders, ownOrder(&logpb.Order{Table: eased.Table, Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
 		}
 		if eased.Keep > 0 {
 			longer := &logpb.Policy{Kind: jobs.Retention, Keep: int64(eased.Keep)}
-			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Set{Set: longer}})
+			orders = append(orders, ownOrder(&logpb.Order{Table: eased.Table, Action: &logpb.Order_Set{Set: longer}}))
 		}
 		if eased.Paused {
-			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Pause{Pause: jobs.Retention}})
+			orders = append(orders, ownOrder(&logpb.Order{Table: eased.Table, Action: &logpb.Order_Pause{Pause: jobs.Retention}}))
 		}
 	}
 	return s.obey(orders...)

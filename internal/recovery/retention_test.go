@@ -2,9 +2,11 @@ package recovery_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -35,11 +37,13 @@ func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
 		"a later rollup":  {later: []*logpb.Order{rollup}, keep: 2 * hour, paused: true},
 		"a paused rollup": {later: []*logpb.Order{pause(jobs.Rollup)}, keep: 2 * hour, paused: true},
 	} {
-		for _, at := range []level.Level{level.Two, level.Newest} {
+		for _, at := range []level.Level{level.Four, level.Newest} {
 			for _, checkpointed := range []bool{false, true} {
 				r := newRuinAt(t, at)
 				r.setRollup(t, "hours")
 				r.retain(t, "wind", 2*hour)
+				r.checkpoint(t)
+				r.Pass(time.Second)
 				first, second := r.backUp(t), r.backUp(t)
 				for _, order := range c.later {
 					if index := r.order(t, order); recovery.WantsReceipt(order) {
@@ -49,8 +53,9 @@ func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
 				if checkpointed {
 					r.checkpoint(t)
 				}
-				h := r.restore(t, first)
-				for i, h := range []*host{h, h.restore(t, second)} {
+				r.Pass(time.Second)
+				for i, backup := range []*state.State{first, second} {
+					h := r.restore(t, from(backup))
 					if got := h.State.View().Jobs().Table("wind").Retention; got.GetKeep() != c.keep || got.GetPaused() != c.paused {
 						t.Errorf("%s, at level %d, with a checkpoint: %v: restore %d gives %v", name, at, checkpointed, i+1, got)
 					}
@@ -67,10 +72,9 @@ func TestAnUndoneDropHasItsRetention(t *testing.T) {
 	r.retain(t, "wind", 2*hour)
 	drop := r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
 	r.checkpoint(t)
-	restore := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{}))
-	check(t, restore.Undo(drop))
-	check(t, restore.Apply(t.Context(), 0))
-	if got := r.restored(t).View().Jobs().Table("wind").Retention; got.GetKeep() != 2*hour {
+	request := from(backup)
+	request.Undo = []uint64{drop}
+	if got := r.restore(t, request).State.View().Jobs().Table("wind").Retention; got.GetKeep() != 2*hour {
 		t.Errorf("the retention is %v", got)
 	}
 }

@@ -1,20 +1,163 @@
 package recovery_test
 
 import (
-	"encoding/json"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/archive/archivetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+const hour = int64(time.Hour)
+
+var firstHour = model.Span{Max: hour - 1}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ruin is a cluster that is about to be lost, and its bucket. The head says that it reached index 5,000 and term 9.
+type ruin struct {
+	*statetest.Log
+	store    *bucket.Memory
+	recorder *archivetest.Recorder
+	// kept is a live file.
+	kept model.File
+	// report is that of the restore which began the epoch.
+	report recovery.Report
+}
+
+func newRuin(t *testing.T) ruin { return newRuinAt(t, level.Newest) }
+
+func newRuinAt(t *testing.T, at level.Level) ruin {
+	r := ruin{Log: statetest.New(t), store: bucket.NewMemory(time.Now), recorder: new(archivetest.Recorder)}
+	r.State, r.Now = statetest.GenesisAt(at), time.Now().Add(-time.Minute)
+	r.Observe = func(e state.Entry) { r.recorder.Note(e, r.State.Level()) }
+	r.Pass(0)
+	r.kept = r.upload(t, "solar", model.Span{Min: 1, Max: 2})
+	r.Commit([]model.File{r.kept}, nil)
+	must(r.store.Create(t.Context(), "notes.txt", []byte("rows")))
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1, Level: at}
+	must(discovery.Stake(t.Context(), r.store, claim, func() error { return nil }))
+	must(layout.WriteHead(t.Context(), r.store, layout.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
+	return r
+}
+
+// atBothLevels runs a test on a cluster with an archive, and on one with none.
+func atBothLevels(t *testing.T, test func(*testing.T, ruin)) {
+	for _, at := range []level.Level{level.Four, level.Five} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, newRuinAt(t, at)) })
+	}
+}
+
+// archive puts what has been applied so far into the archive, as one segment.
+func (r ruin) archive(t *testing.T) { check(t, r.recorder.Flush(t.Context(), r.store, r.State.View())) }
+
+func on(store bucket.Store) recovery.Config {
+	return recovery.Config{Runtime: machine.System(), Store: store}
+}
+
+func from(s *state.State) recovery.Request { return recovery.Request{From: &recovery.Backup{State: s}} }
+
+func undoing(indexes ...uint64) recovery.Request { return recovery.Request{Undo: indexes} }
+
+// plan archives all that has been applied, and works out a restore.
+func (r ruin) plan(t *testing.T, request recovery.Request) (*recovery.Restore, error) {
+	r.archive(t)
+	return recovery.Plan(t.Context(), on(r.store), request)
+}
+
+// restore ends the ruin's cluster, and starts the next.
+func (r ruin) restore(t *testing.T, request recovery.Request) ruin {
+	t.Helper()
+	restore, err := r.plan(t, request)
+	check(t, err)
+	return r.apply(t, restore, recovery.Options{})
+}
+
+func (r ruin) apply(t *testing.T, restore *recovery.Restore, options recovery.Options) ruin {
+	t.Helper()
+	check(t, restore.Apply(t.Context(), options))
+	r.State, r.Term, r.report = r.restored(t), restore.Start.Term+1, restore.Report
+	if soon := time.Now().Add(time.Second); r.Now.Before(soon) {
+		r.Now = soon
+	}
+	r.Pass(0)
+	return r
+}
+
+// restored returns the state from which the first writer to come would start.
+func (r ruin) restored(t *testing.T) *state.State {
+	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}, nil))
+	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8}, nil)); claim.Founder != 7 || second != claim {
+		t.Fatalf("two writers found the claims %+v and %+v", claim, second)
+	}
+	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, claim.Seed))
+}
+
+// shown returns the times of the rows that a read of wind would give. A file has a row at each end of its span.
+func (r ruin) shown() (times []int64) {
+	for file := range r.State.View().Files(model.Selection{Table: "wind", Span: model.AllTime()}) {
+		times = append(times, slices.DeleteFunc([]int64{file.Span.Min, file.Span.Max}, func(time int64) bool { return file.Hides(time, nil) })...)
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+func (r ruin) shows(t *testing.T, times ...int64) {
+	t.Helper()
+	if !slices.Equal(r.shown(), times) {
+		t.Errorf("the table shows %v, want %v, after %+v", r.shown(), times, r.report)
+	}
+}
+
+// counted says how often a rollup counts the first hour.
+func (r ruin) counted(table string) (times int) {
+	for file := range r.State.View().Files(model.Selection{Table: table, Span: firstHour}) {
+		if !file.Hides(firstHour.Min, nil) {
+			times++
+		}
+	}
+	return times
+}
+
+func (r ruin) isWhole(table string, span model.Span) bool {
+	until, _ := r.State.View().Jobs().WholeUntil(table, span, r.Now.UnixNano())
+	return until > span.Max
+}
+
+func (r ruin) pending(table string) int { return len(r.State.View().Jobs().Table(table).Deletes) }
+
+func (r ruin) isHeld(id []byte) bool {
+	hold := r.State.View().Jobs().Hold(id)
+	return hold != nil && garbage.Stands(hold, r.State.Clock().Now+1)
+}
+
+func at(time int64) model.Span { return model.Span{Min: time, Max: time} }
 
 // What a cluster does before it is lost.
 
@@ -33,6 +176,7 @@ func (r ruin) backUp(t *testing.T) *state.State {
 }
 
 func (r ruin) checkpoint(t *testing.T) {
+	r.archive(t)
 	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
 }
 
@@ -41,7 +185,6 @@ func (r ruin) upload(t *testing.T, table string, span model.Span) model.File {
 	file := r.File(table, "", span)
 	file.Key, file.Bytes = "test/"+table+"/"+file.ID.String(), 4
 	must(r.store.Create(t.Context(), file.Key, []byte("rows")))
-	r.uploaded[file.Key] = file
 	return file
 }
 
@@ -97,7 +240,6 @@ func (r ruin) rollUp(t *testing.T, into string, window model.Span) model.File {
 func (r ruin) land(t *testing.T, into string, window model.Span) model.File {
 	sums := r.upload(t, into, model.Span{Min: window.Min, Max: window.Min})
 	sums.Shard = model.RollupShard
-	r.uploaded[sums.Key] = sums
 	rollup := r.State.View().Jobs().Table(into).Rollup
 	job := r.State.View().Jobs().NewRollupJob(rollup, window, model.Striping{})
 	job.Outputs = []string{sums.Key}
@@ -123,8 +265,42 @@ func (r ruin) leaveReceipt(t *testing.T, index uint64) {
 	check(t, recovery.LeaveReceipt(t.Context(), r.store, r.State.View(), index))
 }
 
-func (r ruin) rewriteReport(t *testing.T, report recovery.Report) {
-	key := layout.ReportKey(report.Start.Epoch)
-	_, etag, _ := r.store.Get(t.Context(), key)
-	must(bucket.Replace(t.Context(), r.store, key, must(json.Marshal(report)), etag))
+func (r ruin) trySave(t *testing.T, span model.Span) error {
+	return r.Apply(r.Encode(model.Change{Add: []model.File{r.upload(t, "wind", span)}})).Err()
+}
+
+// purge finishes a delete that takes all of a file.
+func (r ruin) purge(t *testing.T, index uint64, file model.File) {
+	r.run(t, &logpb.Job{Kind: jobs.Delete, Table: file.Table, Cause: index},
+		&logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(file)}, Passes: []*logpb.JobResult_Pass{{Delete: index}}})
+}
+
+func (r ruin) drop(t *testing.T, table string) uint64 {
+	return r.order(t, &logpb.Order{Table: table, Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+}
+
+func (r ruin) clearRollups(t *testing.T) uint64 {
+	return r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+}
+
+func (r ruin) reopen(t *testing.T) uint64 {
+	return r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: firstHour.Min, MaxTime: firstHour.Max}}})
+}
+
+func (r ruin) lose(t *testing.T, keys ...string) { check(t, r.store.Delete(t.Context(), keys)) }
+
+// rollBack puts an old state in the cluster's place, under a new leader, and lets it pass the true index. It can archive nothing.
+func (r ruin) rollBack(t *testing.T, old *state.State) {
+	r.archive(t)
+	r.State, r.Term, r.Observe = old, r.Term+1000, nil
+	for range 100 {
+		r.Pass(10 * time.Millisecond)
+	}
+}
+
+// landCheckpoint writes one as a job, so that the state knows of it.
+func (r ruin) landCheckpoint(t *testing.T) {
+	index, key := r.State.Position().Index, checkpoint.ManifestKey(r.State.View(), r.ID())
+	r.copyOfState(t, key)
+	r.run(t, &logpb.Job{Kind: jobs.Checkpoint, Outputs: []string{key}}, &logpb.JobResult{Checkpoint: &logpb.Checkpoint{Index: index, Keys: []string{key}}})
 }

@@ -3,14 +3,36 @@ package recovery_test
 import (
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
-	h := deletedBeside(t)
-	if until, _ := h.State.View().Jobs().WholeUntil("beside", firstHour, h.Log.Now.UnixNano()); until > firstHour.Max {
+// deletedBeside repeats a delete from one rollup, on a backup in which another has yet to count the same rows.
+func deletedBeside(t *testing.T) ruin { return deletedBesideAt(t, level.Newest) }
+
+func deletedBesideAt(t *testing.T, at level.Level) ruin {
+	r := newRuinAt(t, at)
+	raw := r.save(t, firstHour)
+	r.setRollup(t, "beside")
+	backup := r.backUp(t)
+	r.rollUp(t, "beside", firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	return r.restore(t, from(backup))
+}
+
+func TestARepeatedDeleteSparesAnotherRollup(t *testing.T) {
+	for _, at := range []level.Level{level.Three, level.Four, level.Five} {
+		sparesAnotherRollup(t, deletedBesideAt(t, at))
+	}
+}
+
+func sparesAnotherRollup(t *testing.T, h ruin) {
+	if until, _ := h.State.View().Jobs().WholeUntil("beside", firstHour, h.Now.UnixNano()); until > firstHour.Max {
 		t.Error("the other rollup is called whole")
 	}
 	if len(h.shown()) == 0 {
@@ -25,9 +47,9 @@ func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
 }
 
 func TestAStandingDeleteTakesNoLaterPoint(t *testing.T) {
-	for name, end := range map[string]func(*host){
-		"a reopen": func(h *host) { h.reopen(t) },
-		"a drop": func(h *host) {
+	for name, end := range map[string]func(ruin){
+		"a reopen": func(h ruin) { h.reopen(t) },
+		"a drop": func(h ruin) {
 			h.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: h.ID().Bytes()}})
 		},
 	} {
@@ -43,24 +65,6 @@ func TestAStandingDeleteTakesNoLaterPoint(t *testing.T) {
 	}
 }
 
-func TestADeleteThatIsUndoneStandsNoLonger(t *testing.T) {
-	r := newRuin(t)
-	raw := r.save(t, firstHour)
-	r.setRollup(t, "beside")
-	backup, again := r.backUp(t), r.backUp(t)
-	r.rollUp(t, "beside", firstHour)
-	r.rollUp(t, "hours", firstHour)
-	r.expire(t, raw)
-	index := r.erase(t, "hours", firstHour)
-	r.checkpoint(t)
-	h := r.restore(t, backup)
-	standing := h.backUp(t)
-	h = h.undo(t, again, index).restore(t, standing)
-	if h.rollUp(t, "hours", firstHour); h.counted("hours") != 1 {
-		t.Errorf("the hour is counted %d times", h.counted("hours"))
-	}
-}
-
 // Listings, swaps and folds tell pending deletes apart by their ids.
 func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
 	r, both := newRuin(t), model.Span{Min: 0, Max: 2*hour - 1}
@@ -72,7 +76,7 @@ func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
 	r.expire(t, raw)
 	r.erase(t, "hours", both)
 	r.checkpoint(t)
-	h, ids := r.restore(t, backup), map[model.ID]bool{}
+	h, ids := r.restore(t, from(backup)), map[model.ID]bool{}
 	for _, window := range []model.Span{firstHour, {Min: hour, Max: both.Max}} {
 		sums := h.rollUp(t, "hours", window)
 		pending := h.State.View().Jobs().Table("hours").Deletes

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -21,17 +24,24 @@ type traces struct {
 	ledgers             []discovery.Cluster
 	// cluster is the id of whoever has left them.
 	cluster string
-	// epoch is the highest anywhere.
-	epoch uint64
+	// highestEpoch is the highest anywhere. A restore that was broken off leaves one that never began.
+	highestEpoch uint64
 	// reached holds the highest index and the highest term anywhere.
 	reached model.Position
+
+	// epoch is the one that the restore ends, and end the last segment of its archive that is no fence.
+	epoch uint64
+	end   archive.Cursor
+	// newest describes the newest checkpoint. It is nil if that cannot be read.
+	newest *logpb.Summary
 }
 
-func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
-	if t.claim, t.claimETag, err = discovery.ReadClaimToReplace(ctx, store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+// readRecords reads the small objects that a running cluster keeps changing.
+func readRecords(ctx context.Context, cfg Config) (t traces, err error) {
+	if t.claim, t.claimETag, err = discovery.ReadClaimToReplace(ctx, cfg.Store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return t, err
 	}
-	t.head, t.headETag, err = layout.ReadHead(ctx, store)
+	t.head, t.headETag, err = layout.ReadHead(ctx, cfg.Store)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, layout.ErrHeadDamaged) {
 		return t, err
 	}
@@ -39,7 +49,7 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 	t.note(max(t.claim.Epoch, t.head.Epoch), t.head.Term, t.head.Index)
 	// With the claim lost, any writer may be the old cluster's.
 	old := func(c discovery.Cluster) bool { return t.claim.ID == "" || c.ID == t.claim.ID }
-	witnesses, err := discovery.AllWitnesses(ctx, machine.System(), store)
+	witnesses, err := discovery.AllWitnesses(ctx, cfg.Runtime, cfg.Store)
 	if err != nil {
 		return t, err
 	}
@@ -49,7 +59,7 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 			t.note(w.Epoch, w.Term, w.Commit.Index)
 		}
 	}
-	ledgers, err := discovery.AllLedgers(ctx, store)
+	ledgers, err := discovery.AllLedgers(ctx, cfg.Store)
 	for _, l := range ledgers {
 		if old(l.Cluster) {
 			t.ledgers = append(t.ledgers, l.Cluster)
@@ -60,5 +70,62 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 }
 
 func (t *traces) note(epoch, term, index uint64) {
-	t.epoch, t.reached = max(t.epoch, epoch), model.Position{Index: max(t.reached.Index, index), Term: max(t.reached.Term, term)}
+	t.highestEpoch, t.reached = max(t.highestEpoch, epoch), model.Position{Index: max(t.reached.Index, index), Term: max(t.reached.Term, term)}
+}
+
+// findEpoch decides which cluster and epoch the restore ends, and finds the end of that epoch's archive.
+func (t *traces) findEpoch(ctx context.Context, cfg Config, from *Backup) error {
+	switch manifest, err := checkpoint.Newest(ctx, cfg.Store, checkpoint.AnyEpoch); {
+	case err != nil && !isGone(err):
+		return fmt.Errorf("the newest checkpoint cannot be read: %w", err)
+	case err == nil && cmp.Or(t.cluster, manifest.Summary().GetRoster().GetCluster()) == manifest.Summary().GetRoster().GetCluster():
+		t.newest, t.cluster = manifest.Summary(), manifest.Summary().GetRoster().GetCluster()
+	}
+	t.epoch = max(t.claim.Epoch, t.newest.GetRoster().GetEpoch())
+	if from != nil {
+		members := from.State.View().Roster()
+		for _, owner := range []string{t.claim.ID, t.head.Cluster} {
+			if owner != "" && owner != members.Cluster {
+				return fmt.Errorf("the state is of cluster %s, but the bucket belongs to cluster %s", members.Cluster, owner)
+			}
+		}
+		t.cluster, t.epoch = members.Cluster, max(t.epoch, members.Epoch)
+	}
+	// With the claim lost, only its report shows an epoch that has no checkpoint yet.
+	for epoch := t.highestEpoch; t.claim.ID == "" && epoch > max(t.epoch, 1); epoch-- {
+		if report, err := readReport(ctx, cfg.Store, epoch); err != nil {
+			return err
+		} else if report != nil {
+			t.epoch = epoch
+		}
+	}
+	if t.epoch = max(t.epoch, 1); t.cluster == "" {
+		return errNoCheckpoint
+	}
+	var err error
+	t.end, err = endOf(ctx, t.chain(cfg, t.epoch))
+	return err
+}
+
+// hasOnlySeed reports whether a restore has begun the epoch, and that has written no checkpoint yet.
+func (t *traces) hasOnlySeed() bool {
+	return t.epoch > 1 && t.newest != nil && t.newest.GetRoster().GetEpoch() < t.epoch
+}
+
+func (t *traces) chain(cfg Config, epoch uint64) archive.Chain {
+	return archive.Chain{Runtime: cfg.Runtime, Store: cfg.Store, Cluster: t.cluster, Epoch: epoch}
+}
+
+// endOf returns the last segment of a chain, less any fence.
+func endOf(ctx context.Context, chain archive.Chain) (archive.Cursor, error) {
+	switch last, err := chain.Last(ctx); {
+	case errors.Is(err, archive.ErrDamaged):
+		return archive.Cursor{}, fmt.Errorf("%w; put that object back from the bucket's versions, or delete it to give up what it held", err)
+	case err != nil || last == nil:
+		return archive.Cursor{}, err
+	case last.Fence:
+		return last.After, nil
+	default:
+		return last.Cursor, nil
+	}
 }

@@ -5,236 +5,130 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"path"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
-// undone is why a delete is not applied, in this restore and in every later one.
-const undone = "the operator has undone it"
-
-// Undo leaves out the later delete that was first saved at an index, so that its rows return.
-func (r *Restore) Undo(index uint64) error {
-	i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.Index == index })
-	if i < 0 {
-		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
+// redo returns the state at an index of a history in which some commands were never given. See state.Redo.
+//
+// That history may pass through earlier restores. Each is then made again from its report, on the state that is being
+// redone. If it was an undo itself, the redo must begin where that one did, or its mistake would be back.
+func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.State, error) {
+	route, err := r.history.routeOfRedo(ctx, to, undo)
+	if err != nil {
+		return nil, err
 	}
-	if slices.ContainsFunc(r.regrets, func(known regret) bool { return known.index == index }) {
-		return nil
+	s, err := r.history.load(ctx, route.epoch, route.first-1, r.past.latest)
+	if errors.Is(err, snapshot.ErrNone) {
+		return nil, errTooOld(fmt.Sprint("index ", route.first))
 	}
-	d := &r.Deletes[i]
-	d.NotApplied = undone
-	if r.lapseUndone(d); d.Released {
-		r.wantAgain()
-	}
-	var took []Range
-	for _, table := range append([]string{d.Table}, d.Above...) {
-		took = append(took, rangeOf(table, d.span()))
-	}
-	r.regret(index, took)
-	return nil
-}
-
-// findLetGo finds the released objects that an undo may want. An operator who ran take-back to its end gave up no rows
-// but those that a delete kept out. One who did not may have restored to be rid of them.
-func (r *Restore) findLetGo(ctx context.Context) error {
-	if !slices.ContainsFunc(r.Deletes, func(d Delete) bool { return d.Released }) {
-		return nil
-	}
-	was := map[string]*Object{}
-	for _, report := range slices.Backward(r.past.reports) {
-		done, _, err := readProgress(ctx, r.store, report, len(report.agenda()))
-		if err != nil {
-			return err
-		}
-		ended := !slices.Contains(done.Marks, unvisited)
-		for _, o := range report.unlistedBut(Object.isVoid) {
-			if delete(was, o.Key); ended && o.Windows == nil {
-				was[o.Key] = &o
-			}
-		}
-	}
-	for i := range r.Unlisted {
-		if o := &r.Unlisted[i]; o.Fate == Released {
-			o.Was = cmp.Or(o.Was, was[o.Key])
-		}
-	}
-	r.findEarlierDeletes()
-	return nil
-}
-
-// wantAgain gives them the fates that they would have if the sweep were still held. Their other rows are back
-// already, and a second copy changes no answer.
-func (r *Restore) wantAgain() {
-	lastSaved := sync.OnceValue(r.past.lastOfSource)
-	for i, o := range r.Unlisted {
-		if o.Was != nil {
-			r.Unlisted[i] = r.carry(*o.Was, lastSaved)
-		}
-	}
-}
-
-// undoAgain heeds a restore whose epoch has left no checkpoint, and whose report nothing else leads to.
-func (r *Restore) undoAgain(ctx context.Context) error {
-	if r.found.claim.Epoch <= r.past.latest.Roster().Epoch {
-		return nil
-	}
-	report, err := readReport(ctx, r.store, r.found.claim.Epoch)
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errNoReport) {
-		return nil
+	if err == nil {
+		err = r.history.replay(ctx, s, route.first-1)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, earlier := range report.Deletes {
-		if earlier.NotApplied != undone {
-			continue
+	r.cfg.say("Applying what clients saved from index %d on.", route.first)
+	redo := s.BeginRedo(route.undo)
+	for _, report := range route.restores {
+		if err := r.redoStretch(ctx, redo, s, report.Source.Index); err != nil {
+			return nil, err
 		}
-		switch i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.ID == earlier.ID }); {
-		case i < 0:
-			r.addCaveat("The last restore undid the delete at index %d, but has left no checkpoint. This state has obeyed that delete, so its rows do not return.", earlier.Index)
-		case r.Deletes[i].NotApplied != undone:
-			err = errors.Join(err, r.Undo(r.Deletes[i].Index))
+		if err := r.redoRestore(s, *report, route.undo); err != nil {
+			return nil, err
 		}
 	}
-	return err
+	if err := r.redoStretch(ctx, redo, s, to); err != nil {
+		return nil, err
+	}
+	r.RedoneFrom, r.Redone = route.first, append(r.Redone, redo.Undone()...)
+	return s, redo.Err()
 }
 
-// mayHaveObeyed reports whether a state may lack the rows of a delete.
-func mayHaveObeyed(view *state.View, d Delete) bool {
-	for order := range view.Jobs().Orders() {
-		if other, is := deleteIn(order); is && other.ID == d.ID {
-			return true
+// firstIndexes replaces each index at which a restore has repeated a delete with the index at which that was first saved.
+func (h *history) firstIndexes(ctx context.Context, indexes []uint64) ([]uint64, error) {
+	indexes = slices.Clone(indexes)
+	for i, index := range indexes {
+		epoch, err := h.epochOf(ctx, index)
+		if err != nil {
+			return nil, err
 		}
-	}
-	_, forgotten := view.Jobs().OrderCount()
-	return forgotten > 0 && d.Index <= view.Position().Index
-}
-
-// reviver is for a source that has obeyed a delete which an earlier restore undid. That cannot be reversed in the
-// state, so the objects that have its rows count as unlisted, although the source knows them, and are taken back.
-type reviver struct {
-	past    *past
-	deletes []Delete
-	// buried holds when each of the source's dead keys left its catalog.
-	buried map[string]int64
-	found  map[string]Object
-}
-
-// findUndone adds those objects. One that it gives no fate gets that of the latest state, or of the last report.
-func (r *Restore) findUndone(inventory *Inventory, deletes []Delete) {
-	v := reviver{past: &r.past, buried: map[string]int64{}, found: map[string]Object{}}
-	for _, d := range deletes {
-		if d.NotApplied == undone && d.obeyed && mayHaveObeyed(r.past.source, d) {
-			v.deletes = append(v.deletes, d)
-		}
-	}
-	if len(v.deletes) == 0 {
-		return
-	}
-	for t := range deadFiles(r.past.source) {
-		v.buried[t.Key] = t.At
-	}
-	// Each knows more of an object than the one before.
-	v.findBuriedTwice()
-	v.findLeft()
-	v.findLive()
-	for key, o := range v.found {
-		if size := inventory.find(key).size; size > 0 {
-			o.Key, o.Bytes = key, size
-			o.Modified = o.id().Timestamp().UTC()
-			r.Unlisted, r.wanted = append(r.Unlisted, o), append(r.wanted, key)
-		}
-	}
-}
-
-// deadFiles yields the tombstones of a state's files, held or not. Some may come twice.
-func deadFiles(view *state.View) iter.Seq[garbage.Tombstone] {
-	return func(yield func(garbage.Tombstone) bool) {
-		for _, queue := range []iter.Seq[garbage.Tombstone]{view.Jobs().Tombstones(), view.Jobs().Held(jobs.Clock(view.Clock()))} {
-			for t := range queue {
-				if !t.Burial.GetOrphan() && !strings.HasPrefix(t.Key, model.OwnPrefix) && !yield(t) {
-					return
-				}
+		if report := h.reports[epoch]; report != nil {
+			if at := slices.IndexFunc(report.Deletes, func(d Delete) bool { return !d.Earlier && d.RepeatedAt == index }); at >= 0 {
+				indexes[i] = report.Deletes[at].Index
 			}
 		}
 	}
+	return indexes, nil
 }
 
-// findBuriedTwice finds the files that were live when the two histories parted, and have since left both catalogs.
-func (v reviver) findBuriedTwice() {
-	var keys []string
-	for t := range deadFiles(v.past.latest) {
-		if at, dead := v.buried[t.Key]; dead && at != t.At {
-			keys = append(keys, t.Key)
-		}
-	}
-	slices.Sort(keys)
-	counted := map[string]uint64{}
-	for _, key := range slices.Compact(keys) {
-		counted[path.Dir(key)]++
-		v.found[key] = Object{Fate: Replaced, Index: unranked + counted[path.Dir(key)]}
-	}
+// route is the way of a redo through the epochs.
+type route struct {
+	// first is the index at which it begins, in epoch.
+	epoch, first uint64
+	// restores are those that it passes through, oldest first.
+	restores []*Report
+	undo     []uint64
 }
 
-// findLeft finds what the last restore has left to be taken back. The source shows that a late one was saved, and
-// may hold its correction, so that ranks as a replaced one does.
-func (v reviver) findLeft() {
-	counted := map[string]uint64{}
-	for _, o := range v.past.left() {
-		if _, dead := v.buried[o.Key]; !dead || o.Holds != nil && !v.reach(o.Holds.Table, o.Holds.span()) {
-			continue
+func (h *history) routeOfRedo(ctx context.Context, to uint64, undo []uint64) (route, error) {
+	epoch, err := h.epochOf(ctx, to)
+	way := route{epoch: epoch, first: slices.Min(undo), undo: undo}
+	for err == nil {
+		var report *Report
+		if report, err = h.report(ctx, way.epoch); report == nil || way.first > report.SeedIndex {
+			break
 		}
-		switch o.Fate {
-		case Late:
-			counted[path.Dir(o.Key)]++
-			v.found[o.Key] = Object{Fate: Replaced, Index: max(o.Seen, unranked) + counted[path.Dir(o.Key)], Seen: o.Seen}
-		default:
-			v.found[o.Key] = Object{}
+		if report.Format < reportFormat || report.Source.Epoch >= way.epoch {
+			return way, fmt.Errorf("index %d is from before epoch %d, which an earlier release restored", way.first, way.epoch)
 		}
+		way.undo = append(slices.Clip(way.undo), report.Redone...)
+		way.first = min(way.first, report.Source.Index+1, cmp.Or(report.RedoneFrom, endOfLog))
+		way.epoch, way.restores = report.Source.Epoch, slices.Insert(way.restores, 0, report)
 	}
+	return way, err
 }
 
-// findLive finds the files of either state that the source hides, in whole or in part.
-func (v reviver) findLive() {
-	hidden := map[string]bool{}
-	for file := range filesOf(v.past.source) {
-		if len(file.PendingDeletes) == 0 || !v.reach(file.Table, file.Span) {
-			continue
+// redoStretch redoes the entries of the state's epoch through an index.
+func (r *Restore) redoStretch(ctx context.Context, redo *state.Redo, s *state.State, through uint64) error {
+	for e, err := range r.history.entries(ctx, s.View().Roster().Epoch, s.Position().Index, through) {
+		if broken, ok := errors.AsType[*BrokenError](err); ok { // To go back to before the hole would undo nothing.
+			return fmt.Errorf("the entries after index %d cannot be applied again: %w", broken.Good, broken.Cause)
+		} else if err != nil {
+			return err
 		}
-		hidden[file.Key] = true
-		if file.Shard != model.RollupShard && slices.ContainsFunc(file.PendingDeletes, v.isUndone) {
-			var o Object
-			v.past.list(&o, file)
-			v.found[file.Key] = o
-		}
+		redo.Apply(e.Logged)
 	}
-	for file := range filesOf(v.past.latest) {
-		if _, dead := v.buried[file.Key]; hidden[file.Key] || dead && v.reach(file.Table, file.Span) {
-			v.found[file.Key] = Object{}
-		}
+	if at := s.Position().Index; at < through {
+		return fmt.Errorf("the archive lacks the entries from index %d to %d, so they cannot be applied again", at+1, through)
 	}
+	return nil
 }
 
-func (v reviver) isUndone(pending model.Delete) bool {
-	return slices.ContainsFunc(v.deletes, func(d Delete) bool { return d.id() == pending.ID })
-}
-
-// reach reports whether one of the deletes may have taken rows from a span of a table, or of another in its chain.
-func (v reviver) reach(table string, span model.Span) bool {
-	return slices.ContainsFunc(v.deletes, func(d Delete) bool {
-		return slices.ContainsFunc([]*tables.View{v.past.source.Jobs(), v.past.latest.Jobs()}, func(known *tables.View) bool {
-			window := max(known.Table(table).Grain, known.Table(d.Table).Grain)
-			return known.Root(table) == known.Root(d.Table) && tables.WholeWindows(d.span(), window, true).Overlaps(span)
-		})
-	})
+// redoRestore takes a state that is being redone through an earlier restore, to where that epoch's log begins.
+func (r *Restore) redoRestore(s *state.State, report Report, undo []uint64) error {
+	before := report.Deletes
+	report.Deletes = slices.Clone(before)
+	for i, d := range before {
+		if slices.Contains(undo, d.Index) && !d.Earlier {
+			report.Deletes[i].NotApplied, r.Redone = undoneByOperator, append(r.Redone, d.Index)
+		}
+	}
+	if err := report.begin(s, 0); err != nil {
+		return fmt.Errorf("the restore that began epoch %d cannot be made again: %w", report.Start.Epoch, err)
+	}
+	for i, d := range report.Deletes {
+		if d.NotApplied != before[i].NotApplied && d.NotApplied != undoneByOperator || d.TookBelow && !before[i].TookBelow {
+			return fmt.Errorf("the delete at index %d, which an earlier restore repeated, would now take other rows than it did", d.Index)
+		}
+	}
+	if s.Position().Index > report.SeedIndex {
+		return fmt.Errorf("the restore that began epoch %d cannot be made again in the same steps", report.Start.Epoch)
+	}
+	if s.Position().Index < report.SeedIndex {
+		s.Apply(state.Entry{Index: report.SeedIndex, Term: report.Start.Term})
+	}
+	return nil
 }

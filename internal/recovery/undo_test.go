@@ -1,7 +1,8 @@
 package recovery_test
 
 import (
-	"slices"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,158 +13,182 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// undo ends the cluster, and runs the next up to a checkpoint without the delete of an index.
-func (r ruin) undo(t *testing.T, from *state.State, index uint64) ruin {
+// mistaken has rows at 1 and 2, and has finished a delete of both. Then a row at 3 is saved, and another is saved and deleted.
+func mistaken(t *testing.T) (r ruin, mistake uint64) {
+	r = newRuin(t)
 	r.checkpoint(t)
-	undoing := must(recovery.Survey(t.Context(), r.store, from, recovery.Watch{}))
-	check(t, undoing.Undo(index))
-	check(t, undoing.Apply(t.Context(), 0))
-	r.State, r.Term, r.Now = r.restored(t), undoing.Start.Term+1, time.Now().Add(time.Second)
-	r.Pass(time.Second)
+	file := r.save(t, model.Span{Min: 1, Max: 2})
+	mistake = r.erase(t, "wind", firstHour)
+	r.purge(t, mistake, file)
+	r.save(t, model.Span{Min: 3, Max: 4})
+	r.erase(t, "wind", at(4))
 	r.checkpoint(t)
-	return r
+	return r, mistake
 }
 
-// purge takes a file out of the catalog for the delete of an index.
-func (r ruin) purge(t *testing.T, index uint64, file model.File) {
-	r.run(t, &logpb.Job{Kind: jobs.Delete, Table: file.Table, Cause: index},
-		&logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(file)}, Passes: []*logpb.JobResult_Pass{{Delete: index}}})
-}
-
-func TestAnUndoOutlastsARestoreOfABackupFromAfterTheDelete(t *testing.T) {
-	for _, rowInFirstBackup := range []bool{false, true} {
-		for _, finished := range []bool{false, true} {
-			r := newRuin(t)
-			before := r.backUp(t)
-			file := r.save(t, model.Span{Min: 1, Max: 2})
-			if rowInFirstBackup {
-				before = r.backUp(t)
-			}
-			r.erase(t, "wind", model.Span{Min: 2, Max: 2})
-			index := r.erase(t, "wind", firstHour)
-			if finished {
-				r.purge(t, index, file)
-			}
-			after := r.backUp(t)
-
-			h := r.undo(t, before, index).restore(t, after)
-			h.checkpoint(t)
-			h = h.restore(t, nil) // which knows of the undo only from the last report
-			if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) || len(taken.Left) > 0 {
-				t.Errorf("in the first backup: %v; finished: %v; the table shows %v after %+v", rowInFirstBackup, finished, h.shown(), taken)
-			}
-		}
+func TestAnUndoKeepsAllThatCameLater(t *testing.T) {
+	r, mistake := mistaken(t)
+	hold, _ := r.hold(t, "later")
+	r = r.restore(t, undoing(mistake))
+	if r.shows(t, 1, 2, 3); !r.report.Lossless || !r.isHeld(hold) || r.State.View().Jobs().TombstoneCount() != 0 {
+		t.Errorf("the report is %+v", r.report)
 	}
 }
 
-func TestAnUndoOutlastsARestoreOfABackupThatHasRepeatedTheDelete(t *testing.T) {
-	r := newRuin(t)
-	r.save(t, model.Span{Min: 1, Max: 1})
-	before, again := r.backUp(t), r.backUp(t)
-	index := r.erase(t, "wind", firstHour)
-	r.checkpoint(t)
-	h := r.restore(t, before)
-	after := h.backUp(t)
-	h = h.undo(t, again, index).restore(t, after)
-	if h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) {
-		t.Errorf("the table shows %v", h.shown())
-	}
-}
-
-func TestAnUndoOfADeleteFromARollupOutlastsALaterBackup(t *testing.T) {
-	r := newRuin(t)
-	r.outlive(t)
-	before := r.backUp(t)
-	index := r.erase(t, "hours", firstHour)
-	after := r.backUp(t)
-	r.undo(t, before, index).restore(t, after).tookBack(t, "hours")
-}
-
-func TestAnUndoKeepsNoOtherSeriesOfARollupFromBeingTakenBack(t *testing.T) {
-	second := model.Span{Min: hour, Max: 2*hour - 1}
-	r := newRuin(t)
-	r.save(t, second)
-	restored := r.rollUp(t, "hours", second)
-	before := r.backUp(t)
-	r.outlive(t)
-	rows := &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: second.Max, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "oops"}}}
-	index := r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: rows}})
-	h := r.undo(t, before, index).restore(t, nil)
-	if taken := h.takeBack(t); h.counted("hours") != 1 || len(taken.Left) != 1 || h.isWhole(firstHour) {
-		t.Errorf("got %+v, and the hour is counted %d times", taken, h.counted("hours"))
-	}
-	for file := range h.State.View().Files(model.Selection{Table: "hours", Span: second}) {
-		if file.Key != restored.Key || len(file.PendingDeletes) > 0 {
-			t.Errorf("the restored window, which has the series, has given way: %+v", file)
-		}
-	}
-}
-
-// undoneDrop restores a backup from before an hour of which only the rollup was left, and undoes the drop of that.
-func undoneDrop(t *testing.T) *host {
-	r := newRuin(t)
-	r.setRollup(t, "hours")
-	before := r.backUp(t)
-	sums := r.outlive(t)
-	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
-	index := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
-	r.purge(t, index, sums)
-	return r.undo(t, before, index).restore(t, nil)
-}
-
-func TestAWindowThatAnUndoCannotBringBackIsNamed(t *testing.T) {
-	h := undoneDrop(t)
-	if taken := h.takeBack(t); h.counted("hours") == 0 && (len(taken.Left) != 1 || h.untaken(t) != 1) {
-		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
-	}
-}
-
-func TestAnUndoOutlastsARestoreThatNoWriterRan(t *testing.T) {
-	r := newRuin(t)
-	backups := []*state.State{r.backUp(t), r.backUp(t), r.backUp(t)}
-	file := r.save(t, model.Span{Min: 1, Max: 1})
-	index := r.erase(t, "wind", firstHour)
-	r.purge(t, index, file)
-	r.checkpoint(t)
-	undoing := must(recovery.Survey(t.Context(), r.store, backups[0], recovery.Watch{}))
-	check(t, undoing.Undo(index))
-	check(t, undoing.Apply(t.Context(), 0))
-	if caveats := must(recovery.Survey(t.Context(), r.store, nil, recovery.Watch{})).Caveats; len(caveats) != 1 {
-		t.Errorf("a restore of the checkpoint, which has obeyed the delete, says %q", caveats)
-	}
-	check(t, must(recovery.Survey(t.Context(), r.store, backups[1], recovery.Watch{})).Apply(t.Context(), 0))
-	h := r.restore(t, backups[2])
-	if h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) {
-		t.Errorf("the table shows %v", h.shown())
-	}
-}
-
-func TestAnUndoBringsBackTheRowsOfReleasedObjects(t *testing.T) {
-	for _, c := range []struct{ purged, tookBack, between bool }{{}, {tookBack: true}, {purged: true, tookBack: true}, {tookBack: true, between: true}} {
+// The window is in no checkpoint and no backup, and its raw rows are gone. The later one counts points that the earlier lacks.
+func TestAnUndoBringsBackAWindowWhoseRawRowsAreGone(t *testing.T) {
+	for name, mistake := range map[string]func(ruin, model.File) []uint64{
+		"a delete": func(r ruin, _ model.File) []uint64 { return []uint64{r.erase(t, "hours", firstHour)} },
+		"a drop": func(r ruin, sums model.File) []uint64 {
+			r.clearRollups(t)
+			index := r.drop(t, "hours")
+			r.purge(t, index, sums)
+			return []uint64{index}
+		},
+		"a retention": func(r ruin, sums model.File) []uint64 {
+			index := r.State.Position().Index + 1
+			r.expire(t, sums)
+			return []uint64{index}
+		},
+	} {
 		r := newRuin(t)
-		backups := []*state.State{r.backUp(t), r.backUp(t), r.backUp(t)}
-		file := r.save(t, model.Span{Min: 1, Max: 2})
-		r.erase(t, "wind", model.Span{Min: 2, Max: 2})
-		index := r.erase(t, "wind", firstHour)
-		if c.purged {
-			r.purge(t, index, file)
-		}
+		r.save(t, at(1))
+		r.rollUp(t, "hours", firstHour)
 		r.checkpoint(t)
-		h := r.restore(t, backups[0])
-		if c.tookBack {
-			h.takeBack(t)
+		raw := r.save(t, firstHour)
+		sums := r.land(t, "hours", firstHour)
+		r.expire(t, raw)
+		r.lose(t, raw.Key)
+		r = r.restore(t, undoing(mistake(r, sums)...))
+		if _, live := r.State.View().Catalog().Lookup("hours", sums.ID, sums.Span); !live || r.counted("hours") != 1 || !r.isWhole("hours", firstHour) {
+			t.Errorf("after %s the hour is counted %d times, and is whole: %v", name, r.counted("hours"), r.isWhole("hours", firstHour))
 		}
-		if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}); c.between {
-			h.checkpoint(t)
-			h = h.restore(t, backups[1])
+	}
+}
+
+func TestAnUndoReachesThroughEarlierRestores(t *testing.T) {
+	r, mistake := mistaken(t)
+	for _, time := range []int64{5, 6} {
+		r = r.restore(t, toTheEnd)
+		r.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+		r.save(t, at(time))
+		r.checkpoint(t)
+	}
+	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3, 5, 6)
+}
+
+func TestASecondUndoKeepsTheFirst(t *testing.T) {
+	for _, first := range []int{0, 1} {
+		r := newRuin(t)
+		r.save(t, model.Span{Min: 1, Max: 2})
+		r.checkpoint(t)
+		mistakes := []uint64{r.erase(t, "wind", at(1))}
+		r.checkpoint(t)
+		mistakes = append(mistakes, r.erase(t, "wind", at(2)))
+		r = r.restore(t, undoing(mistakes[first]))
+		r.shows(t, int64(first)+1)
+		r.save(t, at(3))
+		r.checkpoint(t)
+		r.restore(t, undoing(mistakes[1-first])).shows(t, 1, 2, 3)
+	}
+}
+
+// The history shows the repeat at an index of its own, and either names the delete.
+func TestAnUndoReachesADeleteThatARestoreHasRepeated(t *testing.T) {
+	for _, byRepeat := range []bool{false, true} {
+		r := newRuin(t)
+		r.save(t, model.Span{Min: 1, Max: 2})
+		r.checkpoint(t)
+		back := r.State.Position().Index
+		r.save(t, at(3))
+		mistake := r.erase(t, "wind", at(1))
+		r.erase(t, "wind", at(2))
+		r = r.restore(t, recovery.Request{To: back})
+		if r.shows(t); byRepeat {
+			mistake = r.report.Deletes[0].RepeatedAt
 		}
-		h = corrected{ruin: h.ruin, backup: backups[2]}.restoreUndoing(t, index)
-		var want []int64 // An operator who takes nothing back has given the rows up.
-		if c.tookBack {
-			want = []int64{1}
-		}
-		if taken := h.takeBack(t); !slices.Equal(h.shown(), want) {
-			t.Errorf("with %+v the table shows %v after %+v", c, h.shown(), taken)
-		}
+		r.save(t, at(4))
+		r.checkpoint(t)
+		r.restore(t, undoing(mistake)).shows(t, 1, 4)
+	}
+}
+
+func TestNoLaterRestoreRepeatsAnUndoneDelete(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	before := r.backUp(t)
+	mistake := r.erase(t, "wind", firstHour)
+	after := r.backUp(t)
+	r = r.restore(t, undoing(mistake))
+	r.recorder.Drop() // No writer runs that epoch.
+	r = r.restore(t, toTheEnd)
+	r.shows(t, 1)
+	r = r.restore(t, from(before))
+	r.shows(t, 1)
+	if _, err := r.plan(t, recovery.Request{From: &recovery.Backup{State: after}, Undo: []uint64{mistake}}); err == nil {
+		t.Error("a backup that has obeyed the delete was to undo it")
+	}
+	if plan := must(r.plan(t, from(after))); len(plan.Caveats) != 1 {
+		t.Errorf("the report is %+v", plan.Report)
+	}
+}
+
+func TestAnUndoIsRefusedOnceItsObjectsMayBeGoing(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.Pass(time.Hour)
+	if _, err := r.plan(t, undoing(mistake)); err == nil || !strings.Contains(err.Error(), "too late") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each returns the mistake and the command that depends on it.
+func TestAnUndoNamesTheCommandsThatDependOnIt(t *testing.T) {
+	for name, history := range map[string]func(r ruin, file model.File) (mistake, later uint64){
+		"a write that the delete overtook": func(r ruin, file model.File) (uint64, uint64) {
+			asOf := r.State.Position().Index
+			mistake := r.erase(t, "wind", firstHour)
+			r.purge(t, mistake, file)
+			return mistake, r.Apply(r.Encode(model.Change{Add: []model.File{r.upload(t, "wind", at(3))}, AsOf: asOf})).Index
+		},
+		"a swap that has applied the delete": func(r ruin, file model.File) (uint64, uint64) {
+			mistake := r.erase(t, "wind", at(1))
+			r.State.View().Jobs().Table("wind").Annotate(&file)
+			return mistake, r.Commit([]model.File{r.upload(t, "wind", at(2))}, []model.File{file}).Index
+		},
+		"a swap that has applied the expiry": func(r ruin, file model.File) (uint64, uint64) {
+			long := r.save(t, model.Span{Max: r.Now.UnixNano()})
+			mistake := r.State.Position().Index + 1
+			r.expire(t, file)
+			r.State.View().Jobs().Table("wind").Annotate(&long)
+			return mistake, r.Commit([]model.File{r.upload(t, "wind", at(long.Span.Max))}, []model.File{long}).Index
+		},
+		"a reopen that a middle tier would not keep": func(r ruin, _ model.File) (uint64, uint64) {
+			r.setRollup(t, "hours")
+			r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "days", Window: 24 * hour}}})
+			r.retain(t, "hours", 48*hour)
+			mistake := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+			return mistake, r.reopen(t)
+		},
+		"the same retention again": func(r ruin, _ model.File) (uint64, uint64) {
+			return r.retain(t, "wind", hour), r.retain(t, "wind", hour)
+		},
+		"the clearing of the retention": func(r ruin, _ model.File) (uint64, uint64) {
+			return r.retain(t, "wind", hour), r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRuin(t)
+			file := r.save(t, model.Span{Min: 1, Max: 2})
+			r.checkpoint(t)
+			mistake, later := history(r, file)
+			_, err := r.plan(t, undoing(mistake))
+			if refusal, ok := errors.AsType[*state.ConflictError](err); !ok || len(refusal.Conflicts) != 1 || refusal.Conflicts[0].Index != later {
+				t.Fatalf("with the later command at %d, got %v", later, err)
+			}
+			if shown := r.restore(t, undoing(mistake, later)).shown(); len(shown) < 2 {
+				t.Errorf("with both undone, the table shows %v", shown)
+			}
+		})
 	}
 }

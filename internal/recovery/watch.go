@@ -14,145 +14,179 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 )
+
+// progressInterval is the time between two messages about one long step.
+const progressInterval = 5 * time.Second
 
 // ErrAlive refuses to restore over a cluster that works.
 var ErrAlive = errors.New("the cluster is still saving changes; stop every writer before a restore")
 
 var errWoke = fmt.Errorf("a writer has started during the restore, so %w", ErrAlive)
 
-// Watch is how a restore makes sure that the cluster has stopped. Witnesses that stand still do not show
-// that, since writers go on saving when they cannot write them. So each writer is asked too. Nor does a refused
-// connection show it, which may be a proxy's. So the bucket is watched for as long as a leader can do without it.
-// By then writers that have stood still doubt their epoch, and confirm nothing more without the bucket.
+// Watch is how a restore makes sure that the cluster has stopped. A bucket that stands still does not show that, since
+// writers go on saving when they cannot reach it. So each writer is asked too. Nor does a refused connection show it,
+// which may be a proxy's. So the bucket is watched until any writer that has stood still doubts its epoch. From then
+// on it confirms nothing before the archive has grown, and the restore's fence prevents that.
 type Watch struct {
 	// Quiet is the time between two looks. A cluster with a majority commits four times a second, and each
 	// writer's witness follows once a second.
 	Quiet time.Duration
-	// Patience is longer than a leader goes without a checkpoint, and so without a swap of the head.
+	// Patience is how long nothing may move.
 	Patience time.Duration
 	// Ask is nil if the writers are not to be asked.
 	Ask Ask
-	// Location is the bucket's. Writers whose witnesses name another are not asked: this is a copy.
-	Location bucket.Location
+	// Place is the bucket's. Writers whose witnesses name another location are not asked, since this is a copy.
+	Place bucket.Place
 }
 
 // NewWatch returns the Watch for a real cluster.
-func NewWatch(location bucket.Location) Watch {
-	return Watch{Quiet: 3 * time.Second, Patience: timers.RestoreWatch, Ask: AskOverHTTP, Location: location}
+func NewWatch(place bucket.Place) Watch {
+	return Watch{Quiet: 3 * time.Second, Patience: timers.RestoreWatch, Ask: AskOverHTTP, Place: place}
 }
 
-// look is what the bucket and the writers showed at one time.
-type look struct {
-	traces
+// watcher compares the bucket and the writers with what they showed at its first look.
+type watcher struct {
+	Config
+	traces  traces
 	answers answers
+	began   time.Time
+
+	addresses []string
+	// unheard are the addresses of the writers that only the bucket has spoken for.
+	unheard []string
 }
 
-// awaitStillness returns ErrAlive, or sets Unheard to the writers that only the bucket has spoken for.
-func (r *Restore) awaitStillness(ctx context.Context) (err error) {
-	if r.found.traces, err = readTraces(ctx, r.store); err != nil {
-		return err
+func beginWatch(ctx context.Context, cfg Config, from *Backup) (w *watcher, err error) {
+	w = &watcher{Config: cfg, unheard: []string{}}
+	if w.traces, err = readRecords(ctx, cfg); err != nil {
+		return nil, err
 	}
-	r.addresses = r.writerAddresses(ctx)
-	r.found.answers = r.askAll(ctx)
-	for began := time.Now(); ; {
-		if !machine.Sleep(ctx, r.watch.Quiet) {
-			return ctx.Err()
+	if err := w.traces.findEpoch(ctx, cfg, from); err != nil {
+		return nil, err
+	}
+	w.addresses = w.writerAddresses()
+	w.answers, w.began = w.askAll(ctx), cfg.Runtime.Now()
+	return w, nil
+}
+
+// awaitStillness returns ErrAlive unless nothing has moved for the watch's patience, which counts from the first look.
+func (w *watcher) awaitStillness(ctx context.Context) error {
+	var told time.Time
+	for {
+		left := w.Watch.Patience - w.Runtime.Now().Sub(w.began)
+		if left > w.Watch.Quiet && !w.isCopy() && w.Runtime.Now().Sub(told) >= progressInterval {
+			told = w.Runtime.Now()
+			w.say("Making sure that the cluster has stopped: %v to go.", left.Round(time.Second))
 		}
-		silent := slices.DeleteFunc(slices.Clone(r.addresses), r.found.answers.has)
-		if err := r.checkStill(ctx); err != nil || len(r.addresses) == 0 {
+		if err := w.Runtime.Sleep(ctx, w.Watch.Quiet); err != nil {
+			return err
+		}
+		silent := slices.DeleteFunc(slices.Clone(w.addresses), w.answers.has)
+		if err := w.checkStill(ctx); err != nil || w.isCopy() {
 			return err
 		}
 		// One that has just woken may complete a majority, whose leader has yet to show itself.
-		if slices.ContainsFunc(silent, r.runs) {
-			began = time.Now()
+		if slices.ContainsFunc(silent, w.runs) {
+			w.began = w.Runtime.Now()
 		}
-		if time.Since(began) >= r.watch.Patience {
+		if w.Runtime.Now().Sub(w.began) >= w.Watch.Patience {
 			return nil
 		}
 	}
 }
 
-func (r *Restore) runs(address string) bool { return r.found.answers.runs(address, r.found.cluster) }
+func (w *watcher) runs(address string) bool { return w.answers.runs(address, w.traces.cluster) }
 
 // checkNoneWoke fails if a writer has started, or gone on, since the watch ended. A writer shows itself before it
 // looks at the head, and a restore replaces the head before it calls this, so one of the two sees the other.
-func (r *Restore) checkNoneWoke(ctx context.Context) error {
-	now, err := readTraces(ctx, r.store)
+func (w *watcher) checkNoneWoke(ctx context.Context) error {
+	now, err := readRecords(ctx, w.Config)
 	if err != nil {
 		return err
 	}
-	answers := r.askAll(ctx)
-	started := func(address string) bool {
-		return answers.runs(address, r.found.cluster) && !r.runs(address)
+	answers := w.askAll(ctx)
+	started := func(address string) bool { return answers.runs(address, w.traces.cluster) && !w.runs(address) }
+	booted := func(witness discovery.Witness) bool { // It may have another address.
+		return !slices.ContainsFunc(w.traces.witnesses, func(known discovery.Witness) bool { return known.Boot == witness.Boot })
 	}
-	booted := func(w discovery.Witness) bool { // It may have another address.
-		return !slices.ContainsFunc(r.found.witnesses, func(known discovery.Witness) bool { return known.Boot == w.Boot })
-	}
-	if slices.ContainsFunc(r.addresses, started) || slices.ContainsFunc(now.witnesses, booted) || answers.movedSince(r.found.answers, r.found.cluster) {
+	if slices.ContainsFunc(w.addresses, started) || slices.ContainsFunc(now.witnesses, booted) || answers.movedSince(w.answers, w.traces.cluster) {
 		return errWoke
 	}
 	return nil
 }
 
-// checkStill fails if the old cluster has committed anything since the survey began.
-func (r *Restore) checkStill(ctx context.Context) error {
-	now, err := readTraces(ctx, r.store)
+// checkStill fails if the old cluster has committed anything since the first look.
+func (w *watcher) checkStill(ctx context.Context) error {
+	now, err := readRecords(ctx, w.Config)
 	if err != nil {
 		return err
 	}
-	answers := r.askAll(ctx)
-	if now.reached.Index != r.found.reached.Index || now.headETag != r.found.headETag || answers.movedSince(r.found.answers, r.found.cluster) {
+	end, err := endOf(ctx, w.traces.chain(w.Config, w.traces.epoch))
+	if err != nil {
+		return err
+	}
+	answers := w.askAll(ctx)
+	if end != w.traces.end || now.reached.Index != w.traces.reached.Index || now.headETag != w.traces.headETag || answers.movedSince(w.answers, w.traces.cluster) {
 		return ErrAlive
 	}
-	r.Unheard = []string{}
-	for _, address := range r.addresses {
+	w.unheard = []string{}
+	for _, address := range w.addresses {
 		// One answer shows nothing unless it is that nothing runs there.
-		if applied, heard := answers[address]; !heard || applied != "" && applied != r.found.answers[address] {
-			r.Unheard = append(r.Unheard, address)
+		if applied, heard := answers[address]; !heard || applied != "" && applied != w.answers[address] {
+			w.unheard = append(w.unheard, address)
 		}
 		if applied, heard := answers[address]; heard {
-			r.found.answers[address] = applied
+			w.answers[address] = applied
 		}
 	}
 	return nil
 }
 
+// wroteHere leaves the endpoint out, since two may lead to one store. The first release names no place.
+func (w *watcher) wroteHere(witness discovery.Witness) bool {
+	location := w.Watch.Place.Location.String()
+	return witness.Bucket == "" || witness.Bucket == location || strings.HasPrefix(witness.Bucket, location+" at ")
+}
+
+// isCopy reports whether every known writer has used another bucket, and so cannot be running on this one.
+func (w *watcher) isCopy() bool {
+	return len(w.traces.witnesses) > 0 && !slices.ContainsFunc(w.traces.witnesses, w.wroteHere)
+}
+
+// mayBeCopy reports whether no writer is known to have used this very bucket, at this endpoint.
+func (w *watcher) mayBeCopy() bool {
+	return w.Watch.Ask == nil || !slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == w.Watch.Place.String() })
+}
+
 // writerAddresses adds the newest checkpoint's writers to the witnesses', which may be out of date.
-func (r *Restore) writerAddresses(ctx context.Context) (addresses []string) {
-	elsewhere := false
-	for _, w := range r.found.witnesses {
-		// The endpoint is left out, since two may lead to one store. The first release names no place.
-		if place := r.watch.Location.String(); w.Bucket == "" || w.Bucket == place || strings.HasPrefix(w.Bucket, place+" at ") {
-			addresses = append(addresses, w.Address)
-		} else {
-			elsewhere = true
-		}
-	}
-	if elsewhere && len(addresses) == 0 {
+func (w *watcher) writerAddresses() (addresses []string) {
+	if w.isCopy() {
 		return nil
 	}
-	if manifest, err := checkpoint.Newest(ctx, r.store, checkpoint.AnyEpoch); err == nil {
-		if members, err := roster.FromProto(manifest.Summary().GetRoster()); err == nil {
-			for _, writer := range members.Writers() {
-				addresses = append(addresses, writer.Address)
-			}
+	for _, witness := range w.traces.witnesses {
+		if w.wroteHere(witness) {
+			addresses = append(addresses, witness.Address)
+		}
+	}
+	if members, err := roster.FromProto(w.traces.newest.GetRoster()); err == nil {
+		for _, writer := range members.Writers() {
+			addresses = append(addresses, writer.Address)
 		}
 	}
 	slices.Sort(addresses)
 	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" })
 }
 
-func (r *Restore) askAll(ctx context.Context) answers {
+func (w *watcher) askAll(ctx context.Context) answers {
 	found := answers{}
-	if r.watch.Ask == nil {
+	if w.Watch.Ask == nil {
 		return found
 	}
 	var mu sync.Mutex
-	_ = machine.Each(machine.System(), r.addresses, func(_ int, address string) error {
-		applied, err := r.watch.Ask(ctx, address)
-		if err == nil && (applied != "" || !r.ranElsewhere(address)) {
+	_ = machine.Each(w.Runtime, w.addresses, func(_ int, address string) error {
+		applied, err := w.Watch.Ask(ctx, address)
+		if err == nil && (applied != "" || !w.ranElsewhere(address)) {
 			mu.Lock()
 			defer mu.Unlock()
 			found[address] = applied
@@ -163,8 +197,8 @@ func (r *Restore) askAll(ctx context.Context) answers {
 }
 
 // ranElsewhere reports whether a witness puts the writer at an address on another machine, whose loopback is not this one's.
-func (r *Restore) ranElsewhere(address string) bool {
-	return slices.ContainsFunc(r.found.witnesses, func(w discovery.Witness) bool {
-		return w.Address == address && w.Directory != "" && !machine.IsHere(w.Directory)
+func (w *watcher) ranElsewhere(address string) bool {
+	return slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool {
+		return witness.Address == address && witness.Directory != "" && !machine.IsHere(witness.Directory)
 	})
 }

@@ -17,9 +17,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
+func watching(store bucket.Store, watch recovery.Watch) recovery.Config {
+	return recovery.Config{Runtime: machine.System(), Store: store, Watch: watch}
+}
+
 // In each case the witness stands still, as it does when a writer cannot write it.
 func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
-	here := bucket.Location{Bucket: "prod", Prefix: "k/"}
+	here := bucket.Place{Location: bucket.Location{Bucket: "prod", Prefix: "k/"}}
 	applying := func(cluster string) recovery.Ask {
 		var index atomic.Int64
 		return func(context.Context, string) (string, error) { return fmt.Sprint(cluster, "/", index.Add(1)), nil }
@@ -67,11 +71,11 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 			}
 			watch, began := recovery.NewWatch(here), time.Now()
 			watch.Ask = tc.ask
-			restore := must(recovery.Survey(t.Context(), r.store, r.State, watch))
+			restore := must(recovery.Plan(t.Context(), watching(r.store, watch), from(r.State)))
 			if got := fmt.Sprintf("alive %v, unheard %v, after %v", restore.Alive, restore.Unheard, time.Since(began)); got != tc.want {
 				t.Errorf("%s: got %s, want %s", name, got, tc.want)
 			}
-			if err := restore.Apply(t.Context(), 0); errors.Is(err, recovery.ErrAlive) != restore.Alive || err != nil && !restore.Alive {
+			if err := restore.Apply(t.Context(), recovery.Options{}); errors.Is(err, recovery.ErrAlive) != restore.Alive || err != nil && !restore.Alive {
 				t.Errorf("%s: the restore gives %v", name, err)
 			}
 		})
@@ -84,9 +88,9 @@ func TestARestoreWaitsForAHungWriterWhoseLocalProxyRefusesIt(t *testing.T) {
 		r := newRuin(t)
 		witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Address: "127.0.0.1:7401", Directory: machine.Locate(".")}
 		check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
-		watch, began := recovery.NewWatch(bucket.Location{}), time.Now()
+		watch, began := recovery.NewWatch(bucket.Place{}), time.Now()
 		watch.Ask = func(context.Context, string) (string, error) { return "", nil } // as AskOverHTTP has it
-		must(recovery.Survey(t.Context(), r.store, r.State, watch))
+		must(recovery.Plan(t.Context(), watching(r.store, watch), from(r.State)))
 		if took := time.Since(began); took < timers.RestoreWatch {
 			t.Errorf("it ends after %v, before the writer doubts its epoch", took)
 		}
@@ -102,17 +106,17 @@ func TestARestoreFailsIfAWriterStartsBeforeTheHeadIsReplaced(t *testing.T) {
 			check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
 			var applied atomic.Value
 			applied.Store("")
-			watch := recovery.NewWatch(bucket.Location{})
+			watch := recovery.NewWatch(bucket.Place{})
 			watch.Ask = func(context.Context, string) (string, error) { return applied.Load().(string), nil }
-			restore := must(recovery.Survey(t.Context(), beforeTheHead{r.store, func() {
+			restore := must(recovery.Plan(t.Context(), watching(beforeTheHead{r.store, func() {
 				if known {
 					applied.Store("none")
 					return
 				}
 				witness.Boot, witness.Address = 2, "elsewhere"
 				check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
-			}}, r.State, watch))
-			if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) {
+			}}, watch), from(r.State)))
+			if err := restore.Apply(t.Context(), recovery.Options{}); !errors.Is(err, recovery.ErrAlive) {
 				t.Errorf("at a known address (%v), the restore gives %v", known, err)
 			}
 		})
@@ -129,4 +133,34 @@ func (b beforeTheHead) Swap(ctx context.Context, key string, body []byte, etag s
 		b.do()
 	}
 	return b.Store.Swap(ctx, key, body, etag)
+}
+
+// Neither the witnesses nor the head move, and no writer can be asked.
+func TestAnArchiveThatGrowsShowsThatTheClusterLives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin(t)
+		r.checkpoint(t)
+		time.AfterFunc(40*time.Second, func() { r.Pass(time.Second); r.archive(t) })
+		watch := recovery.NewWatch(bucket.Place{})
+		watch.Ask = nil
+		if !must(recovery.Plan(t.Context(), watching(r.store, watch), recovery.Request{})).Alive {
+			t.Error("it is taken for dead")
+		}
+	})
+}
+
+func TestARequestThatCannotBeMetFailsBeforeTheWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin(t)
+		r.checkpoint(t)
+		r.Pass(time.Second)
+		r.archive(t)
+		watch, began, end := recovery.NewWatch(bucket.Place{}), time.Now(), r.State.Position().Index
+		watch.Ask = nil
+		for _, request := range []recovery.Request{{To: end + 1}, {To: 1}, {ToTime: began.Add(-time.Hour)}, undoing(end), undoing(end + 1), undoing(1)} {
+			if _, err := recovery.Plan(t.Context(), watching(r.store, watch), request); err == nil || time.Since(began) > 0 {
+				t.Errorf("%+v gives %v after %v", request, err, time.Since(began))
+			}
+		}
+	})
 }

@@ -48,15 +48,6 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 	return bounded(encodeChange(change, 0))
 }
 
-// EncodeTakeBack is EncodeCommit for rows that a history which a restore has ended had saved. If the change has
-// an AsOf, neither a raw table's retention nor a frozen window refuses them: it is too late to tell their client.
-func EncodeTakeBack(change model.Change) ([]byte, error) {
-	if err := change.Validate(); err != nil {
-		return nil, err
-	}
-	return bounded(encodeChange(change, 1))
-}
-
 // EncodeReserve returns the command that only takes up an index.
 func EncodeReserve(id model.ID) []byte {
 	return mustEncode(&logpb.Command{Id: id[:], Kind: &logpb.Command_Reserve{Reserve: &logpb.Reserve{}}})

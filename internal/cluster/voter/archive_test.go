@@ -41,7 +41,7 @@ func choosing(durability model.Durability, change *sim.Change) *sim.Change {
 func replay(t *testing.T, s *sim.Script, before uint64) uint64 {
 	t.Helper()
 	chain := s.Chain()
-	replayed, err := checkpoint.LoadBetween(t.Context(), machine.System(), chain.Store, chain.Epoch, 0, before, nil)
+	replayed, err := checkpoint.LoadBefore(t.Context(), machine.System(), chain.Store, chain.Epoch, before, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

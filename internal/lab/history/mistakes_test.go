@@ -1,8 +1,6 @@
 package history
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -10,12 +8,10 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
-	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 // In these histories the raw rows and their objects are gone when a mistake takes the rollups' rows too. Within the grace,
-// a backup from before some of the points is restored.
+// the mistake is undone.
 func TestARestoreBringsBackTheWindowsThatAMistakeTook(t *testing.T) {
 	searchOutlived(t, (*operator).mistake)
 }
@@ -49,41 +45,20 @@ func (o *operator) mistake() error {
 		[]func() error{remove("Delete", o.over(oneOf(o.rand, wind, "fine", "beside"), all))},
 		[]func() error{remove("Delete", ofTurbine(oneOf(o.rand, wind, "fine"), "a")), o.briefPause, remove("Delete", ofTurbine("beside", "b"))},
 		[]func() error{remove("DropTable", fields{"table": oneOf(o.rand, "beside", "coarse")})},
-		[]func() error{order("SetRetention", fields{"table": oneOf(o.rand, "fine", "coarse", "beside"), "keep": "600s"})},
+		[]func() error{remove("SetRetention", fields{"table": oneOf(o.rand, "fine", "coarse", "beside"), "keep": "600s"})},
+		[]func() error{remove("ClearPolicy", fields{"table": wind, "kind": "retention"}), remove("Reopen", o.over(wind, all))},
 	)
-	backupAt := o.rand.IntN(7)
-	if backupAt == 0 && o.rand.IntN(2) == 0 { // A window that could take writes again returns only if the backup has none of it.
-		mistakes = []func() error{order("ClearPolicy", fields{"table": wind, "kind": "retention"}), order("Reopen", o.over(wind, all))}
-	}
 	eraseForGood := func() error {
 		maps.DeleteFunc(want, func(r reading, _ int) bool { return r.turbine == "c" })
 		return order("Delete", ofTurbine(wind, "c"))()
 	}
-	restore := func(undo *[]uint64) (err error) {
-		o.node.stop()
-		defer o.startNode()
-		defer o.refound()
-		r, err := recovery.Survey(context.Background(), o.cluster.store, must(snapshot.Read(bytes.NewReader(o.backups[0]))), recovery.Watch{})
-		for i := 0; i < len(*undo) && err == nil; i++ {
-			err = r.Undo((*undo)[i])
-		}
-		if *undo = nil; err != nil {
-			return err
-		}
-		o.say("restore")
-		return r.Apply(context.Background(), 1)
-	}
-	undoing, forgetting := func() error { return restore(&undone) }, func() error { return restore(new([]uint64)) }
-	steps := slices.Insert([]func() error{write, o.setOutlivers, write, wait, write, wait}, backupAt, o.backUp)
-	steps = append(steps, order("SetRetention", fields{"table": wind, "keep": "600s"}), wait, wait, wait)
-	steps = append(slices.Concat(steps, mistakes), o.briefPause, oneOf(o.rand, eraseForGood, o.briefPause), o.briefPause, undoing)
+	undoing, forgetting := func() error { return o.loseDisks(0, undone...) }, func() error { return o.loseDisks(time.Hour) }
+	steps := []func() error{write, o.setOutlivers, write, wait, write, wait, order("SetRetention", fields{"table": wind, "keep": "600s"}), wait, wait, wait}
+	steps = append(slices.Concat(steps, mistakes), o.briefPause, oneOf(o.rand, eraseForGood, o.briefPause), o.briefPause)
 	if o.rand.IntN(3) == 0 {
-		if backupAt == 0 { // The same goes for an undo that comes late.
-			steps[len(steps)-1] = oneOf(o.rand, undoing, forgetting)
-		}
-		steps = append(steps, oneOf(o.rand, wait, o.setOutlivers), oneOf(o.rand, wait, o.takeAllBack), wait, undoing)
+		steps = append(steps, oneOf(o.rand, undoing, forgetting), o.briefPause)
 	}
-	err := inTurn(append(steps, o.setOutlivers, oneOf(o.rand, wait, o.briefPause), o.takeAllBack, o.confirmClock, wait, o.takeAllBack, wait)...)
+	err := inTurn(append(steps, undoing, o.confirmClock, wait)...)
 	for _, rollup := range outlivers {
 		for _, turbine := range turbines {
 			err = errors.Join(err, o.compareSums(rollup.into, turbine, rollup.window, want))
@@ -112,12 +87,9 @@ func TestRollupsOutliveRawObjectsThatGoBetweenTwoCheckpoints(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Duration(o.rand.IntN(25000)) * time.Millisecond)
-			o.node.stop()
-			_, err := o.restoreCluster(o.backup, nil)
-			o.startNode()
-			return err
+			return o.loseDisks(0)
 		}
-		err := inTurn(o.setOutlivers, retain, o.backUp, writeAndLose, o.takeAllBack, o.confirmClock, wait)
+		err := inTurn(o.setOutlivers, retain, writeAndLose, o.confirmClock, wait)
 		for _, rollup := range outlivers {
 			for _, turbine := range turbines {
 				err = errors.Join(err, o.compareSums(rollup.into, turbine, rollup.window, want))

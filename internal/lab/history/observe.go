@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing/synctest"
@@ -102,28 +101,10 @@ func (p *player) settle(w words) error {
 			return err
 		}
 		err := p.undone(began)
-		if err == nil {
-			err = p.releaseForRetention(began)
-		}
 		if err == nil || p.now() > began+patience {
 			return err
 		}
 	}
-}
-
-// releaseForRetention does what the status asks of a person, if nothing is left to do but an expiry that waits for
-// take-back. It returns that work, which is then due.
-func (p *player) releaseForRetention(by meaning.Time) error {
-	awaiting := p.model
-	p.model = awaiting.Clone()
-	p.model.ReleaseSweep()
-	waits := p.undone(by)
-	if waits == nil {
-		p.model = awaiting
-		return nil
-	}
-	p.note("released the sweep")
-	return errors.Join(waits, p.order("ReleaseSweep", fields{}))
 }
 
 // retryParked does what the status asks of a person, once the cause has gone.

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +22,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,6 +45,8 @@ type reading struct {
 // event is a write or a delete that was confirmed.
 type event struct {
 	values map[reading]int
+	// retired is set for the write of that table.
+	retired bool
 	// index is a delete's.
 	index  uint64
 	erases func(reading) bool
@@ -58,28 +58,29 @@ type operator struct {
 	conditions
 	rand *rand.Rand
 
-	backups [][]byte
-	events  []event
-	value   int
-	// releasedAt is the number of events when the sweep was last released.
-	releasedAt int
-	hasRetired bool
-	// named holds what the restores and take-backs have said that they left or doubt, by table.
-	named map[string][]string
-	// mayName is set once the facts may no longer decide everything.
-	mayName bool
-	// lostFiles is set once a restore has named files that are gone, or rows that may be out of date.
-	lostFiles bool
-	// refused is set once a frozen window has refused some lines of a write.
-	refused bool
+	backups []saved
+	// events are those that the cluster must show, and deletes all that any of its epochs has confirmed and nobody has undone.
+	events, deletes []event
+	value           int
+	hasRetired      bool
+	// wentBack is set once a restore has given something up.
+	wentBack bool
 }
 
+// saved is a backup, and what the operator knew as it was taken.
+type saved struct {
+	file   []byte
+	index  uint64
+	events []event
+}
+
+func (s saved) read() *recovery.Backup { return must(recovery.ReadBackup(bytes.NewReader(s.file))) }
+
 func newOperator(r *rand.Rand, c conditions) *operator {
-	o := &operator{conditions: c, rand: r, named: map[string][]string{}}
+	o := &operator{conditions: c, rand: r}
 	o.player = newPlayer(History{fmt.Sprint("level ", o.level)}, Options{Logger: slog.New(slog.DiscardHandler)})
 	o.node.stop()
 	o.cluster.setGrace(o.grace)
-	o.mayName = o.grace != longGrace
 	o.say("%+v", o.conditions)
 	o.startNode()
 	return o
@@ -110,7 +111,7 @@ func (o *operator) setPolicies() (err error) {
 func (o *operator) backUp() error {
 	o.say("backup %d", len(o.backups))
 	err := o.player.backUp(24 * time.Hour)
-	o.backups = append(o.backups, o.backup.stored.Bytes())
+	o.backups = append(o.backups, saved{o.backup.stored.Bytes(), o.cluster.replica.Position().Index, slices.Clone(o.events)})
 	return err
 }
 
@@ -133,7 +134,7 @@ func (o *operator) drawWrite() (values map[reading]int, lines string) {
 	return values, lines
 }
 
-// send expects the lines to be saved, unless a window has frozen over a lost file.
+// send expects the lines to be saved.
 func (o *operator) send(values map[reading]int, lines string) error {
 	time.Sleep(2 * time.Millisecond) // Ids count milliseconds.
 	b := &batch{lines: []byte(lines)}
@@ -141,8 +142,6 @@ func (o *operator) send(values map[reading]int, lines string) error {
 	switch o.say("write %v: %d", values, b.status); {
 	case b.err == nil && b.status == http.StatusNoContent:
 		o.events = append(o.events, event{values: values})
-	case b.err == nil && bytes.Contains(b.reply, []byte("frozen")) && o.mayName:
-		o.refused = true
 	default:
 		return fmt.Errorf("a write got %d %s: %w", b.status, b.reply, b.err)
 	}
@@ -153,7 +152,6 @@ func (o *operator) send(values map[reading]int, lines string) error {
 func (o *operator) write() error {
 	values, lines := o.drawWrite()
 	if trouble := o.rand.IntN(6); o.faults && trouble < 2 {
-		o.mayName = true
 		defer o.node.ingest.heal()
 		if trouble == 0 {
 			o.node.ingest.lose(2)
@@ -207,7 +205,7 @@ func (o *operator) erase() error {
 	}
 	index, err := o.node.change("MaintenanceService/"+method, request)
 	if o.say("%s %q from %d for %d: %v", method, turbine, from, length, err); err == nil {
-		o.events = append(o.events, event{index: index, erases: erases})
+		o.events, o.deletes = append(o.events, event{index: index, erases: erases}), append(o.deletes, event{index: index, erases: erases})
 	} else if errors.As(err, new(refusal)) { // as of an empty table, or of a frozen window that it cuts
 		return nil
 	}
@@ -224,6 +222,7 @@ func (o *operator) retire() error {
 	o.hasRetired = true
 	steps := []func() error{
 		func() error {
+			o.events = append(o.events, event{retired: true})
 			return o.send(nil, o.line(retired, reading{"a", 0}, 1)+o.line(retired, reading{"b", 0}, 1))
 		},
 		o.setPolicies,
@@ -243,56 +242,82 @@ func (o *operator) retire() error {
 	return nil
 }
 
-// restore begins from a backup, from the newest checkpoint, or from disks that were rolled back to a backup.
+// The ways to restore.
+const (
+	toTheEnd = iota
+	fromASurvivor
+	fromRolledBackDisks
+	toABackup
+	toAnIndex
+	ways
+)
+
 func (o *operator) restore() error {
-	return o.restoreFrom(o.rand.IntN(len(o.backups)), o.rand.IntN(6), o.rand.IntN(12), o.rand.Int64N(12))
+	return o.restoreFrom(o.rand.IntN(len(o.backups)), o.rand.IntN(ways), o.rand.IntN(12), o.rand.Int64N(12))
 }
 
-func (o *operator) restoreFrom(from, kind, undo int, failing int64) error {
-	time.Sleep(time.Second) // for the first checkpoint
-	o.node.stop()
-	ctx, store := context.Background(), &failingReads{Store: o.cluster.store}
-	survey := func() (*recovery.Restore, error) {
-		source := must(snapshot.Read(bytes.NewReader(o.backups[from])))
-		switch {
-		case kind == 0:
-			source = nil
-		case kind == 1 && source.View().Roster().Epoch == o.cluster.replica.Roster().Epoch:
-			o.halt(source)
-		}
-		return recovery.Survey(ctx, store, source, recovery.Watch{})
+// restoreFrom restores in some way, and does nothing else. It may undo one of the last three deletes, and one of its reads may fail.
+func (o *operator) restoreFrom(from, way, undo int, failing int64) error {
+	if err := o.awaitCheckpoint(); err != nil {
+		return err
 	}
+	o.node.stop()
+	backup := o.backups[from]
+	switch {
+	case o.level < level.Five, way == toAnIndex && (o.grace != longGrace || from == 0): // The first is from before any checkpoint.
+		way = toABackup
+	case way == fromRolledBackDisks && backup.read().State.View().Roster().Epoch != o.cluster.replica.Roster().Epoch:
+		way = fromASurvivor
+	}
+	undone := o.expect(backup, way, undo)
+	request := func() recovery.Request {
+		source := backup.read()
+		switch source.Stale = way != toABackup; way {
+		case toTheEnd:
+			source = nil
+		case toAnIndex:
+			return recovery.Request{To: source.State.Position().Index, Undo: undone}
+		case fromRolledBackDisks:
+			o.halt(source.State)
+		}
+		return recovery.Request{From: source, Undo: undone}
+	}
+	store := &failingReads{Store: o.cluster.store}
 	if o.faults {
 		store.left.Store(failing + 1)
 	}
-	restore, err := survey()
-	if store.left.Store(0); errors.Is(err, errLostAnswer) {
-		restore, err = survey()
+	o.say("restore in way %d, with backup %d, less %v", way, from, undone)
+	report, err := o.restoreBy(request(), store)
+	if errors.Is(err, errLostAnswer) {
+		report, err = o.restoreBy(request(), store)
 	}
-	if err != nil {
+	if o.startNode(); err != nil {
 		return err
 	}
-	o.say("restore of kind %d from backup %d, at %d, with %v newer", kind, from, restore.Source.Index, restore.Newer)
-	if err := o.undo(restore, undo); err != nil {
-		return err
+	if report.Lossless != (way < toABackup) || len(report.Missing) > 0 {
+		return fmt.Errorf("the report is %+v", report)
 	}
-	if err := restore.Apply(ctx, 1); err != nil {
-		return err
+	if report.Lossless {
+		return nil
 	}
-	o.lostFiles = o.lostFiles || len(restore.Missing)+len(restore.Vanished) > 0 || slices.ContainsFunc(restore.Lapsed, func(r recovery.Range) bool { return r.Table == wind })
-	for _, d := range restore.Deletes {
-		if d.NotApplied != "" && !strings.Contains(d.NotApplied, "undone") {
-			o.named[d.Table] = append(o.named[d.Table], d.NotApplied)
-		}
-	}
-	for _, object := range restore.Unlisted {
-		if strings.Contains(object.Key, "/"+wind+"/") && len(restore.Unlisted) < 60 {
-			o.say("  %s: %s at %d, seen %d", object.Key, object.Fate, object.Index, object.Seen)
-		}
-	}
-	o.refound()
-	o.startNode()
+	o.wentBack = true
 	return o.setPolicies()
+}
+
+// expect changes the events to those that a restore must give, and returns what it is to undo.
+func (o *operator) expect(backup saved, way, undo int) (undone []uint64) {
+	candidates := slices.DeleteFunc(slices.Clone(o.events), func(e event) bool { return e.erases == nil })
+	if way >= toABackup {
+		candidates = slices.DeleteFunc(slices.Clone(o.deletes), func(e event) bool { return e.index <= backup.index })
+		o.events = slices.Concat(backup.events, candidates)
+	}
+	if undo >= min(3, len(candidates)) || way < toABackup && o.grace != longGrace {
+		return nil
+	}
+	index := candidates[len(candidates)-1-undo].index
+	isUndone := func(e event) bool { return e.index == index }
+	o.events, o.deletes = slices.DeleteFunc(o.events, isUndone), slices.DeleteFunc(o.deletes, isUndone)
+	return []uint64{index}
 }
 
 // halt takes an old state on as rolled-back disks do: they elect a leader, which halts, and time goes on.
@@ -304,21 +329,6 @@ func (o *operator) halt(s *state.State) {
 	for s.Position().Index <= o.cluster.replica.Position().Index {
 		apply(state.Tick{Wall: time.Now(), Settings: o.cluster.settings}.Encode(s.Level()))
 	}
-}
-
-// undo lets the rows of one later delete return, if no object of theirs can have been deleted.
-func (o *operator) undo(restore *recovery.Restore, choice int) error {
-	if choice >= min(3, len(restore.Deletes)) || o.grace != longGrace {
-		return nil
-	}
-	index := restore.Deletes[choice].Index
-	i := slices.IndexFunc(o.events, func(e event) bool { return e.index == index })
-	if i < 0 || o.releasedAt > 0 {
-		return nil
-	}
-	o.say("undo %d", index)
-	o.events, o.mayName = slices.Delete(o.events, i, i+1), true
-	return restore.Undo(index)
 }
 
 // failingReads fails one read.
@@ -334,63 +344,10 @@ func (s *failingReads) Get(ctx context.Context, key string) ([]byte, string, err
 	return s.Store.Get(ctx, key)
 }
 
-// racing has something happen during the first upload of a copy.
-type racing struct {
-	bucket.Store
-	meanwhile func()
-}
-
-func (s racing) Create(ctx context.Context, key string, body []byte) (string, error) {
-	if !strings.HasPrefix(key, model.OwnPrefix) {
-		s.meanwhile()
-	}
-	return s.Store.Create(ctx, key, body)
-}
-
-// takeBack may have a delete come while it runs, or else after it.
-func (o *operator) takeBack() error {
-	var erased error
-	var once sync.Once
-	meanwhile := func() {}
-	if o.rand.IntN(3) == 0 {
-		meanwhile = func() { once.Do(func() { erased = o.erase() }) }
-	}
-	err := o.takeBackWith(racing{o.cluster.store, meanwhile})
-	meanwhile()
-	return errors.Join(err, erased)
-}
-
-func (o *operator) takeAllBack() error { return o.takeBackWith(o.cluster.store) }
-
-func (o *operator) takeBackWith(store bucket.Store) (err error) {
-	for taken, more := (recovery.Taken{}), true; more && err == nil; more = taken.Next != 0 {
-		taken, err = recovery.TakeBack(o.node.ctx, o.node.Service, store, taken.Next, false)
-		o.say("take back: %+v, %v", taken, err)
-		for _, found := range slices.Concat(taken.Left, taken.Doubts) {
-			table := wind
-			if strings.Contains(found.Key, "/"+retired) {
-				table = retired
-			}
-			// Neither is a reason for a wrong value: the object is of a write that was tried again, or was answered after all.
-			if !strings.HasSuffix(found.Reason, "never saved") && !strings.HasSuffix(found.Reason, "whether its write was saved") {
-				o.named[table] = append(o.named[table], found.Reason)
-			}
-		}
-	}
-	return err
-}
-
 func (o *operator) release() error {
-	untaken, err := recovery.Untaken(o.node.ctx, o.cluster.store, o.cluster.replica.View())
-	if err == nil && untaken > 0 && len(o.named) == 0 {
-		return fmt.Errorf("%d objects count as not taken back, and nothing names them", untaken)
-	}
 	o.say("release")
-	o.releasedAt = len(o.events) + 1
-	return errors.Join(err, o.confirmClock(), o.order("ReleaseSweep", fields{}))
+	return errors.Join(o.confirmClock(), o.order("ReleaseSweep", fields{}))
 }
-
-var onlyCloseDeletes = regexp.MustCompile(`^(the delete at index \d+ came within a second of its write, and counts as the later(; )?)+$`)
 
 // judge waits until the sweep has had its time.
 func (o *operator) judge() error {
@@ -406,33 +363,19 @@ func (o *operator) judge() error {
 		if err := errors.Join(err, other); err != nil {
 			return err
 		}
-		if len(erased) > 0 || kept[0] != 1 && len(o.named[retired]) == 0 {
+		if saved := slices.ContainsFunc(o.events, func(e event) bool { return e.retired }); len(erased) > 0 || (kept[0] == 1) != saved {
 			return fmt.Errorf("the rollup has %v of the series that was erased, and %v of the other", erased, kept)
 		}
 	}
-	excuses := slices.DeleteFunc(slices.Clone(o.named[wind]), func(reason string) bool {
-		return !o.mayName && strings.Contains(reason, "within a second") && o.level < level.Four
-	})
-	if !o.mayName && len(excuses) > 0 {
-		return fmt.Errorf("with no fault, it names %q", excuses)
-	}
-	// From level 4 every write carries its place in the log, and only a rollup's frozen windows may lack it. Below, a
-	// write that follows a delete closely is marked, so no such delete is an excuse.
-	undecided := slices.ContainsFunc(o.named[wind], func(reason string) bool { return !onlyCloseDeletes.MatchString(reason) })
-	if undecided && o.level < level.Four || o.refused {
-		return nil
-	}
-	if o.rollsUp && o.level >= level.Four {
+	if o.rollsUp {
 		if err := o.judgeWholeness(want); err != nil {
 			return err
 		}
 	}
-	o.rollsUp = o.rollsUp && !slices.ContainsFunc(o.named[wind], func(reason string) bool { return strings.Contains(reason, "frozen") })
 	return o.compare(want)
 }
 
-// judgeWholeness has no excuse for a whole window that is wrong. The points are from long before any restore, so once
-// they have been taken back with nothing named, the doubt must be over too.
+// judgeWholeness has no excuse for a whole window that is wrong. Unless a restore has gone back, every window must be whole.
 func (o *operator) judgeWholeness(want map[reading]int) error {
 	for from := time.Duration(0); from < windSeconds*time.Second; from += window {
 		var answer struct {
@@ -456,8 +399,8 @@ func (o *operator) judgeWholeness(want map[reading]int) error {
 		switch whole := answer.WholeUntil.After(o.instant(origin + from)); {
 		case whole && lacks != 0:
 			return fmt.Errorf("the window at %v has a sum that is %d too low, and is called whole", from, lacks)
-		case !whole && len(o.named[wind]) == 0 && !o.lostFiles:
-			return fmt.Errorf("the window at %v is not called whole, and nothing names it", from)
+		case !whole && !o.wentBack:
+			return fmt.Errorf("the window at %v is not called whole, though nothing was lost", from)
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,14 +14,15 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 )
 
-// In these histories the raw rows expire and their objects go, and a backup from some time before is restored.
+// In these histories the raw rows expire and their objects go, and then every disk is lost.
 func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
 	searchOutlived(t, func(o *operator) error { return o.outlive(1, false) })
 }
 
-// A late point comes between the last restore and take-back, and must be refused or counted.
+// A late point comes just after the last restore, and must be refused or counted.
 func TestRollupsOutliveTheirRawRowsBesideALatePoint(t *testing.T) {
 	searchOutlived(t, func(o *operator) error { return o.outlive(1+o.rand.IntN(2), true) })
 }
@@ -31,8 +31,8 @@ func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) {
 	searchOutlived(t, func(o *operator) error { return o.outlive(3, false) })
 }
 
-// In these the rows pass a retention while the cluster is down, and the clock is confirmed before they are taken back.
-func TestRollupsCountWhatExpiresBeforeItIsTakenBack(t *testing.T) {
+// In these the rows pass a retention while the cluster is down, and then the clock is confirmed.
+func TestRollupsCountWhatExpiresWhileTheClusterIsDown(t *testing.T) {
 	searchOutlived(t, (*operator).expireMeanwhile)
 }
 
@@ -41,7 +41,7 @@ func searchOutlived(t *testing.T, live func(*operator) error) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				o := &operator{rand: rand.New(rand.NewPCG(seed, 1)), named: map[string][]string{}, conditions: conditions{compacts: true}}
+				o := &operator{rand: rand.New(rand.NewPCG(seed, 1)), conditions: conditions{compacts: true}}
 				o.player = newPlayer(nil, Options{Logger: slog.New(slog.DiscardHandler)})
 				o.node.stop()
 				o.cluster.setGrace(time.Second)
@@ -75,6 +75,19 @@ func (o *operator) confirmClock() error {
 
 func wait() error { time.Sleep(time.Minute); return nil }
 
+// loseDisks restores the cluster after it has been down for some time, less some commands.
+func (o *operator) loseDisks(down time.Duration, undo ...uint64) error {
+	if err := o.awaitCheckpoint(); err != nil {
+		return err
+	}
+	o.node.stop()
+	time.Sleep(down)
+	o.say("restore, less %v", undo)
+	_, err := o.restoreBy(recovery.Request{Undo: undo}, o.cluster.store)
+	o.startNode()
+	return err
+}
+
 func (o *operator) expireMeanwhile() error {
 	want := map[reading]int{}
 	write := func() error {
@@ -90,21 +103,13 @@ func (o *operator) expireMeanwhile() error {
 		})
 	}
 	steps := slices.Concat(policies, []func() error{write, oneOf(o.rand, wait, write)})
-	steps = slices.Insert(steps, oneOf(o.rand, 0, len(steps), len(steps)), o.backUp)
 	for range 30 {
 		steps = append(steps, oneOf(o.rand, write, write, write, write, o.pause))
 	}
-	restore := func() error {
-		o.node.stop()
-		time.Sleep(2 * time.Hour)
-		_, err := o.restoreCluster(o.backup, nil)
-		o.startNode()
-		return err
-	}
-	takeBack := func() error {
-		return o.takeBackWith(racing{o.cluster.store, func() { time.Sleep(3 * time.Second) }}) // Maintenance runs between the copies.
-	}
-	if err := inTurn(slices.Concat(steps, []func() error{restore}, policies, []func() error{o.confirmClock, wait, o.saysWhatWaits(expiring), takeBack, wait, o.saysWhatWaits(nil)})...); err != nil {
+	restore := func() error { return o.loseDisks(2 * time.Hour) }
+	// Until the clock is confirmed, retention runs late and the rows stay.
+	stay := func() error { return o.compareSums(expiring[0], "a", window, want) }
+	if err := inTurn(append(steps, restore, wait, stay, o.confirmClock, wait)...); err != nil {
 		return err
 	}
 	for _, turbine := range turbines {
@@ -114,27 +119,6 @@ func (o *operator) expireMeanwhile() error {
 		}
 	}
 	return nil
-}
-
-// saysWhatWaits demands that a retention is called late, and for take-back, just if it is one of some whose table still has rows.
-func (o *operator) saysWhatWaits(tables []string) func() error {
-	return func() error {
-		var listing struct {
-			Policies []struct {
-				Kind, Table, Late string
-				AwaitsTakeBack    bool
-			}
-		}
-		err := o.node.call("MaintenanceService/ListPolicies", fields{}, &listing)
-		for _, p := range listing.Policies {
-			files, unlisted := o.node.files(p.Table)
-			waits := p.Kind == "retention" && slices.Contains(tables, p.Table) && len(files) > 0
-			if err = errors.Join(err, unlisted); p.AwaitsTakeBack != waits || (p.Late != "0s") != waits {
-				return fmt.Errorf("with %d files, the policy is %+v", len(files), p)
-			}
-		}
-		return err
-	}
 }
 
 func (o *operator) outlive(restores int, latePoint bool) error {
@@ -164,17 +148,7 @@ func (o *operator) outlive(restores int, latePoint bool) error {
 	anyErase := func() func() error {
 		return oneOf(o.rand, wait, eraseRaw, erase("fine", "fine", "coarse"), erase("beside", "beside"))
 	}
-	restore := func() error {
-		o.node.stop()
-		from := 0
-		if len(o.backups) > 1 {
-			from = o.rand.IntN(len(o.backups))
-		}
-		o.say("restore backup %d", from)
-		_, err := o.restoreCluster(&backup{stored: *bytes.NewBuffer(o.backups[from])}, nil)
-		o.startNode()
-		return err
-	}
+	restore := func() error { return o.loseDisks(0) }
 	writeLate := func() error {
 		if !latePoint {
 			return nil
@@ -190,14 +164,10 @@ func (o *operator) outlive(restores int, latePoint bool) error {
 		return b.err
 	}
 	steps := []func() error{write, rollUp, write, wait, write, write, wait, retain, wait, anyErase(), wait}
-	steps = slices.Insert(steps, 1+o.rand.IntN(7), o.backUp)
 	for range restores - 1 {
-		steps = append(steps, restore)
-		for _, step := range []func() error{rollUp, wait, o.backUp, retain, o.takeAllBack, confirm, wait, o.backUp} {
-			steps = append(steps, oneOf(o.rand, step, step, wait))
-		}
+		steps = slices.Insert(steps, 1+o.rand.IntN(7), restore)
 	}
-	steps = append(steps, restore, writeLate, rollUp, oneOf(o.rand, wait, eraseRaw), wait, retain, o.takeAllBack, confirm, wait, o.takeAllBack, wait)
+	steps = append(steps, restore, writeLate, oneOf(o.rand, wait, eraseRaw), oneOf(o.rand, wait, confirm), wait)
 	if err := inTurn(steps...); err != nil {
 		return err
 	}

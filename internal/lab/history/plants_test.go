@@ -139,7 +139,7 @@ var plants = []plant{
 		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.edit(r.Into).Rollup.sealed.Add(rows)"},
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
-		{rules + "vouch.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
+		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
 	}},
 	{"a reopen shrinks a cleared rollup", shrunk, []edit{
 		{rules + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
@@ -157,7 +157,7 @@ var plants = []plant{
 		{rules + "raise4.go", "m.eachTier(m.doubtOldDeletes)", ""},
 	}},
 	{"a vouch covers what a retention has taken", uncounted, []edit{
-		{rules + "vouch.go", "r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
+		{rules + "doubt.go", "r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
 	}},
 	{"a repeated drop widens a delete that cut nothing", shrunk, []edit{
 		{rules + "repeat.go", "if blind || d.Shard != nil {", "if true {"},

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strconv"
 	"time"
@@ -19,8 +18,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 // backup is a copy of the state, and of the model at the same instant.
@@ -72,15 +71,8 @@ func (p *player) restore(w words) error {
 	p.node.stop()
 	report, err := p.restoreCluster(from, victims)
 	lost := meaning.Span{From: from.taken, To: p.now() - time.Second}
-	if err == nil && len(report.Recent()) > 0 { // Nothing here takes the objects back, and they may hold late points.
-		var tables []string
-		for _, o := range report.Recent() {
-			tables = append(tables, path.Base(path.Dir(o.Key)))
-		}
-		from.model.Leave(tables, lost.To, p.now()+max(0, p.skew)+1)
-	}
-	if err == nil && slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Windows != nil }) {
-		from.model.AwaitWindows(p.model)
+	if err == nil && len(report.Unlisted) > 0 {
+		from.model.Leave(lost.To)
 	}
 	from.model.Forget(p.model, lost, from.lag)
 	if err == nil {
@@ -201,23 +193,56 @@ func (p *player) pickVictims(w words) (keys []string, err error) {
 }
 
 func (p *player) restoreCluster(from *backup, destroy []string) (*recovery.Report, error) {
-	ctx, store := context.Background(), p.cluster.store
 	for _, key := range destroy {
-		if err := store.Delete(ctx, []string{key}); err != nil {
+		if err := p.cluster.store.Delete(context.Background(), []string{key}); err != nil {
 			return nil, err
 		}
 	}
-	source := must(snapshot.Read(&from.stored))
-	source.Convert()
-	restore, err := recovery.Survey(ctx, store, source, recovery.Watch{})
-	if err != nil {
+	source := must(recovery.ReadBackup(&from.stored))
+	return p.restoreBy(recovery.Request{From: source, To: source.State.Position().Index}, p.cluster.store)
+}
+
+// restoreBy restores a cluster whose node has stopped. The plan reads the bucket through a store.
+func (p *player) restoreBy(request recovery.Request, store bucket.Store) (*recovery.Report, error) {
+	if err := p.cluster.archive(); err != nil {
 		return nil, err
 	}
-	if err := restore.Apply(ctx, 1); err != nil {
+	restore, err := recovery.Plan(context.Background(), recovery.Config{Runtime: machine.System(), Store: store}, request)
+	if err == nil {
+		err = restore.Apply(context.Background(), recovery.Options{ExpectWriters: 1})
+	}
+	if err != nil {
 		return nil, err
 	}
 	p.refound()
 	return &restore.Report, nil
+}
+
+// loseEveryDisk restores the cluster to the end of its archive. The model is told nothing, since nothing may change.
+func (p *player) loseEveryDisk(w words) error {
+	_ = p.heal(w)
+	if err := p.awaitCheckpoint(); err != nil {
+		return err
+	}
+	p.node.stop()
+	report, err := p.restoreBy(recovery.Request{}, p.cluster.store)
+	if p.node = startNode(p.cluster, p.options.Logger); err == nil && !report.Lossless {
+		err = fmt.Errorf("the restore may have lost something: %+v", report)
+	}
+	if clear(p.unerased); err != nil { // No delete is erased while the sweep is held.
+		return err
+	}
+	return p.order("ConfirmClock", fields{"time": p.instant(p.now())})
+}
+
+// awaitCheckpoint waits until the epoch has one at its level. A real cluster archives and confirms nothing before that.
+func (p *player) awaitCheckpoint() error {
+	for began := p.now(); p.now() < began+patience; time.Sleep(leeway) {
+		if view := p.cluster.replica.View(); view.Jobs().Checkpoint().GetIndex() > view.Roster().Raised {
+			return nil
+		}
+	}
+	return errors.New("no checkpoint lands")
 }
 
 // refound does what the first writer does after a restore.

@@ -17,8 +17,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 )
 
-// These histories are of restores and of taking back. A few points are written over and over, each time with a new
-// value, through up to three restores. In the end each must have its last value, or none if it was erased.
+// These histories are of restores. A few points are written over and over, each time with a new value, through up to three
+// restores. In the end each must have its last value, or none if it was erased. A restore that goes back gives up the
+// later writes, and no delete.
 
 const (
 	quickRestoreSeeds = 8
@@ -31,7 +32,7 @@ func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
 
 // Each of these seeds has found a mistake.
 func TestKnownRestores(t *testing.T) {
-	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
+	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 42003027, 56000494, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}
 }
@@ -80,7 +81,7 @@ const longGrace = time.Hour
 
 func drawConditions(r *rand.Rand) conditions {
 	return conditions{
-		level:    oneOf(r, level.Newest, level.Newest, level.Four, level.Four, level.Four, level.Newest),
+		level:    oneOf(r, level.Newest, level.Newest, level.Newest, level.Newest, level.Newest, level.Four),
 		grace:    oneOf(r, longGrace, longGrace, 10*time.Second, time.Second),
 		compacts: r.IntN(4) > 0, rollsUp: r.IntN(2) > 0, faults: r.IntN(2) > 0,
 	}
@@ -96,9 +97,9 @@ func (o *operator) live() error {
 			steps = append(steps, oneOf(o.rand, o.write, o.write, o.write, o.write, o.write, o.pause, o.pause, o.pause, o.erase, o.erase, o.backUp, o.backfill, o.retire, o.abandon))
 		}
 		steps = append(steps, o.restore)
-		steps = append(steps, oneOf(o.rand, nil, nil, []func() error{o.takeBack}, []func() error{o.write, o.erase, o.takeBack, o.takeBack}, []func() error{o.takeBack, o.release})...)
+		steps = append(steps, oneOf(o.rand, nil, nil, []func() error{o.write, o.erase}, []func() error{o.release})...)
 	}
-	return inTurn(append(steps, o.takeBack, o.release, o.judge)...)
+	return inTurn(append(steps, o.release, o.judge)...)
 }
 
 func inTurn(steps ...func() error) error {
@@ -112,17 +113,15 @@ func inTurn(steps ...func() error) error {
 
 const recoveryCode = "internal/recovery/"
 
-// Most are mistakes that a release has made.
 var restorePlants = []plant{
-	{"an object's rank is guessed", "has", []edit{{recoveryCode + "fates.go", "o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index,", "o.Fate, o.Index, o.Seen, o.Holds = Listed, p.latest.Position().Index+1,"}}},
-	{"no earlier report is read", "has", []edit{{recoveryCode + "later.go", "epoch > 1; {", "epoch > 1 && false; {"}}},
+	{"a replay stops before the end", "has|report", []edit{{recoveryCode + "history.go", "after, min(through, end.Last.Index), h.Runtime.Now()", "after, min(through, end.Last.Index-3), h.Runtime.Now()"}}},
+	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "source.go", "backup.Stale && request.To == 0", "false"}}},
+	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || !r.continues(view, last):", "case lags:"}}},
+	{"an undone delete is repeated later", "has", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
+	{"an undo forgets an earlier one", "has", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
-	{"a delete is matched by the clocks", "has|names", []edit{{recoveryCode + "deletes.go", "d.Index > o.Seen && (o.Fate == Listed ||", "(false ||"}}},
-	{"an unreadable checkpoint counts as none", "has|names", []edit{{recoveryCode + "later.go", "(r.source == nil || !isGone(err))", "r.source == nil"}}},
-	{"a fork is trusted", "has|names", []edit{{recoveryCode + "later.go", "if isFork(r.past.source, head) {", "if false && isFork(r.past.source, head) {"}}},
-	{"a delete overtakes a copy", "has", []edit{{recoveryCode + "copy.go", "return reaches && earlier", "return false && reaches && earlier"}}},
-	{"the doubt outlasts take-back", "not called whole", []edit{{recoveryCode + "takeback.go", "t.report.Doubted &&", "false &&"}}},
-	{"a refused write is taken back", "has", []edit{{recoveryCode + "fates.go", "case j.refused[o.Key], ", "case "}}},
+	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "history.go", "case err != nil && !isGone(err):", "case false:"}}},
+	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "begin.go", "if r.DoubtsAll {", "if true {"}}},
 }
 
 func TestPlantedRestoreBugsAreFound(t *testing.T) {

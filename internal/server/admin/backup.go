@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,7 +43,7 @@ func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupReq
 		return err
 	}
 	pieces := bufio.NewWriterSize(pieceWriter{stream}, backupPieceBytes)
-	if err := snapshot.Write(pieces, view); err != nil {
+	if err := recovery.WriteBackup(pieces, view, req.Msg.Stale); err != nil {
 		return err
 	}
 	return pieces.Flush()

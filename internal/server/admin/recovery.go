@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -62,7 +63,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	res := &api.AuditBucketResponse{Index: before.Position().Index, Files: uint64(before.Catalog().Len()), SweepHeld: before.Jobs().Sweep().Held}
 	claims := maintenance.NewClaims(before, r.store)
 	res.SweptPrefixes = claims.Prefixes()
-	inventory, err := recovery.TakeInventory(ctx, r.store, before, func(o bucket.Object) error {
+	inventory, err := recovery.TakeInventory(ctx, machine.System(), r.store, before, func(o bucket.Object) error {
 		swept, err := claims.Sweeps(ctx, o)
 		switch {
 		case swept:
@@ -101,22 +102,6 @@ func (r Recovery) SetSweptPrefix(ctx context.Context, req *connect.Request[api.S
 	prefix = strings.TrimPrefix(strings.Trim(strings.TrimPrefix(prefix, "./"), "/")+"/", "/")
 	order := &logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix, Swept: req.Msg.Swept}}}
 	return ordered(r.order(ctx, req.Msg.Id, order))
-}
-
-// TakeBack implements api.RecoveryServiceHandler.
-func (r Recovery) TakeBack(ctx context.Context, req *connect.Request[api.TakeBackRequest]) (*connect.Response[api.TakeBackResponse], error) {
-	taken, err := recovery.TakeBack(ctx, r.node, r.store, req.Msg.From, req.Msg.DryRun)
-	return respond(&api.TakeBackResponse{
-		Objects: taken.Objects, Rows: taken.Rows, Next: taken.Next, Untaken: taken.Untaken,
-		Left: findingsOf(taken.Left), Doubts: findingsOf(taken.Doubts), Dropped: taken.Dropped,
-	}, err)
-}
-
-func findingsOf(findings []recovery.Finding) (named []*api.TakeBackResponse_Left) {
-	for _, found := range findings {
-		named = append(named, &api.TakeBackResponse_Left{Key: found.Key, Reason: jobs.Brief(found.Reason)})
-	}
-	return named
 }
 
 // GetUntaken implements api.RecoveryServiceHandler.

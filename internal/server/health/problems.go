@@ -13,13 +13,15 @@ import (
 // problem. These are the limits past which a person should look.
 const (
 	// maxIdle is for due work that makes no progress at all. The next two are for work that makes too little.
-	maxIdle           = 30 * time.Second
-	maxLateness       = 5 * time.Minute
-	maxDeleteAge      = time.Hour
-	maxCheckpointAge  = 15 * time.Minute
-	maxCollectionLag  = time.Hour
-	maxClockLag       = 15 * time.Minute
-	certificateNotice = 14 * 24 * time.Hour
+	maxIdle          = 30 * time.Second
+	maxLateness      = 5 * time.Minute
+	maxDeleteAge     = time.Hour
+	maxCheckpointAge = 15 * time.Minute
+	maxCollectionLag = time.Hour
+	maxClockLag      = 15 * time.Minute
+	// maxRestoredClockLag holds while the sweep is held, as it is after a restore, whose gap is worth naming however short.
+	maxRestoredClockLag = 10 * time.Second
+	certificateNotice   = 14 * 24 * time.Hour
 )
 
 // The kinds of problem.
@@ -133,9 +135,9 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 		p.add(collectionLate, "%d objects wait for deletion, the first of them %v past its grace.", work.Tombstones, late.Round(time.Second))
 	}
 	if work.GetSweepHeld() {
-		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until it is released. After a restore, run `keelson take-back` first.")
+		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until `keelson job release-sweep`. A restore holds it, to keep the objects of any commits that were lost.")
 	}
-	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
+	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag || work.GetSweepHeld() && lag > maxRestoredClockLag {
 		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
 	}
 }
@@ -168,7 +170,7 @@ func describeLate(policy *api.Policy) string {
 		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
 	}
 	if policy.AwaitsTakeBack {
-		text += " It waits for `keelson take-back`."
+		text += " It waits for the `take-back` of release 79c5c2f, which restored the cluster, or for `keelson job release-sweep`."
 	}
 	return text
 }

@@ -199,7 +199,7 @@ function policies(s) {
     text(p.table), p.kind,
     text(p.kind === "rollup" ? `every ${exactly(seconds(p.window))} into ${p.into}` : `keep ${exactly(seconds(p.keep))}`),
     pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
-    text(p.awaitsTakeBack ? "take-back" : p.heldBackBy),
+    text(p.awaitsTakeBack ? "the sweep's release" : p.heldBackBy),
   ]);
   return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set."), ...rest(Number(s.policyCount ?? 0) - rows.length, "none of them later")];
 }

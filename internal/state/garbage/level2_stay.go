@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -26,28 +24,6 @@ func (v *Bin) stays() iter.Seq[Tombstone] {
 				return
 			}
 		}
-	}
-}
-
-// HasStay reports whether a stay has kept the objects of the hold with an id.
-func (v *Bin) HasStay(id []byte) bool {
-	return slices.ContainsFunc(slices.Collect(v.stays()), func(t Tombstone) bool { return t.Key == stayKey(id) })
-}
-
-// Stay replaces the stays of a restored state with one for each hold. No tombstone's number falls.
-func (s *State) Stay(holds []*logpb.Hold) {
-	old := s.tombstones
-	old.Forget(old.First() + uint64(len(slices.Collect(s.stays()))))
-	if s.tombstones = old; len(holds) == 0 {
-		return
-	}
-	first := old.First() - min(old.First(), uint64(len(holds)))
-	s.tombstones = cow.NewQueue(first, Tombstone{Key: stayPrefix}.appendTo(nil))
-	for _, h := range holds {
-		s.pushTombstone(&s.tombstones, Tombstone{Key: stayKey(h.Id), At: h.Until})
-	}
-	for record := range old.All() {
-		s.tombstones.Push(record)
 	}
 }
 

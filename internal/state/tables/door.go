@@ -107,17 +107,6 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 	return d.view.closed(d.table, span, d.files)
 }
 
-type takeBackDoor door
-
-func (d takeBackDoor) Closed(span model.Span) (model.Span, error) {
-	return d.view.uncountable(d.table, span, d.files)
-}
-
-// TakeBackDoor tells where the rollups of a table could not count the rows that are taken back.
-func (v *View) TakeBackDoor(table string, files jobs.Lister) model.Door {
-	return takeBackDoor{v, table, files}
-}
-
 // Policy returns what a write to a table must respect.
 func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.Policy {
 	t := v.Table(table)
@@ -160,7 +149,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 	s.noteOvertaken(add)
 	for name, files := range byTable(add) {
 		if env.TakenBack {
-			s.AwaitTakeBack(s.Root(name))
+			s.awaitTakeBack(s.Root(name))
 		}
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
 			s.replaceWindows(r, files, env)

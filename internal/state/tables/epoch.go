@@ -19,26 +19,10 @@ func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, env job
 	s.mirror()
 }
 
-// FreezeWaiting follows BeginEpoch, and goes beyond the rules below level 3, which freeze only the current windows
-// over a lost file. One that has rows and waits for a late point would shrink when it was made again. No release has
-// to agree, as this is no entry of the log.
-func (s *State) FreezeWaiting(lost []model.File, env jobs.Env) {
-	defer s.mirror()
-	old := level2{s}
-	for _, file := range lost {
-		policy := old.Table(file.Table).Rollup
-		if policy == nil {
-			continue
-		}
-		span := spans.Align(file.Span, policy.Window)
-		for counted := range env.Catalog.Files(model.Selection{Table: policy.Into, Span: span}) {
-			t := old.edit(file.Table)
-			for _, waiting := range t.dirty.Cut(spans.Clip(spans.Align(counted.Span, policy.Window), span)) {
-				t.frozen.Put(spans.Stretch{Span: waiting.Span, Index: env.At.Index})
-				t.Uncounted++
-			}
-		}
-	}
+// EndOldWork follows BeginEpoch. It closes the open jobs, and ends any wait for an earlier release's take-back.
+func (s *State) EndOldWork(env jobs.Env) {
+	s.EndAll(env)
+	s.endCheck(false, env)
 }
 
 // Repeat runs a function that applies the orders of a history which a restore has ended. No limit on pending

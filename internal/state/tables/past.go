@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -55,35 +54,6 @@ func (p *past) expiredBy(table string, index uint64, at int64) model.Span {
 		}
 	}
 	return expired
-}
-
-// ForgottenExpiries returns, by raw table, what retention may have taken after an index and ExpiredAfter does not show. Level 3
-// forgets a table that has no file and no policy. Where the runs do not reach back, the order that cleared the retention tells.
-func (v *View) ForgottenExpiries(after uint64, files jobs.Lister) map[string]model.Span {
-	p, forgotten, oldest := v.recall(0), map[string]model.Span{}, uint64(math.MaxUint64)
-	note := func(table string, index uint64, taken model.Span) {
-		recorded := spans.TimelineOf(v.Table(table).ExpiredAfter(after))
-		if taken == spans.Nowhere || len(slices.Collect(recorded.Gaps(taken, 1))) == 0 || v.Table(table).Rollup != nil || p.droppedAfter(table, index) {
-			return
-		}
-		if known, found := forgotten[table]; !found || known.Max < taken.Max {
-			forgotten[table] = spans.Through(taken.Max)
-		}
-	}
-	for run := range v.Runs() {
-		if oldest = run.Index; run.Index <= after {
-			return forgotten
-		}
-		if run.Kind == jobs.Retention {
-			note(run.Table, run.Index, spans.Of(run))
-		}
-	}
-	for order := range v.Orders() {
-		if v.ForgottenRuns() > 0 && order.Index > after && order.GetClear() == jobs.Retention && !hasFiles(earlier{files, order.Index}, order.Table, model.AllTime()) {
-			note(order.Table, order.Index, p.expiredBy(order.Table, min(order.Index, oldest), order.At))
-		}
-	}
-	return forgotten
 }
 
 func (p *past) droppedAfter(table string, index uint64) bool {

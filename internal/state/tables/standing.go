@@ -107,8 +107,3 @@ func (s *State) reopenStanding(table string, span model.Span) {
 func (s *State) dropStanding(table string) {
 	s.standing = cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return d.Table == table || d.Root == table })
 }
-
-// UndoStanding ends a delete that a later restore leaves out.
-func (s *State) UndoStanding(id model.ID) {
-	s.standing = cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return model.ID(d.Delete.Id) == id })
-}

@@ -93,24 +93,35 @@ func LoadBeside(ctx context.Context, on machine.Runtime, store bucket.Store, epo
 	return nil, failures
 }
 
-// LoadBetween is LoadBeside for the checkpoints after one index and before another.
-func LoadBetween(ctx context.Context, on machine.Runtime, store bucket.Store, epoch, after, before uint64, held *state.View) (*state.State, error) {
-	var keys []string
-	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
-		if err != nil {
-			return nil, fmt.Errorf("list the checkpoints: %w", err)
-		}
-		if o.Size > 0 && IsKey(o.Key) && indexPrefix(epoch, before-1) < o.Key && o.Key < indexPrefix(epoch, after) {
-			keys = append(keys, o.Key)
-		}
+// LoadBefore is LoadBeside for the checkpoints before an index. It tries all of them.
+func LoadBefore(ctx context.Context, on machine.Runtime, store bucket.Store, epoch, before uint64, held *state.View) (*state.State, error) {
+	keys, err := Keys(ctx, store, epoch)
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(keys)
 	for _, key := range keys {
+		if key < indexPrefix(epoch, before-1) {
+			continue
+		}
 		if s, err := loadKey(ctx, on, store, key, held); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return s, err
 		}
 	}
 	return nil, snapshot.ErrNone
+}
+
+// Keys returns those of an epoch's manifests, newest first.
+func Keys(ctx context.Context, store bucket.Store, epoch uint64) (keys []string, _ error) {
+	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
+		if err != nil {
+			return nil, fmt.Errorf("list the checkpoints: %w", err)
+		}
+		if o.Size > 0 && IsKey(o.Key) {
+			keys = append(keys, o.Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys, nil
 }
 
 // Newest returns the manifest of the newest checkpoint of an epoch, or snapshot.ErrNone.

@@ -72,8 +72,3 @@ func BackupPrefix(epoch uint64) string { return fmt.Sprintf("%sbackups/%d/", mod
 
 // ReportKey names the report of the restore that began an epoch.
 func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
-
-// WantedKey names the list of objects that a restore at level 4 asked the epoch to spare.
-func WantedKey(epoch uint64) string {
-	return fmt.Sprintf("%srestores/%d.wanted", model.OwnPrefix, epoch)
-}

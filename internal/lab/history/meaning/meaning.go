@@ -137,8 +137,6 @@ type table struct {
 	dropped bool
 	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
 	sealed []Span
-	// unchecked is where take-back may yet add points to a table that was restored. It is empty once the sweep is released.
-	unchecked Span
 	// spared holds the spans that were deleted below it, in all series and under Lenient rules, since it was cleared.
 	spared []Span
 }
@@ -186,8 +184,6 @@ type Model struct {
 	disowning []*Model
 	// standing holds the deletes that restores have repeated on rollups which had yet to count their points.
 	standing []standingDelete
-	// ended holds the histories of which take-back may yet put back windows.
-	ended []*Model
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration

@@ -295,8 +295,7 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 // MustTakeWrite reports whether nothing could keep a rollup from counting a point.
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
-	closed := func(history *Model) bool { return !history.isOpen(history.table(name), p, now) }
-	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && !closed(m) && !m.isStoodOn(name, p) && !slices.ContainsFunc(m.ended, closed)
+	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && m.isOpen(t, p, now) && !m.isStoodOn(name, p)
 }
 
 // isOpen reports whether no window of a point may be the only record of its rows.
@@ -321,8 +320,7 @@ func (m *Model) keptFor(t *table) time.Duration {
 
 // MustTakeDelete reports whether every window that a delete cuts can be counted again.
 func (m *Model) MustTakeDelete(name string, span Span) bool {
-	cuts := func(history *Model) bool { return history.cutsFixed(history.table(name), span) }
-	return m.table(name).raw() && m.rules != Lenient && !cuts(m) && !slices.ContainsFunc(m.ended, cuts)
+	return m.table(name).raw() && m.rules != Lenient && !m.cutsFixed(m.table(name), span)
 }
 
 // cutsFixed reports whether a span cuts a window that may be past counting again.

@@ -11,10 +11,9 @@ import (
 	sync "sync"
 	unsafe "unsafe"
 
+	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 const (

@@ -10,6 +10,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// Only a restore by release 79c5c2f makes a reservation. See level4_takeback.go.
+
 // reservation holds the windows of one rollup that the lost history had frozen, and that take-back has yet to put
 // back. Their sums can take in no later point, which may be a correction, and cannot give up a part of a window. So
 // the raw table refuses there what the lost history would have. It keeps the record, as the rollup may not be set yet.
@@ -18,19 +20,6 @@ type reservation struct {
 	into    string
 	window  int64
 	windows spans.Timeline
-}
-
-// Reserve follows WatchWrites, for some windows of a rollup of the table.
-func (s *State) Reserve(table, into string, window time.Duration, windows []model.Span) {
-	if s.trusting || s.checkRoom(table) != nil {
-		return
-	}
-	t := s.edit(table)
-	i := slices.IndexFunc(t.reserved, func(r reservation) bool { return r.into == into && r.window == int64(window) })
-	if i < 0 {
-		i, t.reserved = len(t.reserved), append(t.reserved, reservation{into: into, window: int64(window)})
-	}
-	t.reserved[i].windows.AddAll(slices.Values(windows))
 }
 
 // awaitsWindows reports whether take-back may yet put windows into a table that holds a rollup.

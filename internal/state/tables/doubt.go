@@ -35,27 +35,6 @@ func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env jobs.En
 	}
 }
 
-// ExpiredRows returns where a table has lost rows to its retention, if that has been there since an index.
-func (v *View) ExpiredRows(table string, after uint64) (spans []model.Span) {
-	for span := range v.Table(table).ExpiredAfter(after) {
-		if v.trusting { // It does not know where in the span they were.
-			spans = append(spans, span)
-		} else {
-			spans = slices.AppendSeq(spans, v.Table(table).lacks(span))
-		}
-	}
-	return spans
-}
-
-// MarkGone is for the first state of an epoch, in which a table may lack points that the whole windows above it count.
-func (s *State) MarkGone(table string, span model.Span) {
-	if r := s.Table(table).Rollup; r != nil {
-		s.edit(table).Rollup.whole.Cut(r.align(span))
-	} else if s.checkRoom(table) == nil {
-		s.markGone(table, span)
-	}
-}
-
 // markUntraced precedes a table's first rollup, since the raise may not have known the table.
 func (s *State) markUntraced(table string) {
 	if s.untracedUntil != 0 && s.Table(table).Rollup == nil {
@@ -124,4 +103,69 @@ func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
 			s.markData(r, cut, env)
 		}
 	}
+}
+
+// Doubt is for the first state of an epoch. It records that the raw table below a table may lack points in a span.
+func (s *State) Doubt(table string, span model.Span) {
+	if root := s.Root(table); s.checkRoom(root) == nil {
+		s.doubt(root, span)
+	}
+}
+
+// DoubtAll is Doubt for the whole past of every table, those that the state does not know included.
+func (s *State) DoubtAll(env jobs.Env) {
+	s.untracedUntil = max(s.untracedUntil, env.Clock.Latest())
+	for _, t := range s.SortedTables() {
+		if t.Rollup == nil {
+			s.doubt(t.Name, spans.Through(s.untracedUntil))
+		}
+	}
+}
+
+// MarkGone is for the first state of an epoch. It keeps any new rollup of a raw table from being called whole in a span.
+func (s *State) MarkGone(table string, span model.Span) {
+	if s.Table(table).Rollup == nil && s.checkRoom(table) == nil {
+		s.markGone(table, span)
+	}
+}
+
+// Loss is a span in which a raw table may have been given points of which it has no trace.
+type Loss struct {
+	Table string
+	Span  model.Span
+	// Counted is set if its rollups would have such a trace, as a window that was made again.
+	Counted bool
+}
+
+// LossesSince yields where a raw table or a rollup of it may lack points here, and did not in an earlier state.
+func (v *View) LossesSince(earlier *View) iter.Seq[Loss] {
+	return func(yield func(Loss) bool) {
+		for _, t := range v.SortedTables() {
+			was := earlier.Table(t.Name)
+			lacking, lacked := t.gone.Spans(model.AllTime()), was.gone
+			if t.Rollup != nil {
+				if was.Rollup == nil {
+					continue
+				}
+				lacking, lacked = v.shortWithin(t.Rollup, model.AllTime()), spans.TimelineOf(was.lacks(model.AllTime()))
+			}
+			for span := range lacking {
+				for part := range lacked.Gaps(span, 1) {
+					if !yield(Loss{v.Root(t.Name), part, t.Rollup == nil && v.stillCounts(earlier, t.Name, part)}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// stillCounts reports whether each rollup that an earlier state has above a table is whole in a span here.
+func (v *View) stillCounts(earlier *View, table string, span model.Span) bool {
+	for was := range earlier.above(table) {
+		if r := v.Table(was.Into).Rollup; r == nil || r.Cleared || v.Root(r.Into) != table || !r.whole.Covers(span) {
+			return false
+		}
+	}
+	return true
 }

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+// printPlan says what the operator gets back, and then lists whatever else the restore does.
+func printPlan(out io.Writer, r recovery.Report) {
+	if r.Alive {
+		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
+	}
+	for _, caveat := range r.Caveats {
+		fmt.Fprintln(out, printable(caveat))
+	}
+	fmt.Fprintf(out, "Cluster %s is restored to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
+	switch {
+	case r.Lossless:
+		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
+	case r.Archived:
+		fmt.Fprintf(out, "THAT GOES BACK from index %d, at %s. The writes and the policies in between are given up.\n", r.Ended.Index, r.Ended.Time.Format(time.RFC3339))
+	default:
+		fmt.Fprintf(out, "The bucket has no whole archive of its log, so THE WRITES AND THE POLICIES AFTER THAT ARE LOST. It reached at least index %d.\n", r.Reached)
+		fmt.Fprintf(out, "A delete after index %d is applied again only if the bucket has a copy of it.\n", r.Ended.Index)
+	}
+	if !r.Archived && r.EndedLevel <= level.Four && len(r.Unlisted) > 0 {
+		fmt.Fprintln(out, "Only release 79c5c2f can take the later objects back. To keep their rows, run its restore and its take-back in place of this restore.")
+	}
+	if r.RedoneFrom != 0 {
+		fmt.Fprintf(out, "The commands at the indexes %v are left out. The merges, rollups and expiries since index %d are made again.\n", r.Redone, r.RedoneFrom)
+	}
+	printAny(out, "Later deletes, which are applied again unless --undo names them", r.Deletes, describeLaterDelete)
+	printAny(out, "Retentions that are changed, since they would take rows that the old cluster kept", r.Eased, describeEased)
+	printAny(out, "Prefixes that are not swept, since the old cluster had stopped that", r.Unswept, func(prefix string) string { return printable(cmp.Or(prefix, "/")) })
+	printAny(out, "Files that are left out, because their objects are gone", r.Missing, func(f recovery.MissingFile) string {
+		return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
+	})
+	printAny(out, "Objects that the catalog will not list, which hold the rows written or compacted since", r.Unlisted, func(o recovery.Object) string {
+		return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
+	})
+	printAny(out, "Earlier times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
+		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
+	})
+}
+
+func printAny[T any](out io.Writer, title string, findings []T, describe func(T) string) {
+	if len(findings) > 0 {
+		printFindings(out, title, uint64(len(findings)), findings, describe)
+	}
+}
+
+func describeLaterDelete(d recovery.Delete) string {
+	terms := []string{fmt.Sprintf("index %d, by %s at %s: %s from %s to %s", d.Index, d.By, formatCell(d.Time), d.Table, formatCell(d.From), formatCell(d.To))}
+	if d.Shard != nil {
+		terms = append(terms, "shard "+*d.Shard)
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
+		terms = append(terms, name+"="+d.Tags[name])
+	}
+	if len(d.Below) > 0 {
+		terms = append(terms, "and if need be from "+strings.Join(d.Below, " and ")+", where those rows had expired")
+	}
+	if len(d.Beside) > 0 {
+		terms = append(terms, "so that "+strings.Join(d.Beside, " and ")+" would lack them in a window that is yet to be made")
+	}
+	if d.NotApplied != "" {
+		terms = append(terms, "NOT APPLIED: "+d.NotApplied)
+	}
+	return printable(strings.Join(terms, ", "))
+}
+
+func describeEased(e recovery.Eased) string {
+	var changes []string
+	if e.Cleared {
+		changes = append(changes, "cleared")
+	}
+	if e.Keep > 0 {
+		changes = append(changes, "keeps "+formatCell(e.Keep))
+	}
+	if len(e.Awaits) > 0 {
+		changes = append(changes, "paused: resume it once you have repeated the changes to the rollup into "+strings.Join(e.Awaits, " and "))
+	} else if e.Paused {
+		changes = append(changes, "paused")
+	}
+	return printable(e.Table + ": " + strings.Join(changes, ", "))
+}
+
+// printOutcome follows a restore that has been applied.
+func printOutcome(out io.Writer, r recovery.Report) {
+	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, layout.ReportKey(r.Start.Epoch))
+	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" })
+	printAny(out, "Deletes whose rows are back", back, describeLaterDelete)
+	for _, d := range r.Deletes {
+		if len(d.Widened) > 0 {
+			fmt.Fprintln(out, printable(fmt.Sprintf("%s had yet to make windows again after a delete when %s was dropped, so the deleted series are gone from all of those windows.",
+				strings.Join(d.Widened, " and "), d.Table)))
+		}
+	}
+	fmt.Fprintln(out, "Now start the writers as usual. They set their old directories aside, and readers reload by themselves.")
+	if late := r.Start.Time.Sub(r.RetentionTime).Round(time.Second); r.ConfirmedTime.IsZero() && late > 0 {
+		fmt.Fprintf(out, "Retention resumes %v late. If the clocks are right, `keelson job confirm-clock now` lets it catch up.\n", late)
+	}
+	if !r.Lossless {
+		fmt.Fprintln(out, "Repeat the later changes of policy that you want. Rollups are not called whole where points may be missing, until `keelson policy vouch`.")
+	}
+	fmt.Fprintln(out, "The sweep is held, so the objects of any lost commits stay. Once you need none of them, run `keelson job release-sweep`.")
+}

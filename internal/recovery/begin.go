@@ -1,0 +1,85 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// begin turns a source into the first state of the report's epoch, and notes in the report what became of each delete.
+// It goes by the report alone, so that a redo can do the same again.
+func (r *Report) begin(s *state.State, nonce uint64) error {
+	s.Convert()
+	if at := s.Position(); s.Level() < r.Level {
+		s.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: state.EncodeRaise(r.Level)})
+	}
+	s.BeginEpoch(state.Epoch{
+		Number: r.Start.Epoch, Position: model.Position{Index: r.Start.Index, Term: r.Start.Term}, Nonce: nonce, Began: r.Start.Time, Lossless: r.Lossless,
+	}, r.missingIn(s.View()))
+	s.EndOldWork()
+	if r.DoubtsAll {
+		s.DoubtAll()
+	}
+	for _, rows := range r.Doubted {
+		s.Doubt(rows.Table, spanOf(rows.From, rows.To))
+	}
+	for _, rows := range r.Lapsed {
+		s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
+	}
+	first := repeater{s}
+	if err := first.ease(r.Eased); err != nil {
+		return fmt.Errorf("ease a retention: %w", err)
+	}
+	for _, prefix := range r.Unswept {
+		if err := first.obey(ownOrder(&logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix}}})); err != nil {
+			return fmt.Errorf("stop the sweep of %q: %w", prefix, err)
+		}
+	}
+	first.repeatAll(r.Deletes)
+	if r.ConfirmedTime.IsZero() {
+		return nil
+	}
+	return first.obey(ownOrder(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: r.ConfirmedTime.UnixNano()}}))
+}
+
+func ownOrder(order *logpb.Order) *logpb.Order {
+	order.By = "restore"
+	return order
+}
+
+// missingIn returns the catalog's records of the missing files.
+func (r *Report) missingIn(view *state.View) (files []model.File) {
+	for _, missing := range r.Missing {
+		at := missing.MinTime.UnixNano()
+		for file := range view.Files(model.Selection{Table: missing.Table, Span: model.Span{Min: at, Max: at}}) {
+			if file.Key == missing.Key {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
+
+// inheritHolds keeps every backup as good as it was in the old cluster.
+func (r *Restore) inheritHolds() {
+	var placed []*logpb.Hold
+	newer := r.past.beyondLatest()
+	for _, order := range newer {
+		if hold := order.GetHold(); hold != nil {
+			placed = append(placed, hold)
+		}
+	}
+	// A backup of the source's index is the source itself, unless that has been redone.
+	index := r.Source.Index
+	if r.RedoneFrom != 0 {
+		index = 0
+	}
+	r.source.InheritHolds(index, r.past.latest, placed...)
+	for _, order := range newer {
+		if order.GetReleaseHold() != nil {
+			_ = repeater{r.source}.obey(&logpb.Order{By: order.By, Action: order.Action}) // It may have ended already.
+		}
+	}
+}

@@ -1,0 +1,280 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+)
+
+// endOfLog is an index above all others.
+const endOfLog = math.MaxUint64 - 1
+
+var errNoCheckpoint = errors.New("the bucket holds no checkpoint; check the bucket and its prefix, or restore from a backup file")
+
+// BrokenError says that a replay cannot go on: the archive lacks an entry, or an entry has another result than it had.
+type BrokenError struct {
+	// Good is the last index that can be restored.
+	Good  uint64
+	Cause error
+}
+
+func (e *BrokenError) Error() string {
+	return fmt.Sprintf("the log cannot be replayed after index %d: %v", e.Good, e.Cause)
+}
+
+func (e *BrokenError) Unwrap() error { return e.Cause }
+
+// isGone reports whether an error is that of a checkpoint which is absent or damaged, and not of a bucket that failed.
+func isGone(err error) bool {
+	return errors.Is(err, snapshot.ErrNone) || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, bucket.ErrNotFound)
+}
+
+// history reads a cluster's past from the bucket. Each epoch has its own checkpoints and its own archive. Each but the
+// first also has the report of the restore that began it, which names the epoch before. No index occurs in two epochs.
+type history struct {
+	Config
+	found   traces
+	reports map[uint64]*Report
+	ends    map[uint64]archive.Cursor
+}
+
+func newHistory(cfg Config, found traces) *history {
+	return &history{Config: cfg, found: found, reports: map[uint64]*Report{}, ends: map[uint64]archive.Cursor{found.epoch: found.end}}
+}
+
+// report returns that of the restore which began an epoch, or nil if there is none.
+func (h *history) report(ctx context.Context, epoch uint64) (report *Report, err error) {
+	report, known := h.reports[epoch]
+	if !known && epoch > 1 {
+		if report, err = readReport(ctx, h.Store, epoch); err == nil {
+			h.reports[epoch] = report
+		}
+	}
+	return report, err
+}
+
+func (h *history) end(ctx context.Context, epoch uint64) (end archive.Cursor, err error) {
+	end, known := h.ends[epoch]
+	if !known {
+		if end, err = endOf(ctx, h.found.chain(h.Config, epoch)); err == nil {
+			h.ends[epoch] = end
+		}
+	}
+	return end, err
+}
+
+// lastEpochThat returns the newest epoch whose start passes a test, or the oldest that is known.
+func (h *history) lastEpochThat(ctx context.Context, began func(Point) bool) (uint64, error) {
+	for epoch := h.found.epoch; ; {
+		report, err := h.report(ctx, epoch)
+		if err != nil || report == nil || began(report.Start) || report.Ended.Epoch == 0 || report.Ended.Epoch >= epoch {
+			return epoch, err
+		}
+		epoch = report.Ended.Epoch
+	}
+}
+
+func (h *history) epochOf(ctx context.Context, index uint64) (uint64, error) {
+	return h.lastEpochThat(ctx, func(start Point) bool { return start.Index <= index })
+}
+
+// load returns the newest stored state of an epoch that is at or before an index. It shares memory with held, which may
+// be nil. The error is snapshot.ErrNone if there is none.
+func (h *history) load(ctx context.Context, epoch, through uint64, held *state.View) (*state.State, error) {
+	h.say("Loading a checkpoint.")
+	s, err := checkpoint.LoadBefore(ctx, h.Runtime, h.Store, epoch, through+1, held)
+	if errors.Is(err, snapshot.ErrNone) {
+		s, err = h.loadSeed(ctx, epoch)
+	}
+	switch {
+	case err != nil && !isGone(err):
+		return nil, fmt.Errorf("a checkpoint cannot be read: %w", err)
+	case err != nil || s.Position().Index > through || s.View().Roster().Cluster != h.found.cluster:
+		return nil, snapshot.ErrNone
+	}
+	return s, nil
+}
+
+// loadSeed returns the state with which a restore began an epoch.
+func (h *history) loadSeed(ctx context.Context, epoch uint64) (*state.State, error) {
+	report, err := h.report(ctx, epoch)
+	switch {
+	case err != nil:
+		return nil, err
+	case epoch == h.found.claim.Epoch && h.found.claim.Seed != "":
+		return checkpoint.LoadKey(ctx, h.Runtime, h.Store, h.found.claim.Seed)
+	case report != nil && report.Seed != "":
+		return checkpoint.LoadKey(ctx, h.Runtime, h.Store, report.Seed)
+	}
+	return nil, snapshot.ErrNone
+}
+
+// archived is an entry, and what its segment knows of it.
+type archived struct {
+	state.Logged
+	// hash is the state's after the entry, or zero.
+	hash uint64
+}
+
+// entries yields those of an epoch after one index and through another, or to the archive's end. It skips none: where one
+// is missing, it ends with a BrokenError.
+func (h *history) entries(ctx context.Context, epoch, after, through uint64) iter.Seq2[archived, error] {
+	return func(yield func(archived, error) bool) {
+		end, err := h.end(ctx, epoch)
+		if err != nil {
+			yield(archived{}, err)
+			return
+		}
+		at, last, told := after, min(through, end.Last.Index), h.Runtime.Now()
+		for segment, err := range h.found.chain(h.Config, epoch).From(ctx, after, end) {
+			if at >= last {
+				return
+			}
+			if err == nil && segment.Start().Index > at {
+				err = fmt.Errorf("%w: it resumes from the checkpoint at index %d", archive.ErrHole, segment.Start().Index)
+			}
+			if errors.Is(err, archive.ErrHole) || errors.Is(err, archive.ErrFork) || errors.Is(err, archive.ErrTrimmed) {
+				err = &BrokenError{at, err}
+			}
+			if err != nil {
+				yield(archived{}, err)
+				return
+			}
+			for e := range entriesOf(segment) {
+				if e.Index > at && e.Index <= last {
+					if at = e.Index; !yield(e, nil) {
+						return
+					}
+				}
+			}
+			if now := h.Runtime.Now(); now.Sub(told) >= progressInterval {
+				told = now
+				h.say("At index %d, with %d entries to go.", at, last-at)
+			}
+		}
+	}
+}
+
+func entriesOf(segment *archive.Segment) iter.Seq[archived] {
+	return func(yield func(archived) bool) {
+		orders := segment.Orders
+		for _, e := range segment.Entries {
+			for len(orders) > 0 && orders[0].Index < e.Index {
+				orders = orders[1:]
+			}
+			entry := archived{Logged: state.Logged{Entry: e.Entry, Verdict: e.Verdict, Recorded: len(orders) > 0 && orders[0].Index == e.Index}}
+			if e.Index == segment.Cursor.Last.Index {
+				entry.hash = segment.Hash
+			}
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// replay applies the entries that follow a state, through an index or to the archive's end. It fails if one of them
+// has another result than it had, or if the state then has another hash. After an error the state is of no use.
+func (h *history) replay(ctx context.Context, s *state.State, through uint64) error {
+	epoch, checked := s.View().Roster().Epoch, s.Position().Index
+	if end, err := h.end(ctx, epoch); err == nil && min(through, end.Last.Index) > checked {
+		h.say("Replaying the log from index %d to %d.", checked, min(through, end.Last.Index))
+	}
+	for e, err := range h.entries(ctx, epoch, checked, through) {
+		if err != nil {
+			return err
+		}
+		if err := s.Replay(e.Logged); err != nil {
+			return &BrokenError{checked, err}
+		}
+		if e.hash == 0 {
+			continue
+		}
+		if hash := s.View().Hash(); hash != e.hash {
+			return &BrokenError{checked, fmt.Errorf("the state at index %d has the hash %016x, and the cluster's had %016x", e.Index, hash, e.hash)}
+		}
+		checked = e.Index
+	}
+	return nil
+}
+
+// stateAt returns the state that the cluster had at an index.
+func (h *history) stateAt(ctx context.Context, index uint64, held *state.View) (*state.State, error) {
+	epoch, err := h.epochOf(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	s, err := h.load(ctx, epoch, index, held)
+	if errors.Is(err, snapshot.ErrNone) {
+		return nil, errTooOld(fmt.Sprint("index ", index))
+	}
+	if err == nil {
+		err = h.replay(ctx, s, index)
+	}
+	if err == nil && s.Position().Index < index {
+		err = &BrokenError{s.Position().Index, fmt.Errorf("the archive of epoch %d does not reach index %d", epoch, index)}
+	}
+	return s, err
+}
+
+func errTooOld(what string) error {
+	return fmt.Errorf("no checkpoint from before %s is left, since they last only for the delete grace; restore a backup, or copy a table out of one", what)
+}
+
+// indexAt returns the last index that the cluster had reached by a time. Ticks tell the time four times a second, and
+// between two of them the ids of requests do.
+func (h *history) indexAt(ctx context.Context, when time.Time) (uint64, error) {
+	epoch, err := h.lastEpochThat(ctx, func(start Point) bool { return !start.Time.After(when) })
+	if err != nil {
+		return 0, err
+	}
+	after, err := h.checkpointBefore(ctx, epoch, when)
+	if err != nil {
+		return 0, err
+	}
+	// last is the answer if no later tick is in time, and settled is set once a request has come too late.
+	last, settled := after, false
+	for e, err := range h.entries(ctx, epoch, after, endOfLog) {
+		if err != nil {
+			return 0, err
+		}
+		switch at, isTick := state.TimeOf(e.Data); {
+		case isTick && at.After(when):
+			return last, nil
+		case isTick:
+			last, settled = e.Index, false
+		case at.After(when):
+			settled = true
+		case !settled:
+			last = e.Index
+		}
+	}
+	return last, nil
+}
+
+// checkpointBefore returns the index of an epoch's newest checkpoint that is from before a time.
+func (h *history) checkpointBefore(ctx context.Context, epoch uint64, when time.Time) (uint64, error) {
+	keys, err := checkpoint.Keys(ctx, h.Store, epoch)
+	if err != nil {
+		return 0, err
+	}
+	for _, key := range keys {
+		switch manifest, err := checkpoint.ReadManifest(ctx, h.Store, key); {
+		case isGone(err):
+		case err != nil:
+			return 0, err
+		case manifest.Summary().GetWall() <= when.UnixNano():
+			return manifest.Position().Index, nil
+		}
+	}
+	return 0, errTooOld(when.UTC().Format(time.RFC3339))
+}

@@ -1,0 +1,187 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// tip is the last state of the old cluster that can be rebuilt.
+type tip struct {
+	// state is nil if no checkpoint can be loaded.
+	state *state.State
+	// base is the checkpoint from which it was replayed.
+	base *state.View
+	// broken says why it stops short of the archive's end, if it does.
+	broken *BrokenError
+}
+
+// chooseSource rebuilds the old cluster's last state, and the state that the request asks for.
+func (r *Restore) chooseSource(ctx context.Context, request Request) error {
+	last, err := r.findTip(ctx)
+	if err != nil {
+		return err
+	}
+	backup := request.From
+	if backup != nil && isSurvivor(backup, request, last) {
+		if last, err = r.extendTip(ctx, last, backup.State, request.To != 0); err != nil {
+			return err
+		}
+		backup = nil
+	}
+	switch {
+	case last.state == nil && backup == nil:
+		return errNoCheckpoint
+	case last.state == nil:
+		r.addCaveat("No checkpoint can be loaded, so what came after the backup is known only as far as the bucket has copies of its orders.")
+		last.state = backup.State
+	case last.broken != nil && backup == nil && request.To == 0 && request.ToTime.IsZero():
+		return last.broken
+	case last.broken != nil:
+		r.addCaveat("The archive goes on to index %d, but %v.", r.watcher.traces.end.Last.Index, last.broken)
+	default:
+		r.Archived = r.isArchived(last.state.View())
+	}
+	r.past.latest, r.source = last.state.View(), last.state
+	if backup != nil {
+		r.source = backup.State
+	} else if err := r.rebuild(ctx, request); err != nil {
+		return err
+	}
+	r.past.source = r.source.View()
+	r.Source, r.Ended = pointOf(r.past.source), pointOf(r.past.latest)
+	r.Ended.Epoch, r.EndedLevel = r.watcher.traces.epoch, r.past.latest.Level()
+	r.Lossless = r.Archived && r.Source.Index == r.Ended.Index
+	return nil
+}
+
+// rebuild makes the source from a checkpoint and the archive, unless the request is for the latest state.
+func (r *Restore) rebuild(ctx context.Context, request Request) (err error) {
+	end := r.past.latest.Position().Index
+	to := cmp.Or(request.To, end)
+	if !request.ToTime.IsZero() && request.ToTime.UnixNano() < r.past.latest.Clock().Wall {
+		if to, err = r.history.indexAt(ctx, request.ToTime); err != nil {
+			return err
+		}
+	}
+	undone := slices.DeleteFunc(slices.Clone(request.Undo), func(index uint64) bool { return index > to })
+	switch {
+	case to > end:
+		return fmt.Errorf("the log reaches only index %d", end)
+	case len(undone) > 0:
+		r.source, err = r.redo(ctx, to, undone)
+	case to < end:
+		r.source, err = r.history.stateAt(ctx, to, r.past.latest)
+	}
+	return err
+}
+
+// findTip replays the archive from the newest checkpoint.
+func (r *Restore) findTip(ctx context.Context) (last tip, err error) {
+	last.state, err = r.history.load(ctx, r.watcher.traces.epoch, endOfLog, nil)
+	if errors.Is(err, snapshot.ErrNone) {
+		return tip{}, nil
+	} else if err != nil {
+		return last, err
+	}
+	last.base = last.state.View()
+	if err = r.history.replay(ctx, last.state, endOfLog); errors.As(err, &last.broken) {
+		last.state, err = r.history.stateAt(ctx, last.broken.Good, last.base)
+	}
+	return last, err
+}
+
+// isArchived reports whether the latest state has every answer that waited for the archive. Below level 5 none waited.
+// An empty archive shows that only of an epoch which has yet to write a checkpoint, since it may have been lost.
+func (r *Restore) isArchived(latest *state.View) bool {
+	found := r.watcher.traces
+	return latest.Level() >= level.Five && (found.end.Number > 0 || found.hasOnlySeed())
+}
+
+// isSurvivor reports whether a backup stands for the newest state that was left, and not for one to go back to. To go
+// back to a survivor that happens to lag would lose confirmed changes, so the request must name its index for that.
+func isSurvivor(backup *Backup, request Request, last tip) bool {
+	view := backup.State.View()
+	return view.Jobs().Halt() != "" || last.state != nil && view.Position().Index >= last.state.Position().Index || backup.Stale && request.To == 0
+}
+
+// extendTip puts a survivor in the tip's place if it is a later state of the same history. It then replays
+// what the archive has beyond that, unless the restore is to stop there.
+func (r *Restore) extendTip(ctx context.Context, last tip, survivor *state.State, stop bool) (tip, error) {
+	view := survivor.View()
+	if last.state != nil {
+		switch index, lags := view.Position().Index, view.Position().Index <= last.state.Position().Index; {
+		case lags && view.Jobs().Halt() == "":
+			r.addCaveat("The backup is of index %d. The bucket has all of that, so the backup is not needed.", index)
+			return last, nil
+		case lags || !r.continues(view, last):
+			r.addCaveat("The backup is of disks that were rolled back, and lacks changes that the bucket has. It is not used.")
+			r.past.fork = view
+			return last, nil
+		}
+	}
+	last, index := tip{state: survivor, base: view}, view.Position().Index
+	if stop && index < r.watcher.traces.end.Last.Index {
+		last.broken = &BrokenError{index, errors.New("no checkpoint leads past the backup")}
+		return last, nil
+	}
+	err := r.history.replay(ctx, survivor, endOfLog)
+	if broken, ok := errors.AsType[*BrokenError](err); ok {
+		broken.Good = index // A backup can be restored only to its own index, or to the end.
+	}
+	return last, err
+}
+
+// continues reports whether a state is of the history that led to the tip. Disks that were rolled back go on to higher
+// indexes too, but lack the intent that the head names, the checkpoint, or what the archive has added to that.
+func (r *Restore) continues(view *state.View, last tip) bool {
+	head, latest := r.watcher.traces.head, last.state.View()
+	if head.Epoch == view.Roster().Epoch && head.Index <= view.Position().Index && !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
+		return false
+	}
+	if !r.watcher.traces.hasOnlySeed() && !knowsCheckpoint(view, last.base) {
+		return false
+	}
+	for order := range latest.Jobs().Orders() {
+		if !slices.ContainsFunc(ordersAfter(view, order.Index-1), func(o *logpb.Order) bool { return o.Index == order.Index && o.At == order.At }) {
+			return false
+		}
+		break
+	}
+	dead := map[string]bool{}
+	keys, _ := view.Jobs().DeadKeys()
+	for key := range keys {
+		dead[key] = true
+	}
+	for table := range latest.Tables() {
+		for file := range latest.FilesAddedAfter(table, last.base.Position().Index) {
+			if !isLive(view, file) && !dead[file.Key] {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// knowsCheckpoint reports whether a state is writing a checkpoint, or has landed that or a later one.
+func knowsCheckpoint(view, checkpointed *state.View) bool {
+	folder := path.Dir(checkpoint.ManifestKey(checkpointed, model.ID{}))
+	return view.Jobs().Checkpoint().GetIndex() >= checkpointed.Position().Index || slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
+		return slices.ContainsFunc(job.Outputs, func(key string) bool { return path.Dir(key) == folder })
+	})
+}
+
+func isLive(view *state.View, file model.File) bool {
+	_, live := view.Catalog().Lookup(file.Table, file.ID, file.Span)
+	return live
+}

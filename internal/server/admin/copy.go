@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxCopiedFiles bounds one call, whose copies must be committed within the id horizon.
+const maxCopiedFiles = 256
+
+// CopyFiles implements api.RecoveryServiceHandler.
+func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFilesRequest]) (*connect.Response[api.CopyFilesResponse], error) {
+	id, files, span, err := parseCopy(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	if view.Answered(id) { // New copies could not be committed under this id, and what became of the first is not known here.
+		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q, and copy it again", id, req.Msg.Into)
+	}
+	if req.Msg.First {
+		if err := checkNew(view, req.Msg.Into); err != nil {
+			return nil, err
+		}
+	}
+	executor, objects := r.node.Format()
+	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
+	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
+	if err == nil && len(copies) > 0 {
+		_, err = r.node.Commit(ctx, model.Change{ID: id, Add: copies})
+	}
+	res := &api.CopyFilesResponse{Files: uint64(len(copies))}
+	for _, file := range copies {
+		res.Rows += file.Rows
+	}
+	return respond(res, err)
+}
+
+func parseCopy(req *api.CopyFilesRequest) (id model.ID, files []model.File, span model.Span, err error) {
+	if len(req.Files) > maxCopiedFiles {
+		return id, nil, span, model.Refuse(model.Invalid, "the call has %d files; the limit is %d", len(req.Files), maxCopiedFiles)
+	}
+	if id, err = api.ParseID("id", req.Id); err == nil {
+		err = model.ValidateTable(req.Into)
+	}
+	if err == nil {
+		files, err = api.ParseFiles("files", req.Files)
+	}
+	if err == nil {
+		span, err = api.ParseSpan(req.MinTime, req.MaxTime)
+	}
+	return id, files, span, err
+}
+
+// checkNew refuses a table with rows, among which the copies would rank by another history, or with a policy, which
+// could expire them or refuse them.
+func checkNew(view *state.View, table string) error {
+	for range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		return model.Refuse(model.Precondition, "table %q has files; copy into a new table", table)
+	}
+	if view.Jobs().InRollup(table) || view.Jobs().Table(table).Retention != nil {
+		return model.Refuse(model.Precondition, "table %q has a policy; copy into a new table", table)
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxNamedConflicts bounds the conflicts that an error spells out.
+const maxNamedConflicts = 20
+
+// Redo makes the history in which some commands were never given.
+//
+// To leave those out of a replay is not enough, since later merges, expiries and rollups have written their effect
+// into files. So a redo starts from the state just before the first of them, and applies only what clients saved. The
+// ordinary rules judge that, and the result is an ordinary history in which maintenance was slow. Its work is all due again.
+//
+// The result is exact, or else Err names each later command that cannot stand without the undone ones.
+type Redo struct {
+	s      *State
+	undo   map[uint64]bool
+	undone []uint64
+	// erasers are the undone deletes and drops.
+	erasers   []eraser
+	conflicts []Conflict
+	misuse    error
+}
+
+type eraser struct {
+	index uint64
+	tables.Overtaker
+}
+
+// Conflict is a command that depends on one which is undone.
+type Conflict struct {
+	Index uint64
+	// What describes the command, and Why says what is wrong with it now.
+	What, Why string
+}
+
+// ConflictError refuses a redo. Each of its commands can be undone too.
+type ConflictError struct{ Conflicts []Conflict }
+
+func (e *ConflictError) Error() string {
+	var text strings.Builder
+	text.WriteString("later commands depend on what is undone:")
+	for _, c := range e.Conflicts[:min(len(e.Conflicts), maxNamedConflicts)] {
+		fmt.Fprintf(&text, "\n  index %d, %s: %s", c.Index, c.What, c.Why)
+	}
+	if more := len(e.Conflicts) - maxNamedConflicts; more > 0 {
+		fmt.Fprintf(&text, "\n  and %d more", more)
+	}
+	return text.String()
+}
+
+// BeginRedo takes over a state from before the commands at some indexes. Give the Redo every later entry, in order.
+func (s *State) BeginRedo(undo []uint64) *Redo {
+	r := &Redo{s: s, undo: map[uint64]bool{}}
+	for _, index := range undo {
+		r.undo[index] = true
+	}
+	s.jobs.EndAll(s.env())
+	return r
+}
+
+// Undone returns the indexes of the commands that have been left out so far.
+func (r *Redo) Undone() []uint64 { return r.undone }
+
+// Err returns a *ConflictError, or says that an index to undo is not that of an order or of a change of files.
+func (r *Redo) Err() error {
+	if r.misuse == nil && len(r.conflicts) > 0 {
+		return &ConflictError{r.conflicts}
+	}
+	return r.misuse
+}
+
+// Apply takes the next entry. Its index stays, since later entries name it.
+func (r *Redo) Apply(e Logged) {
+	defer func() {
+		if r.s.position.Index < e.Index {
+			r.s.Apply(Entry{Index: e.Index, Term: e.Term})
+		}
+	}()
+	if encoded, ok := cutChange(e.Data); ok {
+		change, _, _ := new(decoder).change(encoded)
+		r.change(e, change)
+		return
+	}
+	cmd, _ := decode(e.Data) // A malformed command was refused.
+	switch order := cmd.GetJobs().GetOrder(); {
+	case order != nil && e.Verdict == Applied && !isAboutMaintenance(order):
+		r.order(e, order)
+	case r.undo[e.Index]:
+		r.misuse = errors.Join(r.misuse, fmt.Errorf("no order or change of files that can be undone was saved at index %d", e.Index))
+	case e.Verdict == Applied && (cmd.GetJobs() == nil && cmd.GetMark() == nil || cmd.GetJobs().GetNote() != nil):
+		r.s.Apply(e.Entry) // The time, the members, the level and the writers' notes owe nothing to any order.
+	}
+}
+
+// isAboutMaintenance reports whether an order names a job or a tombstone, which a redo does not have. The caller
+// carries the holds over from the latest state.
+func isAboutMaintenance(order *logpb.Order) bool {
+	return order.GetRetry() != nil || order.GetHold() != nil || order.GetReleaseHold() != nil
+}
+
+func (r *Redo) order(e Logged, order *logpb.Order) {
+	if r.undo[e.Index] {
+		if r.undone = append(r.undone, e.Index); order.GetDelete() != nil || order.GetDrop() != nil {
+			r.erasers = append(r.erasers, eraser{e.Index, *tables.OvertakerOf(order)})
+		}
+		return
+	}
+	var err error
+	if reopened := order.GetReopen(); reopened != nil { // A node checks this before it proposes the order.
+		err = r.s.jobs.CheckReload(order.Table, spans.Of(reopened), jobs.Clock(r.s.clock))
+	}
+	before, _ := r.s.jobs.OrderCount()
+	if err == nil {
+		err = r.apply(e)
+	}
+	if after, _ := r.s.jobs.OrderCount(); after > before && !e.Recorded {
+		err = errors.New("it changed nothing when it was given, and now it would")
+	}
+	r.noteConflict(e, describeOrder(order), err)
+}
+
+func (r *Redo) change(e Logged, change model.Change) {
+	var err error
+	switch {
+	case r.undo[e.Index]:
+		r.undone = append(r.undone, e.Index)
+	case e.Verdict == Verdict(model.Conflict):
+		err = r.checkNotOvertaken(change)
+	case e.Verdict == Applied:
+		if err = r.checkHeeded(change.Remove); err == nil {
+			err = r.apply(e)
+		}
+	}
+	if err != nil {
+		r.noteConflict(e, fmt.Sprintf("a change of the files of %q", slices.Concat(change.Add, change.Remove)[0].Table), err)
+	}
+}
+
+// apply lifts the limits on pending deletes, since those had finished one after another.
+func (r *Redo) apply(e Logged) (err error) {
+	r.s.Repeat(func() { err = r.s.Apply(e.Entry).Err() })
+	return err
+}
+
+// checkNotOvertaken is for a change that was refused. If that was for a delete, its writer has left the delete's rows
+// out and confirmed the write. Those rows are then in no entry.
+func (r *Redo) checkNotOvertaken(change model.Change) error {
+	for _, d := range r.erasers {
+		if change.AsOf != 0 && change.AsOf < d.index && slices.ContainsFunc(change.Add, func(f model.File) bool { return r.s.jobs.MayTake(d.Overtaker, f) }) {
+			return fmt.Errorf("the delete at index %d overtook it, so its writer may have left points out", d.index)
+		}
+	}
+	return nil
+}
+
+// checkHeeded refuses a swap whose client has left rows out for a delete or an expiry that this history lacks.
+func (r *Redo) checkHeeded(removed []model.File) error {
+	for _, named := range removed {
+		file, live := r.s.catalog.Lookup(named.Table, named.ID, named.Span)
+		if !live {
+			return fmt.Errorf("it removes file %s, which is not there without the undone commands and the maintenance since", named.ID)
+		}
+		r.s.jobs.Table(file.Table).Annotate(&file)
+		for _, d := range named.PendingDeletes {
+			if !slices.ContainsFunc(file.PendingDeletes, func(pending model.Delete) bool { return pending.ID == d.ID }) {
+				return fmt.Errorf("it has applied the delete %s to file %s", d.ID, file.ID)
+			}
+		}
+		for _, span := range named.Expired {
+			if !slices.ContainsFunc(file.Expired, func(expired model.Span) bool { return expired.Covers(span) }) {
+				return fmt.Errorf("it has left out the rows of file %s that had expired", file.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Redo) noteConflict(e Logged, what string, why error) {
+	if why != nil {
+		r.conflicts = append(r.conflicts, Conflict{e.Index, what, why.Error()})
+	}
+}
+
+func describeOrder(order *logpb.Order) string {
+	message := order.ProtoReflect()
+	action := message.WhichOneof(message.Descriptor().Oneofs().ByName("action")).Name()
+	if order.Table == "" {
+		return fmt.Sprintf("the order %q", action)
+	}
+	return fmt.Sprintf("the order %q on table %q", action, order.Table)
+}

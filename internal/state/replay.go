@@ -1,0 +1,43 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Logged is an entry that the cluster has applied, and what became of it there.
+type Logged struct {
+	Entry
+	Verdict Verdict
+	// Recorded is set for an order that changed something, and so is in the history of orders.
+	Recorded bool
+}
+
+// Replay applies an entry again, and fails if it has another result than it had.
+func (s *State) Replay(e Logged) error {
+	if s.follows() && e.Verdict != Applied { // A learner's state cannot judge ids.
+		s.Apply(Entry{Index: e.Index, Term: e.Term})
+		return nil
+	}
+	outcome := s.Apply(e.Entry)
+	if verdict := outcome.Verdict(e.Entry); outcome.Halt == nil && verdict != e.Verdict {
+		return fmt.Errorf("the entry at index %d is now %s, and the cluster found it %s", e.Index, cmp.Or(verdict, "valid"), cmp.Or(e.Verdict, "valid"))
+	}
+	return outcome.Halt
+}
+
+// TimeOf returns the time of a tick, or else that in the id of a request. It is zero for any other command.
+func TimeOf(data []byte) (at time.Time, isTick bool) {
+	if change, ok := cutChange(data); ok {
+		return change.id.Timestamp(), false
+	}
+	cmd, _ := decode(data) // A malformed command has no time.
+	switch {
+	case cmd.GetTick() != nil:
+		return time.Unix(0, cmd.GetTick().GetWall()), true
+	case len(cmd.GetId()) > 0:
+		return idOf(cmd.GetId()).Timestamp(), false
+	}
+	return time.Time{}, false
+}

@@ -1,0 +1,50 @@
+# Restore by replay
+
+This replaces taking back, which [the earlier entry](restore.md) describes. The last commit that has it is 79c5c2f.
+
+## The problem
+
+A restore began from a checkpoint up to 30 s old, and `take-back` then inferred from the unlisted objects what the lost history had saved.
+The bucket did not hold that answer. An object cannot say that its commit was accepted, or where it stood among the deletes.
+
+- In one round the package grew from 1,159 lines to 5,238, and eleven rows of the known issues were about what it still got wrong.
+- The runbook had seven steps. After the restore alone, a test that lost every disk had 270 of its 540 confirmed points.
+- With 10,000 tables, `take-back` had not finished after almost two minutes.
+
+With the log in the bucket, a restore has nothing to infer. What was left to decide is below.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How is an order undone? | Redo: replay to just before it, and from there apply only what clients saved. | To leave out only the order failed 68 of 211 undos in a prototype, since later merges and expiries have its effect built in. |
+| What if a later command depends on the mistake? | Name it, and let `--undo` take its index too. | To refuse with no way on would leave a busy table with no undo: one write that the delete overtook is enough. |
+| How does an undo pass an earlier restore? | The report holds all that its restore did to its source, and one function applies it. The redo calls that function again. | To start from the later epoch's checkpoint cannot work, since that has obeyed the mistake. |
+| How is a survivor's backup told from one to go back to? | The file of a `--stale` backup ends with a mark, which older releases do not read. | A second flag would have made the old runbook's command lose points: a reader that lags by one entry would be gone back to. To go by whether the backup is held fails for `--keep 0s`. |
+| Does the usual restore list the bucket? | No. Nothing is deleted before its intent is archived. It lists only a bucket that may be a copy, or when it goes back. | Ten million objects are 10,000 requests in a row, which is five minutes at 30 ms each. The price is that an object which something else deleted is found by `audit`, and not by the restore. |
+| Where may points be missing after going back? | Where the latest state has a newer file or has lost rows since: at most two ranges for a table. | The archive would give the exact changes, but reaches back only for the delete grace, so old backups would need a second method. To doubt the whole past is right, but makes the operator vouch blindly. |
+| What of a file whose grace has ended, though its object is still there? | Leave it out and name it. | It was restored and looked at again by `take-back`. Nothing fences a DELETE that is on its way, so it must not be live again. |
+| Does a restore finish an upgrade? | Not of a cluster at level 4. | Its other nodes may be of the old release, and that release's own restore refuses a bucket of level 5. |
+| How do old rows get out of a backup? | A copy into a new table, by the executor's rewrite. | To merge them into the old table is taking back again. |
+
+## What an undo refuses
+
+In 200 drawn histories, 133 undos were done and 13 refused: six for a write, five for a delete, one for a clear and one for a resume. In the rest the mistake had changed nothing.
+Three checks were not in the prototype:
+
+- A writer leaves out the points of a delete that overtook its write, and confirms the rest. Those points are in no entry. The refusal of its first commit is, and the redo names that.
+  For this to be complete, a writer must drop points only for deletes below that refusal. It used to take later ones too.
+- A client's swap that names an undone delete, or an expiry, has left rows out. The rules only checked that it names enough.
+- An order that changed nothing is in no history. If a script sets the mistaken retention again each minute, the redo would obey the first such copy, and the mistake would be back unseen.
+
+## What failed
+
+- **The archive of a restored epoch began at its first checkpoint.** That is enough for a replay, but a redo must cross the entries before it, among which writes are confirmed.
+  Every test with a made-up archive passed, and the first one on real processes failed. The chain now begins at the epoch's first state.
+- **The first rule for doubts took every row that had expired since the backup for a loss.** A test of the old behaviour caught it: where the later rollup is still whole, it would show a late point by a new file.
+- **A backup that was ahead of a broken archive was always replayed onward,** so it could not be restored even by its own index. Random histories found that within 60 seeds.
+- **Closing the open jobs was moved into the step that begins an epoch.** The recorded histories of old releases then gave other bytes, since their restores are replayed by that step.
+
+## Figures
+
+On a busy machine, a restore of 10 million files and 100,000 later changes took 4.7 s without its watch, from a bucket in memory that adds 30 ms to a request and carries 80 MB a second on each.
