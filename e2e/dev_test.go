@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/internal/level"
 )
 
 // manifest is cluster.json as the documentation promises it, written apart from the code's own type.
@@ -130,42 +131,75 @@ func TestDevKeepsTheTotalsOfTheLastRelease(t *testing.T) {
 	d.checkTotals(t)
 }
 
-func TestDevKeepsTheTotalsOfAClusterThatItConverts(t *testing.T) {
+func TestDevDoesTheMainJobOnAClusterThatItConverts(t *testing.T) {
 	fromEachOlderRelease(t, func(t *testing.T, b builds) {
-		dir := t.TempDir()
-		startDevOf(t, b.released, dir, "--port", devPorts(t)).stop(t)
-		run(t, nil, b.current, "dev", "--dir", dir).expect(t, 1, "--convert")
-		d := startDev(t, dir, "--convert")
+		convert := func(flags ...string) *dev {
+			dir := t.TempDir()
+			startDevOf(t, b.released, dir, append(flags, "--port", devPorts(t))...).stop(t)
+			run(t, nil, b.current, "dev", "--dir", dir).expect(t, 1, "--convert")
+			return startDev(t, dir, "--convert")
+		}
+		d := convert()
+		if b.level < level.Three { // Its sample is not the main job, and dev leaves a cluster's policies as they are.
+			d.checkEarlySample(t)
+			d.stop(t)
+			d = convert("--no-sample")
+		}
 		d.checkTotals(t)
 		d.stop(t)
 	})
 }
 
-// checkTotals works them out from the fleet's readings, and does not take them from what dev prints.
-func (d *dev) checkTotals(t *testing.T) {
+// query asks a reader for the power.
+func (d *dev) query(t *testing.T, request *api.QueryRequest) *api.QueryResponse {
+	t.Helper()
 	c, err := client.New(client.Config{URLs: []string{d.Nodes[3].URL}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	query := func(request *api.QueryRequest) *api.QueryResponse {
-		request.Field, request.Linearizable = "power", true
-		answer, err := c.Query.Query(t.Context(), connect.NewRequest(request))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return answer.Msg
+	request.Field, request.Linearizable = "power", true
+	answer, err := c.Query.Query(t.Context(), connect.NewRequest(request))
+	if err != nil {
+		t.Fatal(err)
 	}
-	const erased, past = 40, 15 * time.Minute
-	from := query(&api.QueryRequest{Table: "turbines_5m"}).Rows[0].Time.AsTime()
-	var want api.Row
-	for second := from.Unix(); second < from.Add(past).Unix(); second++ {
-		for turbine := range int64(erased) {
-			if r := (turbines.Fleet{Seed: 1, Turbines: erased + 1, Tables: 2}).Reading(uint64(second*(erased+1)+turbine), 0); r.Table == 0 {
-				want.Count, want.Sum = want.Count+1, want.Sum+r.Values[0]
+	return answer.Msg
+}
+
+// totalOf adds up what the first turbines of a fleet of some size have sent to the first table.
+func totalOf(first, size int64, from time.Time, length time.Duration) *api.Row {
+	var total api.Row
+	for second := from.Unix(); second < from.Add(length).Unix(); second++ {
+		for turbine := range first {
+			if r := (turbines.Fleet{Seed: 1, Turbines: int(size), Tables: 2}).Reading(uint64(second*size+turbine), 0); r.Table == 0 {
+				total.Count, total.Sum = total.Count+1, total.Sum+r.Values[0]
 			}
 		}
 	}
+	return &total
+}
+
+// checkEarlySample checks a whole minute of the sample of the first two releases, in the raw table and its one rollup.
+func (d *dev) checkEarlySample(t *testing.T) {
+	from := d.query(t, &api.QueryRequest{Table: "turbines"}).Rows[0].Time.AsTime().Truncate(time.Minute).Add(2 * time.Minute)
+	want := totalOf(40, 40, from, time.Minute)
+	for _, table := range []string{"turbines", "turbines_1m"} {
+		localtest.Eventually(t, table+" has the total", func(context.Context) error {
+			rows := d.query(t, &api.QueryRequest{Table: table, MinTime: api.TimeOf(from.UnixNano()), MaxTime: api.TimeOf(from.Add(time.Minute).UnixNano() - 1)}).Rows
+			if len(rows) != 1 || rows[0].Count != want.Count || rows[0].Sum != want.Sum {
+				return fmt.Errorf("it holds %v, want %v", rows, want)
+			}
+			return nil
+		})
+	}
+}
+
+// checkTotals works them out from the fleet's readings, and does not take them from what dev prints.
+func (d *dev) checkTotals(t *testing.T) {
+	query := func(request *api.QueryRequest) *api.QueryResponse { return d.query(t, request) }
+	const erased, past = 40, 15 * time.Minute
+	from := query(&api.QueryRequest{Table: "turbines_5m"}).Rows[0].Time.AsTime()
+	want := totalOf(erased, erased+1, from, past)
 	for _, table := range []string{"turbines", "turbines_1m", "turbines_5m"} {
 		if rows := query(&api.QueryRequest{Table: table, Tags: map[string]string{"turbine": turbines.Turbine(erased)}}).Rows; len(rows) > 0 {
 			t.Errorf("%s holds %v of the erased turbine", table, rows)
@@ -175,7 +209,7 @@ func (d *dev) checkTotals(t *testing.T) {
 		case table == "turbines" && rows[0].Time.AsTime().Before(from.Add(4*time.Minute)):
 			t.Errorf("retention has left raw data from %v", rows[0].Time.AsTime())
 		case table != "turbines" && (rows[0].Count != want.Count || rows[0].Sum != want.Sum):
-			t.Errorf("%s holds %v, want %v", table, rows[0], &want)
+			t.Errorf("%s holds %v, want %v", table, rows[0], want)
 		case table != "turbines" && answer.WholeUntil.AsTime().Before(from.Add(past)):
 			t.Errorf("%s is whole only until %v", table, answer.WholeUntil.AsTime())
 		}

@@ -54,6 +54,8 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Expired  sync.Map // tables that keep nothing
 	Shedding bool
 	AtLevel  int
+	// Unversioned gives a write no version, so that its file is as the first three releases wrote them.
+	Unversioned bool
 	// Unreservable refuses every reservation.
 	Unreservable error
 	// Skew is added to the cluster's clock.
@@ -88,7 +90,7 @@ func New[I Ingest, Q api.QueryServiceHandler, E Executor](
 ) *Node[I, Q, E] {
 	n := &Node[I, Q, E]{
 		Budget: budget.New(budget.Config{Cores: runtime.GOMAXPROCS(0)}),
-		Rules:  model.Policy{Cutoff: math.MinInt64}, AtLevel: host.ExactLevel,
+		Rules:  model.Policy{Cutoff: math.MinInt64}, AtLevel: 4, Unversioned: true,
 		Origins: map[string]string{}, Grains: map[string]time.Duration{}, Objects: map[string][]byte{},
 	}
 	n.Ingest, n.Queries, n.Executor = ingest(n, n), queries(n, n), executor(n)
@@ -124,9 +126,9 @@ func (n *Node[I, Q, E]) BeginWrite(r *http.Request) *txn.Write {
 	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Recheck: n.OnRecheck})
 }
 
-// Reserve implements txn.Log. Below host.PlaceLevel it gives no version, so that files are as old releases wrote them.
+// Reserve implements txn.Log.
 func (n *Node[I, Q, E]) Reserve(context.Context) (uint64, error) {
-	if n.AtLevel < host.PlaceLevel {
+	if n.Unversioned {
 		return 0, nil
 	}
 	n.Mu.Lock()

@@ -2,11 +2,9 @@
 package executor
 
 import (
-	"errors"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -55,7 +53,7 @@ func (e *Executor) Key(table, _ string, id model.ID) string {
 	return host.ObjectKey(e.catalog, table, id)
 }
 
-// Pick serves a cluster below level 3, where a merge has one output and stays within its hour.
+// Pick implements model.Executor, for which a merge has one output and stays within its hour.
 func (e *Executor) Pick(now time.Time, candidates []model.File) []model.File {
 	return e.pick(picker{Offer: model.Offer{Now: now, Files: candidates}, plain: true}).Inputs
 }
@@ -70,15 +68,4 @@ func (e *Executor) pick(p picker) model.Merge {
 	p.cutoff = e.catalog.Policy(p.Files[0].Table).Cutoff
 	p.mostBytes = uint64(e.resources.Memory(model.RewriteMemory).Size() / (2 * storedCopies))
 	return p.pick()
-}
-
-// fit packs a file that is too wide, once every node can read that. Until then its job fails and stays due.
-func (e *Executor) fit(schema parquetfile.Schema, rows, cells uint64) (parquetfile.Schema, error) {
-	if e.catalog.Level() >= host.PackedLevel {
-		return schema.Fit(rows, cells), nil
-	}
-	if schema.Fit(0, 0).Packed() {
-		return nil, errors.New("a file of so many or such long names must be packed, which needs `keelson upgrade finish`")
-	}
-	return schema, nil
 }

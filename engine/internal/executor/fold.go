@@ -116,7 +116,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 		return err
 	}
 	out := f.executor.newRollupOutput(task, sink)
-	if err := out.write(ctx, s.tally.Result(s.sums, out.exact), nil, tally.Share{}); err != nil {
+	if err := out.write(ctx, s.tally.Result(s.sums), nil, tally.Share{}); err != nil {
 		return err
 	}
 	return out.finish()

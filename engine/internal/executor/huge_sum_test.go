@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -67,10 +66,8 @@ func TestHugeSumsAreRightInARollupOfManyShares(t *testing.T) {
 // A window from below level 3 does not say by how much it overflowed.
 func TestAnOldInfiniteSumIsNotTakenForAFiniteOne(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel = 2
 	n.MustWrite(t, "m f=1e308 1\nm f=1e308 2\nm f=1 11")
-	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "t1", Window: 10, Span: model.AllTime()})
-	n.AtLevel = host.ExactLevel
+	n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "t1", Window: 10, Span: model.AllTime()})
 	n.MustRollUp(t, model.RollupTask{Table: "t1", Into: "t2", Window: 20, Span: model.AllTime()})
 	if sum := n.Total(t, "t2", "f").Sum; !math.IsInf(sum, 1) {
 		t.Errorf("the sum is %v", sum)

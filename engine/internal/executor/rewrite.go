@@ -34,10 +34,7 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if account.Unchanged = task.OnlyIfHidden && len(account.Deleted) == 0 && account.Expired == 0; account.Unchanged || err != nil {
 		return account, err
 	}
-	schema, err := e.fit(found.schema, found.rows, found.cells)
-	if err != nil {
-		return account, err
-	}
+	schema := found.schema.Fit(found.rows, found.cells)
 	if r.reader.Objects, err = fetchIfSmall(ctx, r.reader.Objects, task.Inputs); err != nil {
 		return account, err
 	}

@@ -41,13 +41,13 @@ func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, ta
 		config.Share, shares = shares[0], shares[1:]
 		config.Opened = func(file *parquetfile.Reader) {
 			if !possible.Packed() {
-				possible.Grow(func() { possible.IncludeRollup(file, out.exact) })
+				possible.Grow(func() { possible.IncludeRollup(file) })
 			}
 		}
 		s := newSumming(config)
 		err := s.complete(ctx, e.readerFor(objects, task), task.Inputs)
 		if err == nil {
-			err = out.write(ctx, s.tally.Result(s.sums, out.exact), possible, config.Share)
+			err = out.write(ctx, s.tally.Result(s.sums), possible, config.Share)
 		} else if large, ok := errors.AsType[*tally.TooLarge](err); ok {
 			shares, err = append(shares, large.Halves[:]...), nil
 		}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
@@ -32,7 +31,6 @@ type rollupOutput struct {
 	executor *Executor
 	task     model.RollupTask
 	sink     model.Sink
-	exact    bool
 
 	parts []*output
 	// groupCells is about how many cells a row group takes.
@@ -42,7 +40,7 @@ type rollupOutput struct {
 }
 
 func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink) *rollupOutput {
-	return &rollupOutput{executor: e, task: task, sink: sink, exact: e.catalog.Level() >= host.ExactLevel}
+	return &rollupOutput{executor: e, task: task, sink: sink}
 }
 
 // write adds the result of a share. The other shares may need further columns.
@@ -67,10 +65,7 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 func (o *rollupOutput) begin(first *tally.Result, share tally.Share) error {
 	slots, fields := share.Splits()
 	cells := first.Cells << (slots + fields)
-	schema, err := o.executor.fit(first.Schema, uint64(len(first.Slots))<<slots, cells)
-	if err != nil {
-		return err
-	}
+	schema := first.Schema.Fit(uint64(len(first.Slots))<<slots, cells)
 	worthwhile := min(cellsPerChunk*uint64(len(schema)), mostCellsPerGroup)
 	o.groupCells = max(worthwhile, cellsPerGroup)
 	stripes := o.task.Stripes.Bits()

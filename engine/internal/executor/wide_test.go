@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -41,11 +40,6 @@ func TestAWindowOfAnyWidthIsRolledUpAndMerged(t *testing.T) {
 				}
 			}
 
-			n.AtLevel = 1
-			if _, err := n.Executor.Rollup(context.Background(), n, task); err == nil {
-				t.Error("at level 1, a file was made that the first release cannot read")
-			}
-			n.AtLevel = 2
 			n.MustRollUp(t, task)
 			check("hourly", 1)
 

@@ -13,14 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-// The levels from which every node can read a file that is packed or has exact summaries, and from which a change
-// has its place, or names its gaps.
-const (
-	PackedLevel = 2
-	ExactLevel  = 3
-	PlaceLevel  = 4
-	GapLevel    = 5
-)
+// GapLevel is the level from which a file may name its gaps.
+const GapLevel = 5
 
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {

@@ -54,7 +54,7 @@ func TestAFlushMakesDueJustTheWindowsThatItHasPointsIn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const size, windows = 10, 3000
 		n := newFakeNode()
-		n.AtLevel, n.Rules.Window = rapid.SampledFrom([]int{host.PlaceLevel, host.GapLevel}).Draw(t, "level"), size
+		n.AtLevel, n.Rules.Window = rapid.SampledFrom([]int{host.GapLevel - 1, host.GapLevel}).Draw(t, "level"), size
 		n.Rules.Door = frozen{{Min: 1005, Max: 1024}}
 		var text strings.Builder
 		hasPoint := map[int64]bool{}

@@ -3,7 +3,6 @@ package ingest
 import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/executor"
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 )
 
@@ -11,6 +10,6 @@ type fakeNode = enginetest.Node[*Service, *query.Service, *executor.Executor]
 
 func newFakeNode() *fakeNode {
 	n := enginetest.New(New, query.New, executor.New)
-	n.AtLevel = host.PlaceLevel
+	n.Unversioned = false
 	return n
 }

@@ -169,10 +169,10 @@ func (s Schema) Include(file *Reader) {
 }
 
 // IncludeRollup adds every column that a rollup of the file may need.
-func (s Schema) IncludeRollup(file *Reader, exact bool) {
+func (s Schema) IncludeRollup(file *Reader) {
 	for _, c := range file.columns {
 		if kind := c.kind(); kind != 0 {
-			for _, part := range kind.Parts(exact) {
+			for _, part := range kind.Parts() {
 				s[column{c.Name, fieldRoles[part].name}] = true
 			}
 		} else if c.Role != versionRole {

@@ -17,7 +17,7 @@ const (
 	Sum
 	Min
 	Max
-	// Only an exact summary has the rest. A bound that no double holds takes the place of Min or Max.
+	// A summary from below level 3 lacks the rest. A bound that no double holds takes the place of Min or Max.
 	TextCount
 	IntegerCount
 	SumRest
@@ -33,12 +33,10 @@ const (
 // Summarises reports whether the kind stands for other points. Such cells add up, never replace.
 func (k Kind) Summarises() bool { return k >= Count }
 
-// Parts returns the kinds that a summary of this one may be stored as, exactly or not.
-func (k Kind) Parts(exact bool) []Kind {
+// Parts returns the kinds that a summary of this one may be stored as.
+func (k Kind) Parts() []Kind {
 	parts := []Kind{Count, Sum, Min, Max}
 	switch {
-	case !exact:
-		return parts
 	case k == Float || slices.Contains(parts, k):
 		return append(parts, SumRest)
 	case k == Text || k == TextCount:

@@ -230,12 +230,8 @@ func exact(near, rest float64, integer bool) *big.Int {
 	return a.Add(a, b)
 }
 
-// Parts yields the cells from which Add rebuilds the summary. Unless it is to be exact, they are
-// only of the kinds that every release reads.
-func (s Summary) Parts(exact bool, yield func(Kind, uint64)) {
-	if !exact {
-		s.Texts, s.Integers, s.sumRest, s.minRest, s.maxRest = 0, 0, 0, 0, 0
-	}
+// Parts yields the cells from which Add rebuilds the summary.
+func (s Summary) Parts(yield func(Kind, uint64)) {
 	optional := func(kind Kind, bits uint64) {
 		if bits != 0 {
 			yield(kind, bits)
@@ -248,7 +244,7 @@ func (s Summary) Parts(exact bool, yield func(Kind, uint64)) {
 		return
 	}
 	total, rest := s.Total(), s.restOfSum()
-	if exact && math.IsInf(total, 0) {
+	if math.IsInf(total, 0) {
 		rest = s.huge.beside()
 	}
 	yield(Sum, math.Float64bits(total))

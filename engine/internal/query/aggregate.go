@@ -191,7 +191,7 @@ func (a *aggregate) include(other *aggregate) error {
 				return err
 			}
 			row.earliest, row.old = min(row.earliest, from.earliest), row.old || from.old
-			from.Parts(true, row.Add)
+			from.Parts(row.Add)
 		}
 	}
 	return nil

@@ -9,17 +9,15 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Nothing in its file tells such a sum from that of floats.
 func TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel = 2
 	n.MustWrite(t, "wind energy=9007199254740993i 7")
-	n.MustRollUp(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.FilesOf("wind", model.AllTime())})
-	n.AtLevel, n.Rules.RoundedUntil = host.PlaceLevel, int64(time.Hour)
+	n.MustRollUpOld(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.FilesOf("wind", model.AllTime())})
+	n.Rules.RoundedUntil = int64(time.Hour)
 	if rows, err := n.Query(&api.QueryRequest{Table: "hourly", Field: "energy", Exact: true}); err == nil && rows[0].ExactSum != "9007199254740993" {
 		t.Errorf("the sum is given as %.0f", rows[0].Sum)
 	}
@@ -32,12 +30,11 @@ func TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused(t *testing.T) {
 		almost + " 2i": true, almost + " 2i -" + almost: true, "-9007199254740993i 0.5": true, "18446744073709551615u": true,
 	} {
 		n := newFakeNode()
-		n.AtLevel = 2
 		for i, value := range strings.Fields(values) {
 			n.MustWrite(t, fmt.Sprintf("m f=%s %d\nm f=%[1]s %[3]d", value, i, 100+i))
 		}
-		n.MustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
-		n.AtLevel, n.Rules.RoundedUntil = host.PlaceLevel, 50
+		n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
+		n.Rules.RoundedUntil = 50
 		n.MustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
 		n.MustRollUp(t, model.RollupTask{Table: "m", Into: "new", Window: 10, Span: model.AllTime()})
 		for _, table := range []string{"m", "old", "above", "new"} {
@@ -64,12 +61,11 @@ func TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused(t *testing.T)
 		`229 231`: false, `"on" "off"`: false, `0.1 0.1 0.1`: false, `5e-324 5e-324 1e-323`: false, `1e308 1e308`: false,
 	} {
 		n := newFakeNode()
-		n.AtLevel = 2
 		for i, value := range strings.Fields(values) {
 			n.MustWrite(t, fmt.Sprintf("m f=%s %d", value, i))
 		}
-		n.MustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
-		n.AtLevel, n.Rules.RoundedUntil = host.PlaceLevel, 10
+		n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
+		n.Rules.RoundedUntil = 10
 		n.MustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
 		n.MustRollUp(t, model.RollupTask{Table: "m", Into: "new", Window: 10, Span: model.AllTime()})
 		for table, want := range map[string]bool{"m": false, "new": false, "old": refused, "above": refused} {
@@ -86,10 +82,9 @@ func TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused(t *testing.T)
 // Nothing in its file tells such a string from a zero: see journal/no-fix.md.
 func TestARollupFromBelowLevel3SaysThatItsStringsAreUnknown(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel = 2
 	n.MustWrite(t, "m f=-1,s=\"a\" 1\nm f=1 2\nm f=\"on\" 3\nm f=1 101")
-	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
-	n.AtLevel, n.Rules.RoundedUntil = host.PlaceLevel, 10
+	n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
+	n.Rules.RoundedUntil = 10
 	n.MustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
 	for table, unknown := range map[string]bool{"m": false, "old": true, "above": true} {
 		rows, err := n.Query(&api.QueryRequest{Table: table, Field: "f", Every: durationpb.New(100)})
@@ -110,10 +105,8 @@ func TestARollupFromBelowLevel3SaysThatItsStringsAreUnknown(t *testing.T) {
 
 func TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel = 2
 	n.MustWrite(t, "wind state=\"on\",kw=0 7\nwind state=\"off\",kw=0 8")
-	n.MustRollUp(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.FilesOf("wind", model.AllTime())})
-	n.AtLevel = host.ExactLevel
+	n.MustRollUpOld(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.FilesOf("wind", model.AllTime())})
 	for field, strings := range map[string]uint64{"state": 2, "kw": 0} {
 		if rows, err := n.Query(&api.QueryRequest{Table: "hourly", Field: field}); err != nil || rows[0].Count != 2 || rows[0].Strings != strings {
 			t.Errorf("%s: got %v and %v, want %d strings", field, rows, err, strings)

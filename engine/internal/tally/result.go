@@ -18,18 +18,17 @@ type Result struct {
 
 	tally *Tally
 	sums  *Sums
-	exact bool
 }
 
-// Result may have kinds that earlier releases cannot read, if it is to be exact.
-func (t *Tally) Result(sums *Sums, exact bool) *Result {
-	r := &Result{Schema: maps.Clone(t.tags), tally: t, sums: sums, exact: exact}
+// Result returns what the sums come to.
+func (t *Tally) Result(sums *Sums) *Result {
+	r := &Result{Schema: maps.Clone(t.tags), tally: t, sums: sums}
 	used := make([]bool, t.Slots())
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]bool
 		for number, page := range field.all() {
 			for i := range uint32(pageSlots) {
-				page.parts(i, exact, func(kind points.Kind, _ uint64) {
+				page.parts(i, func(kind points.Kind, _ uint64) {
 					kinds[kind], used[number*pageSlots+i] = true, true
 					r.Cells++
 				})
@@ -66,7 +65,7 @@ func (r *Result) Fill(v *points.Vectors, slots []uint32) {
 		var columns [points.Kinds]int // by kind: its position plus one
 		eachPage(field, slots, func(page *sumPage, first, end int) {
 			for row := first; row < end; row++ {
-				page.parts(slots[row]%pageSlots, r.exact, func(kind points.Kind, bits uint64) {
+				page.parts(slots[row]%pageSlots, func(kind points.Kind, bits uint64) {
 					if columns[kind] == 0 {
 						v.AddColumn(name, kind)
 						columns[kind] = len(v.Columns)

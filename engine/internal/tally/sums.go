@@ -157,9 +157,9 @@ func eachPage(field *pages[sumPage], slots []uint32, visit func(page *sumPage, f
 	}
 }
 
-func (page *sumPage) parts(i uint32, exact bool, yield func(points.Kind, uint64)) {
+func (page *sumPage) parts(i uint32, yield func(points.Kind, uint64)) {
 	if page.full != nil {
-		page.full[i].Parts(exact, yield)
+		page.full[i].Parts(yield)
 	} else {
 		page.floats[i].parts(yield)
 	}
