@@ -806,9 +806,12 @@ type CommitResult struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The error's Connect code as a number; 0 if the change was saved.
-	Code          uint32   `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string   `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	Refused       *Refused `protobuf:"bytes,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	Code    uint32   `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	Message string   `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Refused *Refused `protobuf:"bytes,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The change was one that waits for the archive. A batch is answered as a whole, so a client does well to send such
+	// changes apart from those that do not.
+	Waits         bool `protobuf:"varint,6,opt,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +879,13 @@ func (x *CommitResult) GetRefused() *Refused {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *CommitResult) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
 }
 
 type ListFilesRequest struct {
@@ -1371,13 +1381,14 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x12CommitBatchRequest\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.keelson.v1.CommitRequestR\achanges\"I\n" +
 	"\x13CommitBatchResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.keelson.v1.CommitResultR\aresults\"\x95\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.keelson.v1.CommitResultR\aresults\"\xab\x01\n" +
 	"\fCommitResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12-\n" +
-	"\arefused\x18\x05 \x01(\v2\x13.keelson.v1.RefusedR\arefused\"\xf8\x02\n" +
+	"\arefused\x18\x05 \x01(\v2\x13.keelson.v1.RefusedR\arefused\x12\x14\n" +
+	"\x05waits\x18\x06 \x01(\bR\x05waits\"\xf8\x02\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\tH\x00R\x05shard\x88\x01\x01\x125\n" +

@@ -50,6 +50,7 @@ type Client struct {
 	// given holds the nodes of Config.URLs. Changes go to the same route, until a node names the writers.
 	given   *route
 	changes atomic.Pointer[route]
+	waiting waitingTables
 }
 
 // New returns a client. It connects on first use.

@@ -28,8 +28,9 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 	request := api.CommitRequestOf(change)
 	r := race{
 		turns:   c.beginTurns(true),
-		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), answers: make(chan answer, maxRacing)},
+		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), waits: c.waiting.expects(change), answers: make(chan answer, maxRacing)},
 	}
+	r.waits = func() { c.waiting.note(change) }
 	return r.run(ctx)
 }
 
@@ -54,6 +55,8 @@ type race struct {
 	*turns
 	attempt attempt
 	waiting []*node
+	// waits is called when a node says that the change waits for the archive, and that was not expected.
+	waits func()
 }
 
 func (r *race) run(ctx context.Context) (model.Position, error) {
@@ -64,6 +67,10 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 		case <-again.C:
 			again.Reset(r.launch())
 		case a := <-r.attempt.answers:
+			if a.waits && !r.attempt.waits {
+				r.attempt.waits = true
+				r.waits()
+			}
 			if a.err == nil {
 				r.answered(a.node)
 				return a.at, nil

@@ -38,19 +38,22 @@ type attempt struct {
 	ctx     context.Context
 	request *api.CommitRequest
 	size    int
+	// waits is set if the change is expected to wait for the archive.
+	waits   bool
 	answers chan answer // has room for every answer
 }
 
-// hasTerms reports whether the change is a write of points or asks for the archive. Its answer then waits for the
-// bucket, and would hold up the others of a batch.
+// hasTerms reports whether the change is a write of points. It has a short lease, so it waits for no batch.
 func (a attempt) hasTerms() bool {
-	return a.request.NotAfter != nil || len(a.request.Origins) > 0 || a.request.AsOf != 0 || a.request.Durability == api.Durability_DURABILITY_ARCHIVED
+	return a.request.NotAfter != nil || len(a.request.Origins) > 0 || a.request.AsOf != 0
 }
 
 type answer struct {
 	node *node
 	at   model.Position
 	err  error
+	// waits is set if the node has said that the change is one that waits for the archive.
+	waits bool
 }
 
 // node batches the commits bound for one URL.
@@ -58,39 +61,55 @@ type node struct {
 	url     *url.URL
 	catalog api.CatalogServiceClient
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// A batch is answered as a whole. So the changes that wait for the archive have a lane of their own, and neither
+	// slow the others nor stop them while the bucket is down.
+	plain, waiting lane
+	// alone counts the changes with terms that are out. Each travels by itself, and takes no batch's place.
+	alone int
+}
+
+// lane holds the changes that may share a batch.
+type lane struct {
 	queue    []attempt
 	inFlight int
-	// alone counts the changes with terms that are out. Each travels by itself, and takes no batch's place.
-	alone   int
-	latency time.Duration // moving average over answered batches
+	latency  time.Duration // moving average over answered batches
+}
+
+func (n *node) laneOf(a attempt) *lane {
+	if a.waits {
+		return &n.waiting
+	}
+	return &n.plain
 }
 
 // enqueue arranges for a to be answered once, and returns how long that may reasonably take.
 func (n *node) enqueue(a attempt) (patience time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.queue)+n.alone >= maxQueued {
+	l := n.laneOf(a)
+	if len(l.queue)+n.alone >= maxQueued {
 		a.answers <- answer{node: n, err: model.Refuse(model.Overloaded, "%d changes are waiting for %s", maxQueued, n.url.Host)}
 		return maxPatience
 	}
 	if a.hasTerms() {
 		n.alone++
 		go n.sendAlone(a)
-	} else if n.queue = append(n.queue, a); n.inFlight < maxInFlight {
-		n.inFlight++
-		go n.drain()
+	} else if l.queue = append(l.queue, a); l.inFlight < maxInFlight {
+		l.inFlight++
+		go n.drain(l)
 	}
-	return min(max(patienceFactor*n.latency, minPatience), maxPatience) + time.Duration(a.size)*patiencePerByte
+	return min(max(patienceFactor*l.latency, minPatience), maxPatience) + time.Duration(a.size)*patiencePerByte
 }
 
-func (n *node) drain() {
-	for batch := n.take(); batch != nil; batch = n.take() {
+func (n *node) drain(l *lane) {
+	for batch := n.take(l); batch != nil; batch = n.take(l) {
 		results, err := n.send(batch)
 		for i, a := range batch {
 			reply := answer{node: n, err: err}
 			if err == nil {
 				reply.at, reply.err = results[i].Model()
+				reply.waits = results[i].Waits
 			}
 			a.answers <- reply
 		}
@@ -99,22 +118,22 @@ func (n *node) drain() {
 
 // take returns the next batch, or nil after giving up the caller's place among those in flight.
 // A change too large to share a batch travels alone.
-func (n *node) take() []attempt {
+func (n *node) take(l *lane) []attempt {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var batch []attempt
-	for size := 0; len(n.queue) > 0 && len(batch) < maxBatchChanges; {
-		if a := n.queue[0]; a.ctx.Err() == nil {
+	for size := 0; len(l.queue) > 0 && len(batch) < maxBatchChanges; {
+		if a := l.queue[0]; a.ctx.Err() == nil {
 			if size += a.size; batch != nil && size > maxBatchBytes {
 				break
 			}
 			batch = append(batch, a)
 		}
-		n.queue[0] = attempt{}
-		n.queue = n.queue[1:]
+		l.queue[0] = attempt{}
+		l.queue = l.queue[1:]
 	}
 	if batch == nil {
-		n.inFlight--
+		l.inFlight--
 	}
 	return batch
 }
@@ -159,6 +178,7 @@ func (n *node) noteLatency(began time.Time, answered ...attempt) {
 	if slices.ContainsFunc(answered, func(a attempt) bool { return a.ctx.Err() == nil }) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.latency += (time.Since(began) - n.latency) / 8
+		l := n.laneOf(answered[0])
+		l.latency += (time.Since(began) - l.latency) / 8
 	}
 }

@@ -13,6 +13,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [One old disk in a bare majority](old-disks.md)
 - [Worse damage halts, and the only copy stays](only-copy.md)
 - [The log store](log-store.md)
+- [The archive](archive.md)
 - [Levels](levels.md)
 - [Identity](identity.md)
 

@@ -22,7 +22,7 @@ const (
 type catalogService struct{ s *Server }
 
 func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
-	at, err := c.commit(ctx, req.Msg)
+	at, _, err := c.commit(ctx, req.Msg)
 	return connect.NewResponse(&api.CommitResponse{Index: at.Index, Term: at.Term}), err
 }
 
@@ -37,22 +37,29 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	results := make([]*api.CommitResult, len(changes))
 	var committing sync.WaitGroup
 	for i, change := range changes {
-		committing.Go(func() { results[i] = api.CommitResultOf(c.commit(ctx, change)) })
+		committing.Go(func() {
+			at, waits, err := c.commit(ctx, change)
+			results[i] = api.CommitResultOf(at, err)
+			results[i].Waits = waits
+		})
 	}
 	committing.Wait()
 	return connect.NewResponse(&api.CommitBatchResponse{Results: results}), nil
 }
 
-func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (model.Position, error) {
+// commit also reports whether the change is one that waits for the archive.
+func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (at model.Position, waits bool, _ error) {
 	if err := admit.CheckDecoded(req); err != nil {
-		return model.Position{}, err
+		return at, false, err
 	}
 	change, err := req.Model()
 	if err != nil {
-		return model.Position{}, err
+		return at, false, err
 	}
-	if access.CallerOf(ctx).May(model.AdminRight) {
-		return c.s.node.Commit(ctx, change)
+	if waits = c.s.node.Waits(change); access.CallerOf(ctx).May(model.AdminRight) {
+		at, err = c.s.node.Commit(ctx, change)
+	} else {
+		at, err = c.s.node.Ingest(ctx, change)
 	}
-	return c.s.node.Ingest(ctx, change)
+	return at, waits, err
 }

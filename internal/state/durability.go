@@ -15,24 +15,30 @@ import (
 // By default all waits for the archive that needs the bucket anyway: an order, a write of points, and a change or a merge
 // of the executor's files. A plain commit does not, so it stays quick, and goes on while the bucket is down.
 func (v *View) Durability(command []byte, asked model.Durability, owns func(model.File) bool) model.Durability {
-	encoded, isChange := cutChange(command)
 	var waits bool
-	switch {
-	case !isChange:
+	if encoded, isChange := cutChange(command); !isChange {
 		var cmd logpb.Command
 		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
-	case v.settings.ArchiveCommits:
-		waits = true
-	case asked != model.DefaultDurability:
-		return asked
-	default:
-		change, _, _ := new(decoder).change(encoded)
-		waits = change.AsOf != 0 || owns != nil && v.touches(change, owns)
+	} else {
+		var change model.Change
+		if asked == model.DefaultDurability {
+			change, _, _ = new(decoder).change(encoded)
+		}
+		change.Durability = asked
+		waits = v.Waits(change, owns)
 	}
 	if waits {
 		return model.Archived
 	}
 	return model.Replicated
+}
+
+// Waits reports whether the Durability of a change comes to model.Archived.
+func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
+	if v.settings.ArchiveCommits || change.Durability != model.DefaultDurability {
+		return v.settings.ArchiveCommits || change.Durability == model.Archived
+	}
+	return change.AsOf != 0 || owns != nil && v.touches(change, owns)
 }
 
 // touches reports whether a change adds or removes a file of some kind.

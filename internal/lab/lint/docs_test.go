@@ -38,6 +38,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 		"Snapshots, checkpoints and backups": "internal/storage/snapshot/manifest.go",
 		"Commands":                           "internal/state/schema.go",
 		"`_keelson/writers/`":                "internal/cluster/discovery/claim.go",
+		"`_keelson/log/`":                    "internal/storage/archive/format.go",
 		"`_keelson/head`":                    "internal/storage/layout/head.go",
 		"The engine's Parquet files":         "engine/internal/parquetfile/schema.go",
 		"Between nodes, `keelson-peer`":      "internal/cluster/peer/handshake.go",

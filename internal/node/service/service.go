@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -138,6 +139,16 @@ func (s *Service) proposeChange(ctx context.Context, command []byte, durability 
 	at, err := s.consensus.ProposeChange(ctx, command, durability)
 	s.metrics.countChange(began, err)
 	return at, err
+}
+
+// Waits reports whether the answer to a change would wait for the archive, as far as this node can tell.
+func (s *Service) Waits(change model.Change) bool {
+	var owns func(model.File) bool
+	if s.executor != nil {
+		owns = s.executor.Owns
+	}
+	view := s.replica.View()
+	return view != nil && view.Level() >= level.Five && view.Waits(change, owns)
 }
 
 // AwaitArchived is Consensus.AwaitArchived. An answer that rests on an entry, and has no commit of its own, must wait for it.

@@ -101,7 +101,8 @@ func Fleet(writers, readers int) (roster.Roster, map[uint64]roster.Report) {
 // NewSolo returns the consensus of a cluster that Founder leads, and whose clock has started.
 func NewSolo(t testing.TB, members roster.Roster) *Solo {
 	c := &Solo{Replica: replica.New(), News: roster.Status{
-		Self: Founder, Term: 1, Leader: Founder.Name, Leading: true, Near: map[uint64]roster.Report{Founder.ID: {Live: true}},
+		Archive: &roster.Archive{},
+		Self:    Founder, Term: 1, Leader: Founder.Name, Leading: true, Near: map[uint64]roster.Report{Founder.ID: {Live: true}},
 	}}
 	c.Replica.Restore(state.New(members))
 	if _, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0)); err != nil {

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxWaitingTables is more than a cluster is built to have.
+const maxWaitingTables = 1 << 17
+
+// waitingTables are those whose commits have waited for the archive without asking to. Only the cluster knows which
+// files its executor owns, so a client learns that from the answers. A wrong guess costs only time.
+type waitingTables struct {
+	mu     sync.RWMutex
+	tables map[string]bool
+}
+
+// expects reports whether a change is likely to wait for the archive.
+func (w *waitingTables) expects(change model.Change) bool {
+	if change.Durability != model.DefaultDurability {
+		return change.Durability == model.Archived
+	}
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	known := func(f model.File) bool { return w.tables[f.Table] }
+	return change.AsOf != 0 || slices.ContainsFunc(change.Add, known) || slices.ContainsFunc(change.Remove, known)
+}
+
+// note takes a change that has waited.
+func (w *waitingTables) note(change model.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tables == nil || len(w.tables) >= maxWaitingTables {
+		w.tables = map[string]bool{}
+	}
+	for _, f := range slices.Concat(change.Add, change.Remove) {
+		w.tables[f.Table] = true
+	}
+}
