@@ -122,13 +122,13 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
 	defer n.lines.Flush()
 	defer n.stopped.Store(true)
-	executor = guard.Executor(executor, n.config.Logger)
-	n.service.SetExecutor(executor)
+	streamer := guard.Executor(executor, n.config.Logger)
+	n.service.SetExecutor(streamer)
 	group, ctx := errgroup.WithContext(ctx)
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: executor, Fenced: n.service.CountFencedWrite})
+		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: streamer, Fenced: n.service.CountFencedWrite})
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)
@@ -138,7 +138,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 			return nil
 		})
 		group.Go(func() error {
-			maintenance.KeepTryingUploads(member, machine.System(), n.transfers.Once(), n.replica, executor)
+			maintenance.KeepTryingUploads(member, machine.System(), n.transfers.Once(), n.replica, streamer)
 			return nil
 		})
 	}

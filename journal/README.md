@@ -67,6 +67,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 
 ## The engine
 
+- [Backfills: few files, and no window twice](backfill.md)
 - [A narrower face for an embedding database](embedding-face.md)
 - [The engine's files](file-layout.md)
 - [A point written twice](duplicates.md)

@@ -21,6 +21,19 @@ Two rules changed on the way.
 - Rows are left out only for a delete that stands before a logged refusal of the same write. Before, the writer also took deletes that came
   between the refusal and its question, and the log did not show that those had cost the write its rows. It costs an overtaken write one more entry.
 
+## One call that describes an object
+
+**Problem.** Five optional interfaces asked what an object holds: `Inspector` for the ingest right, `Confirmer` for a compactor, and three `Describer`s for `take-back`.
+Each executor had to write the comparison with the stated file itself.
+
+`DescribeObject` now returns the span, the rows and the meta, and Keelson compares. The three for `take-back` lost their user with that command.
+
+The first idea was to keep `Describer.Describe` as the one call. But a describer had to refuse a rollup's file, so every merge of a rollup would have failed in a program that
+has one. The second was a field in the description by which the engine refuses the ingest right. That would have had a writer parse a stranger's Parquet in order to refuse
+it, so it is an ability, `Private`, which needs no read.
+
+Inside the node, an executor now has the type `model.Streamer`. Package `guard` adapts the simple form, once.
+
 ## The write that got no answer
 
 If a proxy hides a hang-up, no node can tell the first attempt from a slow one whose client still waits. It is then concurrent with whatever the client

@@ -27,6 +27,8 @@ type Abilities struct {
 	KeepsTags bool
 	// Stripes says that it heeds a task's StripeTag and Stripes.
 	Stripes bool
+	// Private says that only the database makes its files, so that the ingest right may commit none of them.
+	Private bool
 }
 
 // ErrTooLarge asks for a task in smaller parts. It is allowed only if the Budget is Splittable.
@@ -89,14 +91,6 @@ func (r Rewritten) Check(inputs []File, outputs []Output) error {
 		return fmt.Errorf("a rewrite's rows do not add up: its inputs have %d, but it wrote %d, hid %d and merged %d", read, written, hidden, r.Merged)
 	}
 	return nil
-}
-
-// Confirmer is an Executor that can check, cheaply, what a compactor says that it wrote. A writer asks it
-// before a merge lands, unless it owns neither that output nor any of the inputs.
-type Confirmer interface {
-	// Confirm returns an error unless the file's object is sound, and has the rows and the span that it states.
-	// The file names no table.
-	Confirm(ctx context.Context, objects Objects, file File) error
 }
 
 // Comparer is an Executor that can tell whether a compactor's outputs may take the place of its inputs. A writer

@@ -32,13 +32,6 @@ type Executor interface {
 	Pick(now time.Time, candidates []File) []File
 }
 
-// Inspector is an Executor that judges the files which it owns, when a caller that has only the
-// ingest right commits them. Of another executor's files, only the object's size is checked.
-type Inspector interface {
-	// Inspect returns a *Refusal unless the file's object can be read and is what the file says.
-	Inspect(ctx context.Context, objects Objects, file File) error
-}
-
 // Describer is an Executor that can tell what an object holds when no catalog lists it, so that
 // what a restore has dropped can be taken back. That may add a row twice, as both an object and the merge
 // of it are unlisted, so it suits only a format in which a row overrides its copy.

@@ -19,6 +19,19 @@ func (e executor) Key(_, _ string, id model.ID) string {
 	return e.node.Folder() + "events/" + id.String() + ".json"
 }
 
+// DescribeObject lets Keelson check a file that a compactor, or a caller with the ingest right, has made.
+func (executor) DescribeObject(ctx context.Context, objects model.Objects, key string, size int64) (model.Description, error) {
+	if size > maxFileBytes {
+		return model.Description{}, model.Refuse(model.Invalid, "%s has over %d bytes", key, maxFileBytes)
+	}
+	events, err := read(ctx, objects, []model.File{{Key: key, Bytes: uint64(size)}})
+	if err != nil {
+		return model.Description{}, err
+	}
+	output, err := encode(events)
+	return model.Description{Span: output.Span, Rows: output.Rows, Meta: output.Meta}, err
+}
+
 func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	events, err := read(ctx, objects, task.Inputs)
 	if err != nil {
@@ -50,6 +63,7 @@ func (executor) Rewrite(ctx context.Context, objects model.Objects, inputs []mod
 const (
 	smallFileBytes = 64 << 10
 	filesPerMerge  = 8
+	maxFileBytes   = 2 * filesPerMerge * smallFileBytes
 )
 
 func (executor) Pick(_ time.Time, candidates []model.File) []model.File {

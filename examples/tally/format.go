@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -42,7 +41,7 @@ func read(ctx context.Context, objects model.Objects, files []model.File) (visib
 		}
 		var events []event
 		if err := json.Unmarshal(body, &events); err != nil {
-			return nil, fmt.Errorf("%s: %w", file.Key, err)
+			return nil, model.Refuse(model.Invalid, "%s holds no events: %v", file.Key, err)
 		}
 		for _, e := range events {
 			if !file.Hides(e.Time, e.tag) {

@@ -1,4 +1,5 @@
-// Package guard keeps a panic in a database's executor from ending the process. One odd file would
+// Package guard is the edge between a database's executor and the node. It adapts the simple form of an executor to
+// the streaming one, which is all that the node uses. And it keeps a panic from ending the process: one odd file would
 // otherwise kill each leader in turn.
 package guard
 
@@ -27,7 +28,7 @@ func Call(do func() error) (err error) {
 // Executor returns one whose calls give an error or a zero value in place of a panic, or nil for nil. So a file
 // on which Owns panics is one that cannot be read. Rollups, rewrites, comparisons and folds are left to their callers'
 // use of Call, which fails the job. Ask for an optional interface with As.
-func Executor(inner model.Executor, logger *slog.Logger) model.Executor {
+func Executor(inner model.Executor, logger *slog.Logger) model.Streamer {
 	if inner == nil {
 		return nil
 	}
@@ -102,6 +103,11 @@ func (e *executor) Inspect(ctx context.Context, objects model.Objects, file mode
 func (e *executor) Confirm(ctx context.Context, objects model.Objects, file model.File) (err error) {
 	defer e.recover("Confirm", &err)
 	return e.inner.(model.Confirmer).Confirm(ctx, objects, file)
+}
+
+func (e *executor) DescribeObject(ctx context.Context, objects model.Objects, key string, size int64) (_ model.Description, err error) {
+	defer e.recover("DescribeObject", &err)
+	return e.inner.(model.ObjectDescriber).DescribeObject(ctx, objects, key, size)
 }
 
 func (e *executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (_ model.Match, err error) {

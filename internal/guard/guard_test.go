@@ -16,6 +16,7 @@ type (
 		model.Streamer
 		model.Merger
 		model.Folder
+		model.ObjectDescriber
 		model.Inspector
 		model.Confirmer
 		model.Matcher

@@ -82,7 +82,7 @@ func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool)
 func (c *comparisons) compareRewrites(ctx context.Context, objects model.Objects, m merge) error {
 	var in, out digest
 	task := m.task(c.Replica.View(), c.merger() != nil)
-	account, err := c.streamer.StreamRewrite(ctx, objects, task, &in)
+	account, err := c.Executor.StreamRewrite(ctx, objects, task, &in)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (c *comparisons) compareRewrites(ctx context.Context, objects model.Objects
 		task.Inputs[i].Index = task.Inputs[i].AsOf + 1
 	}
 	if len(task.Inputs) > 0 {
-		if _, err := c.streamer.StreamRewrite(ctx, objects, task, &out); err != nil {
+		if _, err := c.Executor.StreamRewrite(ctx, objects, task, &out); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -90,11 +89,13 @@ func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.
 		return errForeign
 	}
 	err = machine.Each(d.Runtime, m.outputs, func(_ int, file model.File) error {
-		err := CheckSize(quick, noting{d.Bucket, unread}, file)
-		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!foreign || d.owns(file)) {
-			err = confirmer.Confirm(quick, noting{d.Bucket.Objects(), unread}, file)
+		if err := checkSize(quick, noting{d.Bucket, unread}, file); err != nil || foreign && !d.owns(file) {
+			return err
 		}
-		return err
+		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok {
+			return confirmer.Confirm(quick, noting{d.Bucket.Objects(), unread}, file)
+		}
+		return checkDescription(quick, d.Executor, noting{d.Bucket.Objects(), unread}, file)
 	})
 	if err != nil || foreign {
 		return err
@@ -149,17 +150,4 @@ func (n noting) GetRange(ctx context.Context, key string, offset, length int64) 
 		n.unread.Store(true)
 	}
 	return data, err
-}
-
-// CheckSize reads across the place where a file's object should end. A file that states no size need only exist.
-func CheckSize(ctx context.Context, objects model.Objects, file model.File) error {
-	last := min(max(file.Bytes, 1)-1, math.MaxInt64-2)
-	end, err := objects.GetRange(ctx, file.Key, int64(last), 2)
-	switch {
-	case err != nil && !errors.Is(err, bucket.ErrRange):
-		return err
-	case file.Bytes > 0 && len(end) != 1:
-		return model.Refuse(model.Precondition, "the object at %q does not have the %d bytes that file %s states", file.Key, file.Bytes, file.ID)
-	}
-	return nil
 }

@@ -113,7 +113,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (made, model.Rewritten, error) {
 	task.Budget.Files = len(c.keys)
 	outputs, account, err := w.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
-		return w.streamer.StreamRewrite(ctx, objects, task, sink)
+		return w.Executor.StreamRewrite(ctx, objects, task, sink)
 	})
 	switch {
 	case err != nil:

@@ -39,7 +39,7 @@ type Deps struct {
 	// Probed is set if Bucket has passed bucket.Probe. Otherwise no work is done until it has.
 	Probed bool
 	// Executor is nil on a node that can read no file.
-	Executor model.Executor
+	Executor model.Streamer
 	// Resources sizes the work, and defaults to a modest budget. Only the executor waits for it, since a simulator
 	// could not see that wait.
 	Resources model.Resources

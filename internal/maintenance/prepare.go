@@ -36,7 +36,7 @@ func (w *worker) prepareAgain(ctx context.Context, view *state.View, job *logpb.
 		if w.Executor == nil {
 			return effects{failure: errNoExecutor}
 		}
-		again, err := plan.Again(view, job, w.streamer, w.pool())
+		again, err := plan.Again(view, job, w.Executor, w.pool())
 		if again == nil {
 			return effects{failure: err}
 		}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -293,7 +294,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 		o(n)
 	}
 	n.runner = NewRunner(Deps{
-		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n)}}, 4096), Probed: !n.unprobed, Executor: n.executor, Runtime: machine.System(),
+		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n)}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})

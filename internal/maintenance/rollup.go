@@ -21,7 +21,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 	}
 	outputs, _, err := w.execute(ctx, call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs},
 		func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
-			return model.Rewritten{}, w.streamer.StreamRollup(ctx, objects, task, sink)
+			return model.Rewritten{}, w.Executor.StreamRollup(ctx, objects, task, sink)
 		})
 	return rolledUp(job, result, outputs, err, budget)
 }
@@ -42,7 +42,7 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
 	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}
-	result.Untagged = len(inputs) > 0 && !w.streamer.Abilities().KeepsTags
+	result.Untagged = len(inputs) > 0 && !w.Executor.Abilities().KeepsTags
 	return task, result, nil
 }
 

@@ -27,8 +27,6 @@ type worker struct {
 	progress  *progress
 	calls     *calls
 	callLimit callLimit
-	// streamer is the Executor, and nil if that is.
-	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
 	// rehearses is set in a trial, which is there to find a denial and so is not held up by one.
@@ -42,7 +40,7 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[string]*ownedJob{}}, log: log, progress: newProgress(deps.Runtime),
-		calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
+		calls: calls, callLimit: workLimit,
 		gate: func(context.Context, uint64) error { return nil },
 	}
 }

@@ -20,7 +20,7 @@ const (
 // Database is what maintenance needs from the database that embeds the node.
 type Database struct {
 	// Executor is nil on a node that can read no file.
-	Executor model.Executor
+	Executor model.Streamer
 	// Resources is as in maintenance.Deps.
 	Resources model.Resources
 	// Fenced, unless it is nil, is told of each write that is refused because its job or term has ended.

@@ -2,12 +2,14 @@ package server
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -54,7 +56,7 @@ func TestAReaderAsksTheWritersWhetherTheirRollupsKeepTags(t *testing.T) {
 		members.Members[0].Address = strings.TrimPrefix(writer.url, "http://")
 		reader := startWith(t, members).reading()
 		reader.solo.Change(func(c *servertest.Solo) { c.News.Self = members.Members[1] })
-		map[bool]*rig{true: writer, false: reader}[keep].node.SetExecutor(tagged{})
+		map[bool]*rig{true: writer, false: reader}[keep].node.SetExecutor(guard.Executor(tagged{}, slog.New(slog.DiscardHandler)))
 		reader.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
 		if d := slices.Collect(reader.solo.Replica.View().Jobs().Orders())[0].GetDelete(); d.Opaque == keep {
 			t.Errorf("the writer's rollups keep tags: %v, and the delete is %v", keep, d)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -146,6 +147,6 @@ func (f format) Owns(file model.File) bool { return strings.HasSuffix(file.Key, 
 
 // reading gives the node an executor that owns the files of add.
 func (r *rig) reading() *rig {
-	r.node.SetExecutor(format{suffix: ".bin"})
+	r.node.SetExecutor(guard.Executor(format{suffix: ".bin"}, slog.New(slog.DiscardHandler)))
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -156,7 +158,7 @@ func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 	members.Members[1].Address = strings.TrimPrefix(other.url, "http://")
 	r := startWith(t, members)
 	for _, node := range []*rig{r, other} {
-		node.node.SetExecutor(format{suffix: ".parquet"})
+		node.node.SetExecutor(guard.Executor(format{suffix: ".parquet"}, slog.New(slog.DiscardHandler)))
 		node.add("t", 1)
 	}
 	rollup := func(into string) string { return fmt.Sprintf(`{"id":"ID","table":"t","into":%q,"window":"60s"}`, into) }

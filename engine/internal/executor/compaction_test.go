@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -150,22 +151,17 @@ func TestErasingOneTurbineRewritesItsStripeAlone(t *testing.T) {
 	}
 }
 
-func TestAMergeIsConfirmedOnlyAsWhatItIs(t *testing.T) {
+func TestAnObjectIsDescribedAsWhatItIs(t *testing.T) {
 	n := newFakeNode()
 	n.MustWrite(t, "m f=1 1\nm f=2 2")
 	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "sums", Span: model.Span{Max: 9}, Window: 10})
 	for _, file := range n.Files {
-		if err := n.Executor.Confirm(t.Context(), n, file); err != nil {
-			t.Errorf("a sound file of %s: %v", file.Table, err)
+		found, err := n.Executor.DescribeObject(t.Context(), n, file.Key, int64(file.Bytes))
+		if err != nil || !reflect.DeepEqual(found, model.Description{Span: file.Span, Rows: file.Rows, Meta: file.Meta}) {
+			t.Errorf("a sound file of %s: %+v and %v", file.Table, found, err)
 		}
-		for fault, spoil := range map[string]func(*model.File){
-			"rows": func(f *model.File) { f.Rows++ }, "span": func(f *model.File) { f.Span.Min++ },
-			"size": func(f *model.File) { f.Bytes-- }, "meta": func(f *model.File) { f.Meta = nil },
-		} {
-			stated := file
-			if spoil(&stated); n.Executor.Confirm(t.Context(), n, stated) == nil {
-				t.Errorf("a file of %s with the wrong %s is confirmed", file.Table, fault)
-			}
+		if _, err := n.Executor.DescribeObject(t.Context(), n, file.Key, int64(file.Bytes-1)); model.ReasonOf(err) != model.Invalid {
+			t.Errorf("a file of %s with the wrong size: %v", file.Table, err)
 		}
 	}
 }

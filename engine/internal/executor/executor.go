@@ -13,7 +13,7 @@ var _ interface {
 	model.Streamer
 	model.Folder
 	model.Merger
-	model.Inspector
+	model.ObjectDescriber
 	model.Comparer
 	model.Matcher
 	model.Counter
@@ -45,8 +45,11 @@ func (e *Executor) summingReader(objects model.Objects, ahead int64) reading.Rea
 // Owns implements model.Executor.
 func (*Executor) Owns(file model.File) bool { return host.Owns(file) }
 
-// Abilities implements model.Streamer.
-func (*Executor) Abilities() model.Abilities { return model.Abilities{KeepsTags: true, Stripes: true} }
+// Abilities implements model.Streamer. The files are private since only a writer makes one, from points that it
+// has parsed, and no reading of a stranger's Parquet is both cheap and sure.
+func (*Executor) Abilities() model.Abilities {
+	return model.Abilities{KeepsTags: true, Stripes: true, Private: true}
+}
 
 // Key implements model.Executor.
 func (e *Executor) Key(table, _ string, id model.ID) string {

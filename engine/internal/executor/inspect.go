@@ -3,23 +3,14 @@ package executor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// Inspect refuses every file. Only a writer makes one, from points that it has parsed, and no reading
-// of a stranger's Parquet is both cheap and sure.
-func (*Executor) Inspect(_ context.Context, _ model.Objects, file model.File) error {
-	return model.Refuse(model.Denied, "file %s has the meta %q of the built-in engine's files: send its points to /api/v2/write, or use the admin right", file.ID, file.Meta)
-}
 
 // Match counts stored rows, as a rewrite does: one that was written twice may count twice.
 func (e *Executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (model.Match, error) {
@@ -92,16 +83,10 @@ func (e *Executor) describeFooter(ctx context.Context, objects model.Objects, ke
 	return file, reader, nil
 }
 
-// Confirm goes by the footer alone.
-func (e *Executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
-	found, _, err := e.describeFooter(ctx, objects, file.Key, int64(file.Bytes))
-	switch {
-	case err != nil:
-		return err
-	case found.Rows != file.Rows || found.Span != file.Span || !host.Owns(file):
-		return fmt.Errorf("%s has %d rows from %s to %s, and is not what its file states", file.Key, found.Rows, points.FormatTime(found.Span.Min), points.FormatTime(found.Span.Max))
-	}
-	return nil
+// DescribeObject goes by the footer alone.
+func (e *Executor) DescribeObject(ctx context.Context, objects model.Objects, key string, size int64) (model.Description, error) {
+	file, _, err := e.describeFooter(ctx, objects, key, size)
+	return model.Description{Span: file.Span, Rows: file.Rows, Meta: file.Meta}, err
 }
 
 // DescribeOrigin finds one in a flush whose writes named it.

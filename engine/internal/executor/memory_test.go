@@ -240,8 +240,7 @@ func (h *hollow) GetRange(_ context.Context, _ string, offset, length int64) ([]
 func TestAHugeFooterOfAnUnlistedObjectIsNotRead(t *testing.T) {
 	t.Parallel()
 	object := &hollow{size: 3 << 30}
-	file := model.File{Key: "wind/" + model.NewID().String(), Bytes: uint64(object.size), Rows: 1}
-	if err := newFakeNode().Executor.Confirm(t.Context(), object, file); err == nil || object.longest == 0 || object.longest > 4<<20 {
+	if _, err := newFakeNode().Executor.DescribeObject(t.Context(), object, "wind/"+model.NewID().String(), object.size); err == nil || object.longest == 0 || object.longest > 4<<20 {
 		t.Errorf("%d bytes were asked for at once: %v", object.longest, err)
 	}
 }

@@ -26,7 +26,7 @@ type node struct {
 	*service.Service
 	cluster  *cluster
 	server   *server.Server
-	executor model.Executor
+	executor model.Streamer
 	client   *http.Client
 	logger   *slog.Logger
 	// ingest carries the uploads of writes, and work all of maintenance.
@@ -51,7 +51,7 @@ func newNode(c *cluster, logger *slog.Logger) *node {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objects{c.store}})
 	n.server = server.New(server.Config{Node: n.Service, Bucket: c.store, Logger: logger})
-	n.executor = engine.AttachTo(n, objects{n.ingest})
+	n.executor = model.StreamerOf(engine.AttachTo(n, objects{n.ingest}))
 	n.SetExecutor(n.executor)
 
 	listener := pipes{make(chan net.Conn), n.ctx}

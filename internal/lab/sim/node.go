@@ -188,7 +188,7 @@ func (p *process) run() (err error) {
 	if p.member, err = node.Open(cfg); err != nil {
 		return err
 	}
-	database := node.Database{Executor: executor{n}, Fenced: func() { c.note(n.Name, "a fenced write is refused") }}
+	database := node.Database{Executor: model.StreamerOf(executor{n}), Fenced: func() { c.note(n.Name, "a fenced write is refused") }}
 	if p.noExecutor {
 		database.Executor = nil
 	}

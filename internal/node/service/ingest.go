@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -21,11 +20,11 @@ const (
 
 // SetExecutor tells the service the database's file format. Call it before any Ingest. With a nil
 // executor the node reads no file, so there is none that it could fail to read.
-func (s *Service) SetExecutor(executor model.Executor) { s.executor = executor }
+func (s *Service) SetExecutor(executor model.Streamer) { s.executor = executor }
 
 // KeepsTags reports whether the node's executor vouches that a rollup's rows carry the tags of what they count.
 func (s *Service) KeepsTags() bool {
-	return s.executor != nil && model.StreamerOf(s.executor).Abilities().KeepsTags
+	return s.executor != nil && s.executor.Abilities().KeepsTags
 }
 
 // CanRead reports whether the node's executor owns a file of a selection, or may own those to come.
@@ -149,12 +148,8 @@ func (s *Service) inspectAll(ctx context.Context, files []model.File) error {
 	return model.Refuse(model.Unreachable, "this node cannot check the change's objects: %v", err)
 }
 
-func (s *Service) inspect(ctx context.Context, file model.File) (err error) {
-	if inspector, ok := guard.As[model.Inspector](s.executor); ok {
-		err = inspector.Inspect(ctx, s.objects, file)
-	} else {
-		err = maintenance.CheckSize(ctx, s.objects, file)
-	}
+func (s *Service) inspect(ctx context.Context, file model.File) error {
+	err := maintenance.Inspect(ctx, s.executor, s.objects, file)
 	if errors.Is(err, model.ErrNoObject) {
 		return model.Refuse(model.Precondition, "file %s has no object at %q: upload it first", file.ID, file.Key)
 	}

@@ -3,11 +3,13 @@ package service_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -61,7 +63,7 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 	objects, log := sizes{}, solo{replica: replica.New()}
 	log.replica.Restore(statetest.Genesis())
 	s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: objects})
-	s.SetExecutor(bySuffix{})
+	s.SetExecutor(guard.Executor(bySuffix{}, slog.New(slog.DiscardHandler)))
 	must := func(at model.Position, err error) model.Position {
 		t.Helper()
 		if err != nil {

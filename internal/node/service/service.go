@@ -60,7 +60,7 @@ type Service struct {
 	started   time.Time
 
 	objects     Objects
-	executor    model.Executor
+	executor    model.Streamer
 	inspections *semaphore.Weighted
 	budget      *budget.Budget
 
