@@ -12,16 +12,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A checkpoint is due when any of these has passed since the last. They bound what a restore can
-// lose, and keep the newest checkpoint well within the log that the writers hold.
+// A checkpoint is due when any of these has passed since the last. They bound what a restore must
+// replay, and keep the newest checkpoint well within the log that the writers hold.
 const (
 	checkpointInterval = 30 * time.Second
 	checkpointEntries  = 100_000
 	// checkpointFiles counts the catalog's growth, for a bulk load in few entries.
 	checkpointFiles = 200_000
-	// checkpointAfterOrder is the interval once an order has been obeyed. Only from a checkpoint can a
-	// restore learn of a delete or a backup that came after its source. It also holds while collection waits for one.
-	checkpointAfterOrder = 3 * time.Second
 )
 
 // checkpointWidth is the packs that are uploaded at once.
@@ -30,20 +27,13 @@ const checkpointWidth = 4
 func checkpointDue(view *state.View) bool {
 	last := view.Jobs().Checkpoint()
 	interval := checkpointInterval
-	if ordersOf(view) > last.GetOrders() || holdsUpCollection(view) {
-		interval = checkpointAfterOrder
+	if restoreLacksCheckpoint(view) {
+		interval = checkpointSoon
 	}
 	return last == nil || last.Index < view.Roster().Raised ||
 		time.Duration(view.Clock().Wall-last.Wall).Abs() >= interval ||
 		view.Position().Index >= last.Index+checkpointEntries ||
 		uint64(view.Catalog().Len()) >= last.Files+checkpointFiles
-}
-
-func holdsUpCollection(view *state.View) bool {
-	for first := range view.Jobs().Tombstones() {
-		return first.Due(clockOf(view)) && awaitsCheckpoint(view, first)
-	}
-	return false
 }
 
 // beginsCheckpoint reports whether one is due, and nothing stands in its way. No write is confirmed while the archive

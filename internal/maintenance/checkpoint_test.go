@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -203,12 +204,12 @@ func TestTheNewestCheckpointIsFoundInAnyOrder(t *testing.T) {
 }
 
 func TestNoCheckpointWaitsForAListingAndOneSoonFollowsAnOrder(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Four, func(c *cluster) {
 		c.elect(on("list "+jobs.CheckpointPrefix, hang))
 		c.nextCheckpoint()
 		c.nextCheckpoint()
 		at := c.delete("raw", model.AllTime(), "a")
-		c.until("a checkpoint has the delete", checkpointAfterOrder+time.Second, func() bool { return c.view().Jobs().Checkpoint().Index >= at.Index })
+		c.until("a checkpoint has the delete", checkpointSoon+time.Second, func() bool { return c.view().Jobs().Checkpoint().Index >= at.Index })
 	})
 }
 

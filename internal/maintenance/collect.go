@@ -86,14 +86,6 @@ func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) 
 	return deletes == 0
 }
 
-// awaitsCheckpoint reports whether an object is of a table with a rollup, and no checkpoint knows that it is dead. A restore
-// can put back a window only as a checkpoint lists it, so neither its files nor its raw rows may go before one does.
-// Only from level 4 does a tombstone name its table.
-func awaitsCheckpoint(view *state.View, tombstone garbage.Tombstone) bool {
-	table := view.Jobs().Table(tombstone.Burial.GetTable())
-	return tombstone.Number >= view.Jobs().Checkpoint().GetTombstones() && (len(table.Targets) > 0 || table.Rollup != nil)
-}
-
 // doomed returns the keys that an open collection deletes. An orphan's grace is an operator's time to think
 // again, so one is spared if the sweep could no longer condemn it. A later pass may find it again.
 func doomed(view *state.View, batch *logpb.Collection) (keys []string) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -82,7 +83,7 @@ func TestTheGraceIsWholeWhileTheClockCatchesUpAfterAnOutage(t *testing.T) {
 }
 
 func TestARolledUpObjectOutlastsTheLastCheckpointThatListsIt(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Four, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)
 		file := c.write("raw", point(0, "a", 1))
 		leader := c.elect()

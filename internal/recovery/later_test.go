@@ -106,9 +106,7 @@ func TestARestoreSweepsUnderNoPrefixThatWasStopped(t *testing.T) {
 		r := newRuin(t)
 		sweep := func(prefix string, swept bool) {
 			order := &logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix, Swept: swept}}}
-			if index := r.order(t, order); recovery.WantsReceipt(order) {
-				r.leaveReceipt(t, index)
-			}
+			r.leaveReceipt(t, r.order(t, order))
 		}
 		for _, prefix := range []string{"again/", "kept/", "stopped/"} {
 			sweep(prefix, true)

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -16,22 +15,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
-// A receipt is a copy of an order that a restore must not lose. It is put into the bucket once the order is saved and
-// before it is answered. So a restore knows of it before any checkpoint does, and after the last has forgotten it.
-// Receipts stay, since a backup of any age may be restored.
-
-// NeedsReceipt reports whether an order erases rows. It is not done until it has its receipt.
-func NeedsReceipt(order *logpb.Order) bool { return order.GetDelete() != nil || order.GetDrop() != nil }
-
-// WantsReceipt reports whether a restore heeds an order, which may also be one that changes a policy or a swept prefix, reopens windows, or ends a backup's hold.
-// A hold needs a receipt too, and its backup says if it has none.
-func WantsReceipt(order *logpb.Order) bool {
-	switch order.Action.(type) {
-	case *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume, *logpb.Order_Reopen, *logpb.Order_ReleaseHold, *logpb.Order_SweptPrefix:
-		return true
-	}
-	return NeedsReceipt(order)
-}
+// A receipt is a copy of an order that stays in the bucket, since a backup of any age may be restored. An order gets one
+// before its segment of the archive is trimmed, or at level 4 before it is answered.
 
 func receiptPrefix(view *state.View) string {
 	return layout.OrderPrefix(view.Roster().Cluster)
@@ -39,22 +24,6 @@ func receiptPrefix(view *state.View) string {
 
 func receiptKey(view *state.View, order *logpb.Order) string {
 	return layout.OrderKey(view.Roster().Cluster, order.Index, order.At)
-}
-
-// LeaveReceipt is for the order that a view has applied at an index. It is safe to repeat.
-func LeaveReceipt(ctx context.Context, store bucket.Store, view *state.View, index uint64) error {
-	orders := ordersAfter(view, index-1)
-	if len(orders) == 0 || orders[0].Index != index {
-		return fmt.Errorf("no order is remembered at index %d", index)
-	}
-	body, err := proto.Marshal(orders[0])
-	if err == nil {
-		_, err = store.Create(ctx, receiptKey(view, orders[0]), body)
-	}
-	if errors.Is(err, bucket.ErrPrecondition) {
-		return nil
-	}
-	return err
 }
 
 // readReceipts returns, in no order, those of the orders after an index that a state does not remember.

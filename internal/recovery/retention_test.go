@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -46,9 +45,7 @@ func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
 				r.Pass(time.Second)
 				first, second := r.backUp(t), r.backUp(t)
 				for _, order := range c.later {
-					if index := r.order(t, order); recovery.WantsReceipt(order) {
-						r.leaveReceipt(t, index)
-					}
+					r.leaveReceipt(t, r.order(t, order))
 				}
 				if checkpointed {
 					r.checkpoint(t)

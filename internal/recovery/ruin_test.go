@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/archive/archivetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -262,7 +263,8 @@ func (r ruin) hold(t *testing.T, name string) (id []byte, index uint64) {
 }
 
 func (r ruin) leaveReceipt(t *testing.T, index uint64) {
-	check(t, recovery.LeaveReceipt(t.Context(), r.store, r.State.View(), index))
+	view := r.State.View()
+	check(t, archive.SaveOrders(t.Context(), machine.System(), r.store, view.Roster().Cluster, archive.OrdersBetween(view, index-1, index)...))
 }
 
 func (r ruin) trySave(t *testing.T, span model.Span) error {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -183,10 +184,20 @@ func (b *downBucket) Create(ctx context.Context, key string, body []byte) (strin
 	return b.Store.Create(ctx, key, body)
 }
 
-func TestADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
+func TestAnOrderThatIsArchivedLeavesNoReceipt(t *testing.T) {
+	store := &downBucket{Store: bucket.NewMemory(time.Now)}
+	r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
+	r.add("t", 1)
+	store.down.Store(true)
+	r.maintain("DropTable", fmt.Sprintf(`{"id":%q,"table":"t"}`, model.NewID()), http.StatusOK, `"index"`)
+}
+
+func TestAtLevelFourADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
 	for method, fields := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
 		store := &downBucket{Store: bucket.NewMemory(time.Now)}
-		r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
+		members := roster.Found("test", 1, servertest.Founder, 1)
+		members.Level = level.Four
+		r := startWith(t, members, func(cfg *Config) { cfg.Bucket = store })
 		r.add("t", 1)
 		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.Replica.Position().Index+1
 		store.down.Store(true)

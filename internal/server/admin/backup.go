@@ -25,8 +25,6 @@ const (
 	defaultBackupKeep = 7 * 24 * time.Hour
 	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
 	staleHoldPatience = 2 * time.Second
-	// receiptPatience lets an order get its error while the bucket hangs.
-	receiptPatience = 2 * time.Second
 )
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
@@ -124,20 +122,6 @@ func (s *operator) hold(ctx context.Context, id string, hold *logpb.Hold) (*api.
 		backup.Caveat = jobs.Brief(fmt.Sprintf("it is held, but a restore before the next checkpoint would end its hold: %v", err))
 	}
 	return backup, nil
-}
-
-// leaveReceipt tells any later restore of the order that was saved at an index.
-func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptPatience)
-	defer cancel()
-	if err := s.node.Replica().WaitApplied(ctx, index); err != nil {
-		return err
-	}
-	err := recovery.LeaveReceipt(ctx, s.store, s.node.Replica().View(), index)
-	if s.node.Replica().View().Jobs().Checkpoint().GetIndex() >= index { // That tells it too.
-		return nil
-	}
-	return err
 }
 
 // ListBackups implements api.RecoveryServiceHandler.

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -62,8 +61,8 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 		return 0, err
 	}
 	at, err := s.node.Propose(ctx, command)
-	if err == nil && recovery.WantsReceipt(order) {
-		if unknown := s.leaveReceipt(ctx, at.Index); unknown != nil && recovery.NeedsReceipt(order) {
+	if err == nil && wantsReceipt(order) {
+		if unknown := s.leaveReceipt(ctx, at.Index); unknown != nil && needsReceipt(order) {
 			return 0, fmt.Errorf("it is saved at index %d, but the bucket does not have it yet, so a restore could undo it; repeat it with the same id: %v", at.Index, unknown) //nolint:errorlint // it must not read as a refusal
 		}
 	}

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+)
+
+// Level 4 has no archive. There, a receipt tells a restore of an order: it is a copy that is put into the bucket once the
+// order is saved, and before it is answered.
+
+// receiptPatience lets an order get its error while the bucket hangs.
+const receiptPatience = 2 * time.Second
+
+// needsReceipt reports whether an order erases rows. It is not done until it has its receipt.
+func needsReceipt(order *logpb.Order) bool { return order.GetDelete() != nil || order.GetDrop() != nil }
+
+// wantsReceipt reports whether a restore heeds an order, which may also be one that changes a policy or a swept prefix,
+// reopens windows, or ends a backup's hold. A hold needs a receipt too, and its backup says if it has none.
+func wantsReceipt(order *logpb.Order) bool {
+	switch order.Action.(type) {
+	case *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume, *logpb.Order_Reopen, *logpb.Order_ReleaseHold, *logpb.Order_SweptPrefix:
+		return true
+	}
+	return needsReceipt(order)
+}
+
+// leaveReceipt does so for the order that was saved at an index, unless that came at level 5, and so has waited for the archive.
+func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptPatience)
+	defer cancel()
+	replica := s.node.Replica()
+	archived := func() bool {
+		members := replica.Roster()
+		return members.Level >= level.Five && members.Raised < index
+	}
+	if archived() {
+		return nil
+	}
+	// A node that lags may yet find that the level had risen.
+	if err := replica.WaitApplied(ctx, index); err != nil || archived() {
+		return err
+	}
+	view := replica.View()
+	err := fmt.Errorf("no order is remembered at index %d", index)
+	if orders := archive.OrdersBetween(view, index-1, index); len(orders) > 0 {
+		err = archive.SaveOrders(ctx, machine.System(), s.store, view.Roster().Cluster, orders...)
+	}
+	if replica.View().Jobs().Checkpoint().GetIndex() >= index { // That tells a restore too.
+		return nil
+	}
+	return err
+}
