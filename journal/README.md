@@ -64,6 +64,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [One way to the bucket](transfer.md)
 - [Load follows health](load-follows-health.md)
 - [Tables take turns at a compactor](merge-turns.md)
+- [Trust in the epoch as a lease](epoch.md)
 
 ## The engine
 

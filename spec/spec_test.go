@@ -128,11 +128,31 @@ func TestEvidenceAcrossAChangeOfVoters(t *testing.T) {
 	})
 }
 
+func TestTrustInTheEpoch(t *testing.T) {
+	const lost = "noneConfirmsAfterTheFence"
+	check(t, "epoch.pml", "-O1", map[string]string{
+		"FREEZE":                              holds,
+		"TRUST_NO_FENCE":                      lost,
+		"WORK_ENDS_DOUBT":                     lost,
+		"LEND_ON":                             lost,
+		"TRUST_A_FREED_KEY":                   lost,
+		"FREEZE LATE_LENDER":                  lost,
+		"CONFIRM_ALONE":                       holds, // Only a frozen clock makes a majority necessary.
+		"CONFIRM_ALONE LEASE_FROM_THE_ANSWER": lost,
+		"FENCE_AFTER_GROWTH":                  lost,
+		"FREEZE WATCH=3":                      lost,
+		"FREEZE CONFIRM_ALONE":                lost,
+		"TRIM_THE_FENCE":                      "fenceEndsTheChain",
+		"WRONG_OPERATOR":                      lost, // a stated limit
+	})
+}
+
 func TestWidestBounds(t *testing.T) {
 	if !*wide {
 		t.Skip("needs -wide")
 	}
 	check(t, "fence.pml", "-O2", map[string]string{"TERMS=3": holds})
+	check(t, "epoch.pml", "-O2", map[string]string{"WRITERS=4 FREEZE": holds})
 	check(t, "evidence.pml", "-O2", map[string]string{
 		"TERMS=3":                              holds,
 		"TERMS=2 ENTRIES=2":                    holds,
@@ -194,7 +214,7 @@ func search(t *testing.T, model, optimization, definitions string) (report strin
 	for _, argv := range [][]string{
 		append(generate, "-a", model),
 		{"gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=8192", "-o", "pan", "pan.c"},
-		{"./pan", "-n"},
+		{"./pan", "-n", "-m2000000"},
 	} {
 		command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 		command.Dir = dir

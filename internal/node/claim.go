@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -25,7 +27,10 @@ const (
 	tracesTimeout = 30 * time.Second
 )
 
-var errNoCluster = errors.New("the bucket holds no cluster; check the bucket and its prefix")
+var (
+	errNoCluster = errors.New("the bucket holds no cluster; check the bucket and its prefix")
+	errRestored  = fmt.Errorf("%w: it is from before the restore", voter.ErrStartOver)
+)
 
 // checkClaim compares the bucket's owner with the directory's cluster, if the bucket can be reached.
 func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err error) {
@@ -56,7 +61,7 @@ func (n *Node) endedBy(restored discovery.Cluster) error {
 		return fmt.Errorf("this directory's cluster uses %s, and %v holds a restored copy of it: correct the bucket, "+
 			"or start on an empty directory to join the copy", *n.home.Load(), n.cfg.Place)
 	}
-	return fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, restored.Epoch)
+	return fmt.Errorf("%w that began epoch %d", errRestored, restored.Epoch)
 }
 
 // checkTraces is checkClaim for a bucket that has lost its claim.
@@ -126,13 +131,13 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 
 // keepClaim has the leader put a lost claim back. It also keeps the claim's level up with the cluster's,
 // so that an older build is refused as it starts. Every writer does that, so no crash leaves it undone.
-// A leader that finds its epoch ended starts over, and so does each one after it.
+// A writer that has met a fence looks too, and starts over once the claim names the restored epoch.
 func (w *writer) keepClaim(ctx context.Context) error {
 	runtime := w.cfg.Runtime
 	claimed, due := level.Oldest, runtime.Now()
 	for runtime.Sleep(ctx, levelInterval) == nil {
-		members := w.cfg.Replica.Roster()
-		if w.applied() == 0 || runtime.Now().Before(due) || members.Level <= claimed && !w.node.Status().Leading {
+		members, ended := w.cfg.Replica.Roster(), w.node.epoch.Load().Standing == epoch.Ended
+		if w.applied() == 0 || runtime.Now().Before(due) || members.Level <= claimed && !w.node.Status().Leading && !ended {
 			continue
 		}
 		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
@@ -140,6 +145,10 @@ func (w *writer) keepClaim(ctx context.Context) error {
 		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
 		cancel()
 		if owner.Ends(w.cluster) {
+			if !ended && w.node.mayArchive() { // The peers may have no bucket, and hear of it in the next pulses.
+				w.tell((*voter.Core).Fenced)
+				_ = runtime.Sleep(ctx, 2*timers.Pulse) // It ends either way.
+			}
 			return w.node.endedBy(owner)
 		}
 		if err == nil {

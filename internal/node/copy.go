@@ -58,7 +58,7 @@ func (w *writer) recordMove(ctx context.Context) error {
 			}
 		}
 		if index := w.witnessed.Load(); index != 0 && mostAreShown() && w.node.confirmed() && w.node.led() && w.node.recordPlace(index) {
-			w.movedHere.Store(true)
+			w.tell(func(c *voter.Core) { c.Epoch.RecordedMove() })
 			return nil
 		}
 		if w.cfg.Runtime.Sleep(ctx, wait) != nil {
@@ -67,20 +67,9 @@ func (w *writer) recordMove(ctx context.Context) error {
 	}
 }
 
-// vouchForEpoch leaves a writer in doubt of its epoch until it has recorded its move. So once the Core has no doubt, a
-// majority would refuse the old place, and the rest could not go back without them.
-func (w *writer) vouchForEpoch(core *voter.Core) {
-	if !w.sawEpoch.Load() || !w.node.confirmed() || w.node.moving.Load() && !w.movedHere.Load() {
-		return
-	}
-	if core.SawEpoch(); core.EpochStands() {
-		w.node.moving.Store(false)
-	}
-}
-
 // awaitMove keeps all new objects out of the catalog until a move is recorded. Otherwise the writers could go back, and leave saved files behind.
 func (n *Node) awaitMove(ctx context.Context) error {
-	for began := n.cfg.Runtime.Now(); n.moving.Load(); {
+	for began := n.cfg.Runtime.Now(); n.moving(); {
 		if n.cfg.Runtime.Now().Sub(began) >= movePatience || n.cfg.Runtime.Sleep(ctx, timers.Pulse) != nil {
 			return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which does not yet show most writers at work", n.cfg.Name)
 		}
@@ -101,7 +90,7 @@ func (w *writer) witnessStop(ctx context.Context, keeper *discovery.Tenure) {
 // saved files too, and new ones would be split between the two. A store that does not answer proves nothing, and
 // is asked again before the witness is written, which would erase the proof.
 func (n *Node) checkNotBehind(ctx context.Context) error {
-	id := n.moved.Load()
+	id := n.uncompared.Load()
 	if id == nil {
 		return nil
 	}
@@ -115,6 +104,6 @@ func (n *Node) checkNotBehind(ctx context.Context) error {
 		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d, and not %d. "+
 			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, index, id.Witnessed)
 	}
-	n.moved.Store(nil)
+	n.uncompared.Store(nil)
 	return nil
 }

@@ -163,7 +163,7 @@ func (d directory) checkKept() error {
 // setAside moves the node's data out of the way. The identity goes first, so that after a crash
 // midway no id is left with part of its data. Nothing is ever erased.
 func (d directory) setAside(now time.Time) error {
-	return d.moveAside(now, identityFile, logDir, snapshotDir, keepFile)
+	return d.moveAside(now, identityFile, logDir, snapshotDir, keepFile, UnarchivedFile)
 }
 
 func (d directory) moveAside(now time.Time, names ...string) error {

@@ -6,39 +6,57 @@ import (
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore ends an epoch whose cluster has stood still, and only the bucket says so. The voter takes a majority's word
-// on that for changes to the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither
-// is of use without the bucket, and the peers may be ones that a restore has passed by, because they were cut off.
-// An older copy of the bucket has the claim too, so in a new place the writer must also have compared its witness.
+// This file does the I/O that the epoch.Machine asks for, and holds uploads to what it has concluded.
 
 var (
 	errEpochUnseen  = errors.New("cannot read " + layout.ClaimKey)
 	errNotWitnessed = errors.New("this process has yet to store its witness")
 )
 
-// ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, or to record a move, and cannot now.
+// epochStatus is the last epoch.Status of a writer, with the identity to which it applies.
+type epochStatus struct {
+	epoch.Status
+	id *identity
+	// archives is set once the cluster is known to have an archive.
+	archives bool
+}
+
+// ConfirmEpoch returns nil if this node may upload an object. A writer must first have recorded any move. Without an archive
+// it must also have seen its epoch in the bucket, since a restore may have passed by the peers that vouch for it.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
-	if id := n.unconfirmed.Load(); id != nil {
-		_ = n.seeEpoch(ctx, *id) // Any failure leaves it unconfirmed.
-	} else {
-		_ = n.checkNotBehind(ctx) // On an older copy, keepWitness ends the process.
+	status := n.epoch.Load()
+	if !status.Sighted && !status.archives && n.seeEpoch(ctx, *status.id) != nil {
+		return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
 	}
-	if err := n.checkConfirmed(); err != nil {
-		return err
+	if n.checkNotBehind(ctx) != nil { // On an older copy, keepWitness ends the process.
+		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", n.cfg.Name)
 	}
 	return n.awaitMove(ctx)
 }
 
+// moving reports whether this is a writer in a new place, which its directory and those of a majority may yet leave for the old one.
+func (n *Node) moving() bool { return n.epoch.Load().Place != epoch.Settled }
+
+// mayArchive reports whether the bucket is known to be the one that the other writers use, and not a copy of it.
+func (n *Node) mayArchive() bool {
+	return n.epoch.Load().Place != epoch.Arrived && n.doubt.Load() == nil
+}
+
+// confirmed reports whether the bucket has shown the epoch, and that it is no older copy.
+func (n *Node) confirmed() bool { return n.epoch.Load().Sighted && n.uncompared.Load() == nil }
+
 // seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.
 func (n *Node) seeEpoch(ctx context.Context, id identity) error {
-	confirm, reading := n.lookForEpoch(), n.cfg.Runtime.NewGroup()
+	reading := n.cfg.Runtime.NewGroup()
 	var ending error
 	reading.Go(func() { ending = n.checkHead(ctx, id) })
 	reached, err := n.checkClaim(ctx, id)
@@ -50,7 +68,6 @@ func (n *Node) seeEpoch(ctx context.Context, id identity) error {
 	case ending != nil:
 		return ending
 	}
-	confirm()
 	return n.checkNotBehind(ctx)
 }
 
@@ -67,48 +84,39 @@ func (n *Node) checkHead(ctx context.Context, id identity) error {
 	}
 }
 
-// lookForEpoch precedes a read of the claim, and returns what to call if that shows the epoch. It ends no doubt that
-// begins in between, since the answer may have waited in a socket for all of a pause.
-func (n *Node) lookForEpoch() (confirm func()) {
-	doubt := n.unconfirmed.Load()
-	return func() { n.unconfirmed.CompareAndSwap(doubt, nil) }
+// seekEpoch looks for the epoch, here and through the peers, whenever the Machine asks for that.
+func (w *writer) seekEpoch(ctx context.Context) error {
+	var answered epoch.Instant
+	for pause := timers.Retry / 2; ctx.Err() == nil; {
+		look := w.node.epoch.Load().Look
+		if look.IsZero() || look == answered {
+			_ = w.looks.Wait(ctx) // The loop ends with ctx.
+		} else if _, err := w.runErrand(ctx, errand{Look: true, Epoch: true}); err == nil {
+			w.tell(func(c *voter.Core) { c.Epoch.Saw(look) })
+			answered, pause = look, timers.Retry/2
+			_ = w.cfg.Runtime.Sleep(ctx, 2*timers.Tick) // The Machine's next word is published by then.
+		} else if w.cfg.Runtime.Sleep(ctx, pause) == nil {
+			pause = min(pause*5/4, timers.Witness/2)
+		}
+	}
+	return nil
 }
 
-// DoubtEpoch implements voter.World.
-func (w *writer) DoubtEpoch() {
-	w.node.unconfirmed.Store(new(w.id))
-	w.seekEpoch()
-}
-
-// seekEpoch looks for the epoch, here and through the peers, until it is seen or a new doubt begins. Whoever looks must
-// have stored its witness first. A restore looks at the witnesses after it has replaced the head, so one of the two sees the other.
-func (w *writer) seekEpoch() {
-	doubt, search := w.node.unconfirmed.Load(), w.searches.Add(1)
-	w.group.Go(func() {
-		runtime := w.cfg.Runtime
-		for until := runtime.Now().Add(timers.Witness); !w.tenured.Load() && !w.bucketFails.Load() && runtime.Now().Before(until); {
-			if runtime.Sleep(w.ctx, timers.Tick) != nil {
-				return
-			}
-		}
-		for pause := timers.Retry / 2; w.searches.Load() == search; pause = min(pause*5/4, timers.Witness/2) {
-			if _, err := w.runErrand(w.ctx, errand{Look: true, Epoch: true}); err == nil {
-				w.node.unconfirmed.CompareAndSwap(doubt, nil)
-				w.sawEpoch.Store(true)
-				return
-			}
-			if runtime.Sleep(w.ctx, pause) != nil {
-				return
-			}
-		}
-	})
+// publishEpoch hands the Machine's conclusions to the other tasks.
+func (w *writer) publishEpoch(core *voter.Core) {
+	before := w.node.epoch.Load()
+	status := epochStatus{core.Epoch.Status(), &w.id, w.cfg.Replica.Roster().Level >= level.Five}
+	if status != *before {
+		w.node.epoch.Store(&status)
+		w.looks.Raise()
+	}
 }
 
 // awaitsBucket says why a writer whose bucket answers is not ready, though its Core is. Without the bucket it serves what it can.
 func (w *writer) awaitsBucket() string {
 	switch {
 	case !w.node.confirmed():
-	case w.node.moving.Load():
+	case w.node.moving():
 		return "recording the move to another bucket, which must show most writers at work"
 	case !w.wasReady && !w.bucketFails.Load():
 		if _, label := w.cfg.Replica.Read(w.cfg.Runtime.Now()); label.Staleness == model.UnknownStaleness {
@@ -116,24 +124,4 @@ func (w *writer) awaitsBucket() string {
 		}
 	}
 	return ""
-}
-
-func (n *Node) confirmed() bool { return n.unconfirmed.Load() == nil && n.moved.Load() == nil }
-
-func (n *Node) checkConfirmed() error {
-	switch {
-	case n.confirmed():
-		return nil
-	case n.unconfirmed.Load() == nil:
-		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", n.cfg.Name)
-	}
-	return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
-}
-
-// checkOrder refuses an order on a writer that has yet to see its epoch. It never waits.
-func (n *Node) checkOrder(command []byte) error {
-	if err := n.checkConfirmed(); err != nil && state.IsOrder(command) {
-		return err
-	}
-	return nil
 }

@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -25,9 +27,12 @@ import (
 )
 
 // newSettledCluster has three writers whose addresses never change, and whose directories know the bucket.
-func newSettledCluster(t *testing.T) *cluster {
+func newSettledCluster(t *testing.T) *cluster { return newSettledClusterAt(t, level.Newest) }
+
+func newSettledClusterAt(t *testing.T, at level.Level) *cluster {
 	t.Parallel()
 	c := newSite(t, bucket.NewMemory(time.Now), 3)
+	c.must(discovery.Replace(t.Context(), c.bucket, discovery.Claim{Cluster: discovery.Cluster{ID: "settled", Epoch: 1}, ExpectWriters: 3, Level: at}, ""))
 	c.sockets = map[string]*os.File{}
 	c.startWriters(threeWriters...)
 	c.awaitReady()
@@ -67,8 +72,8 @@ func (c *cluster) awaitRestored() {
 	}
 }
 
-func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) {
-	c := newSettledCluster(t)
+func TestWithNoArchiveAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) {
+	c := newSettledClusterAt(t, level.Four)
 	c.restartEnded()
 	for name, n := range c.nodes {
 		if err := c.order(name); !refusedFor(err, model.Unreachable) {
@@ -94,6 +99,9 @@ func (c *cluster) checkNoCommit() {
 		_, command := c.newChange()
 		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) || !strings.Contains(err.Error(), "bucket") {
 			c.Errorf("a commit through %s got %v", name, err)
+		}
+		if err := c.order(name); !refusedFor(err, model.NoMajority) && !refusedFor(err, model.Unreachable) {
+			c.Errorf("an order through %s got %v", name, err)
 		}
 		if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
 			c.Errorf("a read through %s got %v", name, err)
@@ -163,8 +171,8 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 }
 
 // A restore knows of writers at new addresses only by their witnesses.
-func TestWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoCommit(t *testing.T) {
-	c := newSettledCluster(t)
+func TestWithNoArchiveWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoCommit(t *testing.T) {
+	c := newSettledClusterAt(t, level.Four)
 	c.stopAll()
 	c.bucket.witnessesDown.Store(true)
 	c.startWriters(threeWriters...)

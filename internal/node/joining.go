@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -40,9 +41,12 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	if err != nil {
 		return id, false, err
 	}
-	n.unconfirmed.Store(nil)
-	n.moved.Store(nil)
-	n.moving.Store(id.Role == model.Writer && n.away())
+	n.uncompared.Store(nil)
+	status := epochStatus{Status: epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}, id: new(id)}
+	if id.Role == model.Writer && n.away() {
+		status.Place = epoch.Arrived
+	}
+	n.epoch.Store(&status)
 	if id.Epoch != 0 {
 		if id.Role != model.Writer {
 			return id, false, n.awaitConversion(ctx, id)
@@ -50,7 +54,6 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		if err := n.checkDirectoryLevel(ctx, id); err != nil {
 			return id, false, err
 		}
-		n.unconfirmed.Store(new(id))
 		return id, false, n.resume(ctx, id)
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
@@ -80,18 +83,22 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 		patience = movedClaimPatience
 	}
 	if moved && id.Bucket != "" && id.Witnessed != 0 {
-		n.moved.Store(&id)
+		n.uncompared.Store(&id)
 	}
 	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	if id.Role == model.Writer {
 		seeing := n.cfg.Runtime.NewGroup()
-		seeing.Go(func() { _ = n.seeEpoch(attempts, id) }) // If it fails, the writer starts in doubt.
+		seeing.Go(func() {
+			status := *n.epoch.Load()
+			status.Sighted = n.seeEpoch(attempts, id) == nil
+			n.epoch.Store(&status)
+		})
 		defer seeing.Wait()
 	}
 	comparing := n.cfg.Runtime.NewGroup()
 	defer comparing.Wait()
-	if n.moved.Load() != nil {
+	if n.uncompared.Load() != nil {
 		comparing.Go(func() { _ = n.checkNotBehind(attempts) }) // If it passes, that below needs no call.
 	}
 	for {

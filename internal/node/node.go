@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -43,14 +44,12 @@ type Node struct {
 	// sharing holds the places of peers that are shown to lead to this node's store, and apart says of one that it does not.
 	sharing sync.Map
 	apart   atomic.Pointer[string]
-	// unconfirmed is the identity of a writer that has not seen its claim since it started or stood still, or nil.
-	unconfirmed atomic.Pointer[identity]
-	// moved is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
-	moved atomic.Pointer[identity]
+	// epoch is never nil. On a learner it never changes.
+	epoch atomic.Pointer[epochStatus]
+	// uncompared is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
+	uncompared atomic.Pointer[identity]
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]
-	// moving is set on a writer in a new place until its directory, and those of a majority, would refuse the old one.
-	moving atomic.Bool
 	// converts is set on a writer that takes part in a conversion. Only takePart uses it.
 	converts bool
 	// The one for the node's role is set, except while the node starts or starts over.
@@ -79,6 +78,7 @@ func Open(cfg Config) (*Node, error) {
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.epoch.Store(&epochStatus{Status: epoch.Status{Sighted: true}})
 	n.announce("starting")
 	return n, nil
 }
@@ -117,6 +117,11 @@ func (n *Node) takePart(ctx context.Context) error {
 				continue
 			} else if err != nil || ctx.Err() != nil {
 				return err
+			}
+		}
+		if errors.Is(err, errRestored) && n.cfg.Role == model.Writer {
+			if n.nameUnarchived(ctx); ctx.Err() != nil {
+				return nil // The next start names them.
 			}
 		}
 		n.cfg.Logger.Error("setting the data directory aside and joining again", "reason", err)

@@ -34,15 +34,12 @@ func (w *writer) LookAtLedger(term uint64) {
 func (w *writer) readRecords(ctx context.Context, last model.Position) error {
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
 	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Witness) {
-		confirm := w.node.lookForEpoch()
 		result, err := w.runErrand(ctx, errand{Epoch: !w.node.confirmed()})
 		mayLead := func() bool { return !trust.Newer(result.Records.Saved(), last) && !w.lacksSaved.Load() }
 		for err == nil && w.alone() && !w.tenured.Load() && mayLead() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 			continue // The records would clear it to take part.
 		}
-		if w.recordsRead.Store(err == nil); err == nil { // Whoever read them has seen the claim.
-			confirm()
-		}
+		w.recordsRead.Store(err == nil)
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(result.Records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil
 		}
@@ -110,7 +107,9 @@ func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) err
 		return err
 	}
 	defer func() {
-		w.tenured.Store(keeper.Held())
+		if keeper.Held() && !w.tenured.Swap(true) {
+			w.tell(func(c *voter.Core) { c.Epoch.Witnessed() })
+		}
 		// A witness that only catches up with the disk shows no new work in this bucket, so a copy lacks nothing by it.
 		if keeper.Stored() > keeper.Last.Index {
 			w.witnessed.Store(keeper.Stored())

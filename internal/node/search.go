@@ -118,7 +118,7 @@ func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roste
 // beginWitnesses returns what reads the witnesses. A writer that moves begins at once, since its first save
 // waits for several searches. Any other node spares a bucket that has not answered for the claim.
 func (n *Node) beginWitnesses(ctx context.Context, id identity) (read func() ([]discovery.Witness, error), end func()) {
-	if !n.moving.Load() {
+	if !n.moving() {
 		return func() ([]discovery.Witness, error) {
 			return discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
 		}, func() {}

@@ -59,15 +59,29 @@ func (r *Reads) Begin(now time.Duration, asked time.Time) uint64 {
 
 // Confirmed ends a round. It tells fresh when the round was asked, and then answers its reads.
 func (r *Reads) Confirmed(seq uint64, at model.Position, fresh func(index uint64, asked time.Time)) {
-	i := slices.IndexFunc(r.rounds, func(x round) bool { return x.seq == seq })
-	if i < 0 {
+	if !r.end(seq, at, fresh) {
 		return
 	}
-	fresh(at.Index, r.rounds[i].asked)
-	r.rounds, r.inFlight = r.rounds[i+1:], r.inFlight && seq != r.seq
+	r.inFlight = r.inFlight && seq != r.seq
 	for len(r.waiting) > 0 && r.waiting[0].after < seq {
 		r.pop().done(at, nil)
 	}
+}
+
+// Postponed is Confirmed for a round that may answer no read. Those wait for another, which begins no sooner than a retry.
+func (r *Reads) Postponed(seq uint64, at model.Position, fresh func(index uint64, asked time.Time)) {
+	if r.end(seq, at, fresh) && len(r.waiting) == 0 {
+		r.inFlight = r.inFlight && seq != r.seq
+	}
+}
+
+func (r *Reads) end(seq uint64, at model.Position, fresh func(index uint64, asked time.Time)) (awaited bool) {
+	i := slices.IndexFunc(r.rounds, func(x round) bool { return x.seq == seq })
+	if i >= 0 {
+		fresh(at.Index, r.rounds[i].asked)
+		r.rounds = r.rounds[i+1:]
+	}
+	return i >= 0
 }
 
 // Expire refuses the reads that were taken by the given time.

@@ -117,6 +117,9 @@ const (
 	// running. A writer that has seen no work for Standstill reckons with that.
 	RestoreWatch = 45 * time.Second
 	Standstill   = RestoreWatch - 5*time.Second
+	// Loan is how long a peer's word that no restore has happened counts. Two fit between those two times, since a lender's
+	// clocks may be behind by as much.
+	Loan = (RestoreWatch - Standstill) / 2
 )
 
 // The archive.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -46,8 +47,8 @@ type archiver struct {
 	schedule archiving.Schedule
 	// on is set once the cluster is known to be at a level that has an archive.
 	on bool
-	// empty is set once the bucket has shown that the chain has not begun, and fenced once that it has ended.
-	empty, fenced bool
+	// empty is set once the bucket has shown that the chain has not begun.
+	empty bool
 	// shown is where the last segment ends that this writer has seen in the bucket, whether or not it is of this history.
 	shown model.Position
 	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
@@ -109,7 +110,7 @@ func (c *Core) NeedsCheckpoint() bool { return c.archive.needsCheckpoint }
 func (c *Core) keepArchive() {
 	a := &c.archive
 	end := a.End()
-	if c.roster.Level < level.Five || a.fenced || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
+	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
 		return
 	}
 	if end.Number == 0 && !a.empty {
@@ -171,7 +172,10 @@ func (c *Core) extensionFrom(end archiving.Cursor, start uint64) Extension {
 func (c *Core) FoundInArchive(found Found) {
 	a := &c.archive
 	if found.Err == nil {
-		a.shown, a.empty, a.fenced = found.End.Last, found.End.Number == 0, a.fenced || found.Fence
+		if found.Fence {
+			c.Fenced()
+		}
+		a.shown, a.empty = found.End.Last, found.End.Number == 0
 		if c.advanceArchive(found.End, found.Own) && found.Own {
 			c.peers.pulseSoon() // Their clients may be waiting.
 		}
@@ -214,7 +218,7 @@ func (c *Core) archiveStatus() *roster.Archive {
 	}
 	status := &roster.Archive{Index: c.archived(), Lag: a.Lag(c.awake)}
 	switch {
-	case a.fenced:
+	case c.Epoch.Standing() == epoch.Ended:
 		status.Failure = "a restore has ended it"
 	case a.needsCheckpoint:
 		status.Failure = "it waits for a checkpoint to go on from"

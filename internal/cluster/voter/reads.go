@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -46,6 +47,7 @@ func (c *Core) expireReads() {
 	}
 	if c.refusal() == nil {
 		patience += 2 * c.Lead.RoundTrip()
+		cause = cmp.Or(c.epochRefusal(c.mayAnswer), cause)
 	}
 	c.reads.Expire(c.awake-patience, cause)
 }
@@ -77,12 +79,11 @@ func (c *Core) finishRead(context []byte, at model.Position) {
 	if !ours || len(seq) != 8 {
 		return
 	}
-	confirm := c.Replica.Confirm
-	if !c.EpochStands() { // A restored cluster may have saved more.
-		c.reads.Expire(c.awake, errEpochInDoubt)
-		confirm = c.Replica.ConfirmLag
+	if round := binary.BigEndian.Uint64(seq); c.epochRefusal(c.mayAnswer) == nil {
+		c.reads.Confirmed(round, at, c.Replica.Confirm)
+	} else { // A restored cluster may have saved more.
+		c.reads.Postponed(round, at, c.Replica.ConfirmLag)
 	}
-	c.reads.Confirmed(binary.BigEndian.Uint64(seq), at, confirm)
 }
 
 // staleness is how far this writer is behind its leader. Writers go by that among themselves, even while clients are given no bound.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -17,7 +18,7 @@ func (c *Core) Status() roster.Status {
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.Reports(), Archive: c.archiveStatus(), Census: c.fleet.Census(),
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
-			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: c.epoch.inDoubt(),
+			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: !c.Epoch.Standing().Confirms(),
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -54,6 +55,8 @@ func (c *Core) waiting() string {
 func (c *Core) hindrance() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
+	case c.Epoch.Standing() == epoch.Ended:
+		return "a restore has ended this cluster; waiting for that to finish, to join the restored one"
 	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt() || c.restart.Records() == nil):
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !c.restart.Cleared():

@@ -8,13 +8,16 @@ package sim
 
 import (
 	"container/heap"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -27,9 +30,11 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Config struct {
 	Seed                         uint64
 	Writers, Readers, Compactors int
-	Settings                     roster.Settings
-	Tail                         voter.Tail
-	Batches                      voter.Batches
+	// Level, unless it is zero, is the one at which the cluster is founded.
+	Level    level.Level
+	Settings roster.Settings
+	Tail     voter.Tail
+	Batches  voter.Batches
 	// Trace, if set, gets a line for each fault, log record, commit and write to the bucket. With
 	// TraceMessages it gets each message too.
 	Trace         io.Writer
@@ -76,6 +81,10 @@ func New(cfg Config) *Cluster {
 	c.Network = Network{Latency: 500 * time.Microsecond}
 	c.store, c.keys = bucket.NewMemory(c.trueTime), map[string]*keyWrites{}
 	c.history, c.data, c.votes, c.elections = newHistory(), newData(), newVotes(), newElections()
+	if cfg.Level != 0 {
+		claim := discovery.Claim{Cluster: discovery.Cluster{ID: "simulated", Epoch: 1}, ExpectWriters: cfg.Writers, Level: cfg.Level}
+		must(0, discovery.Replace(context.Background(), c.store, claim, ""))
+	}
 	c.After(auditInterval, c.checkAnswered)
 	for range cfg.Writers {
 		c.Add(model.Writer)

@@ -1,0 +1,219 @@
+// Package epoch decides whether a writer may confirm a change or a read, given that a restore may have ended its
+// cluster. An epoch is the life of a cluster between two restores. The package does no I/O and reads no clock, and
+// spec/epoch.pml is the model of its rules.
+//
+// Only the bucket says that an epoch has ended, and a strong quorum must go on without the bucket. So trust in the epoch
+// is a lease. A restore watches the bucket for timers.RestoreWatch before it fences the epoch, and gives up if anything
+// moves. A writer may therefore rely on the epoch for the shorter timers.Standstill after any of these:
+//
+//   - Proof. Something that it did after that moment is in the bucket, where a restore would see it. That is an entry in
+//     the archive. To see no fence is no proof, since a restore may be a moment from the end of its watch.
+//   - Work. The cluster saved a new entry after that moment, while this writer and a quorum still had trust. This is what
+//     carries a running cluster through an outage of the bucket. It fails only if an operator restores beside a cluster that
+//     runs and can be reached by nobody.
+//
+// A writer with no lease may borrow trust from peers that have one of their own. It never lends that on, or writers that
+// restart in turn would keep an ended epoch alive for ever.
+//
+// Level 4 has no archive. Its proof is a sight of the epoch in the bucket that follows this run's first witness, which a
+// restore would notice, or that follows a new entry.
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Standing is how far a writer can rely on its epoch.
+type Standing uint8
+
+const (
+	// InDoubt confirms nothing. Every run begins so, and returns to it when its leases lapse.
+	InDoubt Standing = iota
+	// Borrowed confirms, and vouches for nobody.
+	Borrowed
+	// Trusted confirms, and vouches for others.
+	Trusted
+	// Ended has met a restore's fence. It is final.
+	Ended
+)
+
+// Confirms reports whether a writer of this standing may tell a client that a change is saved, or a read current.
+func (s Standing) Confirms() bool { return s == Borrowed || s == Trusted }
+
+// Place says whether the writers could still go back to another bucket. That would leave behind what they have saved
+// in this one, so a writer that has moved takes no proof until it would refuse to go back.
+type Place uint8
+
+const (
+	// Settled is the bucket that the directory knows, and that a majority would not leave for an older copy.
+	Settled Place = iota
+	// Arrived is another bucket than the last run's.
+	Arrived
+	// Recorded is such a bucket once the directory would refuse the old one.
+	Recorded
+)
+
+// Status is what a Machine has concluded.
+type Status struct {
+	Standing Standing
+	Place    Place
+	// Sighted is set if the bucket has shown the epoch since this run began, and since any standstill ended.
+	Sighted bool
+	// Look, unless it is zero, asks for a sight of the epoch in the bucket. It is answered by Machine.Saw.
+	Look Instant
+}
+
+// Machine is one run's trust in its epoch. The zero value is in doubt.
+type Machine struct {
+	now      Instant
+	timeline timeline
+	// Each lease runs from its Instant, and is zero once it has lapsed.
+	own, loan Instant
+	// proven is the latest moment for which there is proof.
+	proven Instant
+	// doubted is when this writer last had no trust, by the awake clock.
+	doubted time.Duration
+
+	place   Place
+	sighted bool
+	ended   bool
+	// archives is set from level 5, where a sight proves nothing.
+	archives bool
+}
+
+// Voucher is a voter that has said that it is Trusted.
+type Voucher struct {
+	ID uint64
+	// Echo is a reading of this writer's awake clock after which it said so, and Wall is what its own clock read then.
+	Echo time.Duration
+	Wall time.Time
+}
+
+// Facts is what the rest of the writer knows at a tick.
+type Facts struct {
+	Now  Instant
+	Self uint64
+	// Last is the end of this writer's log.
+	Last model.Position
+	// Saved is the newest saved entry, and Leader is the writer that made it, or zero if that is unknown.
+	Saved  model.Position
+	Leader uint64
+	// Archives is set if the cluster's level has an archive, and Archived is the newest index that is in it.
+	Archives bool
+	Archived uint64
+
+	Voters   roster.Voters
+	Vouchers []Voucher
+	// Outvoted is set if so many peers are in doubt that the rest are no majority, and MayGoBack if so many have yet to record a move.
+	Outvoted, MayGoBack bool
+}
+
+// Tick applies the rules.
+func (m *Machine) Tick(f Facts) {
+	m.Expire(f.Now)
+	m.archives = f.Archives
+	m.timeline.mark(f.Now, f.Self, f.Last)
+	if !m.Standing().Confirms() {
+		m.doubted = f.Now.Awake
+	}
+	if worked := m.timeline.saved(f.Saved, f.Leader); worked.Awake > m.doubted && !f.Outvoted {
+		m.own = worked
+	}
+	if m.archives {
+		m.proven = later(m.proven, m.timeline.before(f.Archived))
+	}
+	if m.sighted && m.place != Arrived {
+		m.own = later(m.own, m.proven)
+	}
+	m.loan = later(m.loan, m.borrow(f.Voters, f.Vouchers))
+	if m.place == Recorded && m.sighted && !f.MayGoBack {
+		m.place = Settled
+	}
+}
+
+// Expire ends what has lapsed. A writer that may have been paused must call it before it answers anybody.
+func (m *Machine) Expire(now Instant) {
+	m.now = now
+	m.own, m.proven, m.loan = m.own.within(timers.Standstill, now), m.proven.within(timers.Standstill, now), m.loan.within(timers.Loan, now)
+	m.timeline.expire(now)
+	m.sighted = m.sighted && !m.timeline.still()
+}
+
+// borrow returns the moment from which the vouchers lend their trust, or zero. A lender's lease may be about to lapse,
+// so a loan is shorter than the time between that and the end of a restore's watch.
+//
+// A lender may have been frozen through a restore along with its clocks. So a loan takes a majority, or two lenders whose
+// clocks are not behind, and one such can renew it. On another bucket it takes a majority, which has then recorded the move.
+func (m *Machine) borrow(voters roster.Voters, vouchers []Voucher) Instant {
+	var lenders []uint64
+	var newest Instant
+	punctual := 0
+	for _, v := range vouchers {
+		if asked := m.timeline.at(v.Echo).within(timers.Loan, m.now); !asked.IsZero() {
+			lenders, newest = append(lenders, v.ID), later(newest, asked)
+			if m.now.Wall.Sub(v.Wall) < timers.Loan {
+				punctual++
+			}
+		}
+	}
+	lends := func(id uint64) bool { return slices.Contains(lenders, id) }
+	if punctual >= 1 && !m.loan.IsZero() || punctual >= 2 && m.place == Settled || voters.Quorum(lends) {
+		return newest
+	}
+	return Instant{}
+}
+
+// Heard takes the end of a peer's log, from a pulse that echoes a reading of this writer's awake clock.
+func (m *Machine) Heard(peer uint64, echo time.Duration, end model.Position) {
+	m.timeline.heard(peer, echo, end)
+}
+
+// Witnessed says that this run has stored its witness in the bucket.
+func (m *Machine) Witnessed() { m.timeline.noticed = true }
+
+// Saw says that the bucket has shown the epoch, to a read that began after Status.Look was the given one. An answer that
+// has waited in a socket through a pause names a Look that has lapsed, and counts for nothing.
+func (m *Machine) Saw(look Instant) {
+	if look.within(timers.Standstill, m.now).IsZero() {
+		return
+	}
+	if m.sighted = true; !m.archives {
+		m.proven = later(m.proven, look)
+	}
+}
+
+// Fenced says that this writer or a peer has met a restore's fence.
+func (m *Machine) Fenced() { m.ended = true }
+
+// RecordedMove says that the directory would now refuse the bucket that this run has left.
+func (m *Machine) RecordedMove() { m.place = Recorded }
+
+// New returns the Machine of a run that begins as the node has found its bucket.
+func New(place Place, sighted bool) Machine { return Machine{place: place, sighted: sighted} }
+
+// Standing returns how far the writer could rely on its epoch at the last Tick or Expire.
+func (m *Machine) Standing() Standing {
+	switch {
+	case m.ended:
+		return Ended
+	case !m.own.IsZero():
+		return Trusted
+	case !m.loan.IsZero():
+		return Borrowed
+	}
+	return InDoubt
+}
+
+// Status returns what the Machine has concluded.
+func (m *Machine) Status() Status {
+	s := Status{Standing: m.Standing(), Place: m.place, Sighted: m.sighted}
+	if needsProof := !m.archives && m.own.IsZero() && m.proven.IsZero(); m.timeline.noticed && (needsProof || !m.sighted) {
+		s.Look = m.timeline.active
+	}
+	return s
+}

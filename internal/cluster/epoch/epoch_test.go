@@ -1,0 +1,212 @@
+package epoch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	self, leader = 1, 2
+	step         = 50 * time.Millisecond
+)
+
+// writer is a follower among five, whose leader's pulses all arrive.
+type writer struct {
+	*testing.T
+	epoch.Machine
+	facts epoch.Facts
+	// While saving is set the leader saves an entry at each step, and with archiving that is archived at once.
+	saving, archiving bool
+	// lenders holds how far behind the clock of each peer that vouches is.
+	lenders map[uint64]time.Duration
+}
+
+func start(t *testing.T, place epoch.Place, archives bool) *writer {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	return &writer{T: t, Machine: epoch.New(place, true), facts: epoch.Facts{
+		Now: epoch.Instant{Now: now, Wall: now}, Self: self, Leader: leader, Saved: model.Position{Index: 10, Term: 2},
+		Archives: archives, Archived: 10, Voters: roster.Voters{New: []uint64{1, 2, 3, 4, 5}},
+	}}
+}
+
+func trusted(t *testing.T) *writer {
+	w := start(t, epoch.Settled, true)
+	w.saving, w.archiving = true, true
+	w.is(epoch.Trusted, time.Second)
+	w.saving, w.archiving = false, false
+	return w
+}
+
+// is lets time pass, and then demands a standing.
+func (w *writer) is(want epoch.Standing, after time.Duration) {
+	w.Helper()
+	for f := &w.facts; after > 0; after -= step {
+		echo := f.Now.Awake + 1
+		w.pause(step)
+		f.Now.Awake += step
+		w.Heard(leader, echo, f.Saved)
+		if w.saving {
+			f.Saved.Index++
+		}
+		if w.archiving {
+			f.Archived = f.Saved.Index
+		}
+		f.Vouchers = nil
+		for id, behind := range w.lenders {
+			f.Vouchers = append(f.Vouchers, epoch.Voucher{ID: id, Echo: echo, Wall: f.Now.Wall.Add(-behind)})
+		}
+		w.Tick(*f)
+	}
+	if got := w.Standing(); got != want {
+		w.Fatalf("its standing is %v, want %v", got, want)
+	}
+}
+
+func (w *writer) pause(d time.Duration) {
+	w.facts.Now.Now, w.facts.Now.Wall = w.facts.Now.Now.Add(d), w.facts.Now.Wall.Add(d)
+}
+
+func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
+	w := start(t, epoch.Settled, true)
+	w.Witnessed()
+	w.archiving = true
+	w.is(epoch.InDoubt, time.Second)
+	w.Saw(w.facts.Now)
+	w.is(epoch.InDoubt, time.Second)
+	w.saving, w.archiving = true, false
+	w.is(epoch.InDoubt, time.Minute)
+	w.archiving = true
+	w.is(epoch.Trusted, step)
+}
+
+func TestAnEntryFromBeforeTheStartIsNoProofHoweverLateItIsApplied(t *testing.T) {
+	w := start(t, epoch.Settled, true)
+	w.Tick(w.facts)
+	late := model.Position{Index: 20, Term: 2}
+	w.Heard(leader, 1, late)
+	w.facts.Saved, w.facts.Archived = late, late.Index
+	w.is(epoch.InDoubt, time.Second)
+}
+
+func TestWorkKeepsTrustWithNoBucketUntilItStops(t *testing.T) {
+	w := trusted(t)
+	w.saving = true
+	w.is(epoch.Trusted, time.Hour)
+	w.saving = false
+	w.is(epoch.Trusted, timers.Standstill-time.Second)
+	w.is(epoch.InDoubt, time.Second)
+	w.saving = true
+	w.is(epoch.InDoubt, time.Minute)
+}
+
+func TestWorkAmongDoubtersKeepsNoTrust(t *testing.T) {
+	w := trusted(t)
+	w.saving, w.facts.Outvoted = true, true
+	w.is(epoch.InDoubt, timers.Standstill)
+}
+
+func TestEitherClockEndsALeaseBeforeTheNextTick(t *testing.T) {
+	for _, slept := range []struct{ now, wall time.Duration }{{timers.Standstill, 0}, {0, timers.Standstill}} {
+		w := trusted(t)
+		w.Expire(epoch.Instant{Now: w.facts.Now.Now.Add(slept.now), Wall: w.facts.Now.Wall.Add(slept.wall)})
+		w.is(epoch.InDoubt, 0)
+		w.is(epoch.InDoubt, time.Second) // A clock that is set back revives nothing.
+	}
+}
+
+func TestWhoCanLend(t *testing.T) {
+	const late = timers.Loan
+	for name, test := range map[string]struct {
+		lenders map[uint64]time.Duration
+		place   epoch.Place
+		want    epoch.Standing
+	}{
+		"one":                          {map[uint64]time.Duration{2: 0}, epoch.Settled, epoch.InDoubt},
+		"two":                          {map[uint64]time.Duration{2: 0, 3: 0}, epoch.Settled, epoch.Borrowed},
+		"two, of which one is behind":  {map[uint64]time.Duration{2: 0, 3: late}, epoch.Settled, epoch.InDoubt},
+		"a majority that is behind":    {map[uint64]time.Duration{2: late, 3: late, 4: late}, epoch.Settled, epoch.Borrowed},
+		"two, on another bucket":       {map[uint64]time.Duration{2: 0, 3: 0}, epoch.Arrived, epoch.InDoubt},
+		"a majority on another bucket": {map[uint64]time.Duration{2: 0, 3: 0, 4: 0}, epoch.Arrived, epoch.Borrowed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, test.place, true)
+			w.lenders = test.lenders
+			w.is(test.want, time.Minute)
+		})
+	}
+}
+
+func TestALoanLapsesUnlessItIsRenewedOrWorkFollows(t *testing.T) {
+	borrow := func() *writer {
+		w := start(t, epoch.Settled, true)
+		w.lenders = map[uint64]time.Duration{2: 0, 3: 0}
+		w.is(epoch.Borrowed, time.Second)
+		return w
+	}
+	w := borrow()
+	delete(w.lenders, 3)
+	w.is(epoch.Borrowed, time.Minute)
+	w.lenders[2] = timers.Loan
+	w.is(epoch.InDoubt, timers.Loan)
+
+	w = borrow()
+	w.lenders, w.saving = nil, true
+	w.is(epoch.Trusted, time.Minute)
+}
+
+func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
+	w := start(t, epoch.Settled, true)
+	w.is(epoch.InDoubt, time.Second)
+	w.pause(timers.Loan)
+	for id := range uint64(4) {
+		w.facts.Vouchers = append(w.facts.Vouchers, epoch.Voucher{ID: 2 + id, Echo: w.facts.Now.Awake, Wall: w.facts.Now.Wall})
+	}
+	w.Tick(w.facts)
+	w.is(epoch.InDoubt, 0)
+}
+
+func TestAtLevelFourASightProvesOnlyWhatARestoreWouldNotice(t *testing.T) {
+	w := start(t, epoch.Settled, false)
+	if w.is(epoch.InDoubt, time.Second); !w.Status().Look.IsZero() {
+		t.Fatal("it looks before it has stored its witness")
+	}
+	w.Witnessed()
+	look := w.Status().Look
+	w.Saw(look)
+	w.is(epoch.Trusted, step)
+	if w.is(epoch.InDoubt, timers.Standstill-time.Second); w.Status().Sighted || !w.Status().Look.IsZero() {
+		t.Fatalf("in a standstill its status is %+v", w.Status())
+	}
+	w.saving = true
+	w.is(epoch.InDoubt, time.Second)
+	w.Saw(look)
+	w.is(epoch.InDoubt, step)
+	w.Saw(w.Status().Look)
+	w.is(epoch.Trusted, step)
+}
+
+func TestAWriterThatHasMovedTakesNoProofUntilItHasRecordedThat(t *testing.T) {
+	w := start(t, epoch.Arrived, true)
+	w.saving, w.archiving, w.facts.MayGoBack = true, true, true
+	w.is(epoch.InDoubt, time.Second)
+	w.RecordedMove()
+	if w.is(epoch.Trusted, step); w.Status().Place != epoch.Recorded {
+		t.Fatal("it has settled while a majority could go back")
+	}
+	w.facts.MayGoBack = false
+	if w.is(epoch.Trusted, step); w.Status().Place != epoch.Settled {
+		t.Fatal("it has not settled")
+	}
+}
+
+func TestNothingUndoesAFence(t *testing.T) {
+	w := trusted(t)
+	w.Fenced()
+	w.saving, w.archiving, w.lenders = true, true, map[uint64]time.Duration{2: 0, 3: 0, 4: 0}
+	w.is(epoch.Ended, time.Minute)
+}

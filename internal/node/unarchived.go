@@ -1,0 +1,124 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// UnarchivedFile is set aside with a directory that a restore has ended, if that holds commits which the archive lacks.
+const UnarchivedFile = "unarchived.jsonl"
+
+// Unarchived is a line of that file: one effect of those commits that the restored catalog lacks.
+type Unarchived struct {
+	// Change is "added" or "removed".
+	Change string `json:"change"`
+	Table  string `json:"table"`
+	Key    string `json:"key"`
+	// Index is where the file was added.
+	Index uint64 `json:"index,string"`
+}
+
+// nameUnarchived writes the UnarchivedFile of a writer's directory that a restore has ended. The directory is kept whether
+// or not that succeeds, so a failure does not keep the writer out of the restored cluster.
+func (n *Node) nameUnarchived(ctx context.Context) {
+	n.announce("looking for commits that the restore lacks")
+	lost, err := n.findUnarchived(ctx)
+	if err == nil && len(lost) > 0 {
+		n.cfg.Logger.Error("this writer holds commits that never reached the archive, so the restore lacks them",
+			"files", len(lost), "first", lost[0].Key, "list", disk.SetAsideDir+"/*/"+UnarchivedFile)
+		var lines bytes.Buffer
+		encoder := json.NewEncoder(&lines)
+		for _, line := range lost {
+			_ = encoder.Encode(line) // Strings and a number cannot fail.
+		}
+		err = disk.WriteFile(n.dir.files, n.dir.join(UnarchivedFile), &lines)
+	}
+	if err != nil && ctx.Err() == nil {
+		n.cfg.Logger.Error("cannot tell whether this writer holds commits that the restore lacks", "error", err)
+	}
+}
+
+// findUnarchived goes by the directory and not by the replica, since the writer may have restarted before it met the fence.
+func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
+	id, err := n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
+	if err != nil || id.Version < level.Five {
+		return nil, err
+	}
+	last, err := archive.Chain{Runtime: n.cfg.Runtime, Store: n.records, Cluster: id.Cluster.ID, Epoch: id.Epoch}.Last(ctx)
+	if err != nil || last == nil {
+		return nil, err
+	}
+	storage, stored, err := n.openStorage()
+	if err != nil {
+		return nil, err
+	}
+	archived := last.Cursor.Last.Index
+	if err := storage.log.Close(); err != nil || stored.State == nil || !mayHoldChanges(stored.Entries, archived) {
+		return nil, err
+	}
+	claim, err := discovery.ReadClaim(ctx, n.records)
+	if err == nil && claim.Seed == "" {
+		err = errors.New("the claim no longer names the restored state")
+	}
+	if err != nil {
+		return nil, err
+	}
+	restored, err := checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Seed)
+	if err != nil {
+		return nil, err
+	}
+	return unarchived(replayAll(stored), restored.View(), archived), nil
+}
+
+// mayHoldChanges reports false if a log shows that no change of files has followed an index.
+func mayHoldChanges(log []*raftpb.Entry, after uint64) bool {
+	return len(log) == 0 || log[0].GetIndex() > after+1 ||
+		slices.ContainsFunc(log, func(e *raftpb.Entry) bool { return e.GetIndex() > after && state.IsChange(e.GetData()) })
+}
+
+// replayAll applies the whole log, since the stored commit index lags behind what was confirmed.
+func replayAll(stored voter.Stored) *state.View {
+	for _, e := range stored.Entries {
+		if at := stored.State.Position(); e.GetIndex() == at.Index+1 && e.GetTerm() >= at.Term {
+			stored.State.Apply(voter.StateEntry(e))
+		}
+	}
+	return stored.State.View()
+}
+
+// unarchived compares states, because the log of a long outage has been trimmed. No object is deleted before that is
+// archived, so every file that was removed after the archive's end still has its tombstone.
+func unarchived(ended, restored *state.View, archived uint64) (lost []Unarchived) {
+	for file := range ended.Catalog().AddedAfter(archived) {
+		if _, listed := restored.Catalog().Lookup(file.Table, file.ID, file.Span); !listed {
+			lost = append(lost, Unarchived{"added", file.Table, file.Key, file.Index})
+		}
+	}
+	keys, count := ended.Jobs().DeadKeys()
+	dead := make(map[string]bool, count)
+	for key := range keys {
+		dead[key] = true
+	}
+	for table := range restored.Tables() {
+		for file := range restored.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+			if dead[file.Key] {
+				lost = append(lost, Unarchived{"removed", file.Table, file.Key, file.Index})
+			}
+		}
+	}
+	return lost
+}

@@ -1,0 +1,37 @@
+# Trust in the epoch as a lease
+
+## The problem
+
+A writer must not confirm a change once a restore has ended its cluster, and only the bucket says so. At 79c5c2f the answer was spread over four flags in the voter and ten atomic fields of the node.
+Each had come with a bug that a tester (a model) found, and each fix left a twin: [restarts in turn](bugs/restarts-during-a-restore-renew-the-trust-in-the-epoch.md), [late waking](bugs/late-waking-writers-vouch-for-an-ended-epoch.md),
+and [a peer's sight](bugs/peers-sight-renews-the-trust-in-the-epoch.md), which stayed open. All three are one mistake. A flag said *that* a writer had trust, and lost *when* the evidence for it was made.
+
+## Options
+
+| Option | What it costs |
+|---|---|
+| Every answer waits for the archive | Nothing is ever lost. In a prototype a save took 75 ms in place of 4, and none is confirmed while the bucket is down. It is a setting. |
+| Confirm only while an entry of the last 40 s is archived | It needs no vouching. But plain commits stop 40 s into any outage of the bucket, and the prototype still lost 1,517 commits of a quorum that ran on. |
+| A lease that the archive grants and that work renews | A running quorum outlasts any outage. One that is wrongly declared dead loses what it confirms until it sees the fence. **Chosen.** |
+
+## The design
+
+Every piece of evidence names the moment from which it counts, and the standing is derived from two leases. [The manual](../docs/internals/epoch.md) has the rules.
+A request to the bucket carries its moment too, so an answer that has waited through a pause needs no counter to void it. That removed the search counter, and the compare-and-swap on the identity.
+
+Level 4 differs only in what counts as proof. The node keeps three atomic fields: the machine's last status, and two notes of calls that it has made (the witness is stored; a new bucket has been compared).
+
+## What the model found
+
+[The model](../spec/epoch.pml) holds in 1.1 million states with three writers, and in 11.6 million with four. It catches each of ten weakened rules.
+
+- The first design let any one lender renew a loan, as the old code did. Spin froze that lender with its clocks while another kept the loans alive, and thawed it. Its lease then outlasted the watch, and so did a majority of borrowers.
+  Now only a lender whose clock is not behind renews, and two loans fit between the lease and the watch. The first guess, a loan of 4 s, did not.
+- A wrong guess: that a lease which starts when the bucket's answer arrives would be caught at once. With one request at a time only one writer gains by it, and a majority hid the bug. The model now also checks a writer that confirms alone.
+- The first model had a cursor and a last sight of work for each writer, and took 19 million states. Letting a writer offer after any segment that there has ever been is more general, and far smaller.
+
+## What failed
+
+- The first wiring held every step of a job while the epoch was in doubt, as the old code did. No cluster ever started: the chain begins from a checkpoint, which is a job, and the doubt ends only once the chain has begun.
+  The old hold was there for moves alone, so a pulse now says whether its sender could still go back to another bucket.
+- A writer in doubt used to refuse at once. With the archive, every start has a doubt of one call after the election, so requests now wait for it, for up to 1.5 s.
