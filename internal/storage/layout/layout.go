@@ -7,7 +7,6 @@
 //	_keelson/checkpoints/...             snapshots of the state; see package checkpoint
 //	_keelson/log/CLUSTER/EPOCH/NUMBER    the committed log; see package archive
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
-//	_keelson/backups/EPOCH/...           what is known of the backups of an epoch
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
 //	_keelson/probe/...                   scratch objects of the check of the store
 package layout
@@ -66,9 +65,6 @@ func OrderPrefix(cluster string) string { return model.OwnPrefix + "orders/" + c
 func OrderKey(cluster string, index uint64, at int64) string {
 	return fmt.Sprintf("%s%020d-%d", OrderPrefix(cluster), index, at)
 }
-
-// BackupPrefix holds what is known of the backups of an epoch.
-func BackupPrefix(epoch uint64) string { return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, epoch) }
 
 // ReportKey names the report of the restore that began an epoch.
 func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
