@@ -26,11 +26,15 @@ func printPlan(out io.Writer, r recovery.Report) {
 	switch {
 	case r.Lossless:
 		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
-	case r.Archived:
-		fmt.Fprintf(out, "THAT GOES BACK from index %d, at %s. The writes and the policies in between are given up.\n", r.Ended.Index, r.Ended.Time.Format(time.RFC3339))
-	default:
-		fmt.Fprintf(out, "The bucket has no whole archive of its log, so THE WRITES AND THE POLICIES AFTER THAT ARE LOST. It reached at least index %d.\n", r.Reached)
+	case r.Copy:
+		fmt.Fprintf(out, "This bucket is a copy, so it has only what had been copied. The original reached at least index %d.\n", r.Reached)
+	case !r.Archived:
+		fmt.Fprintf(out, "The bucket has no whole archive of its log, so THE WRITES AND THE POLICIES AFTER INDEX %d ARE LOST. The cluster reached at least index %d.\n", r.Ended.Index, r.Reached)
 		fmt.Fprintf(out, "A delete after index %d is applied again only if the bucket has a copy of it.\n", r.Ended.Index)
+	}
+	if r.Source.Index < r.Ended.Index {
+		fmt.Fprintf(out, "THAT GOES BACK from index %d, at %s. The writes and the policies in between are given up.\n", r.Ended.Index, r.Ended.Time.Format(time.RFC3339))
+		fmt.Fprintln(out, "To keep them, leave out --from and --to. --undo alone then takes a mistake out.")
 	}
 	if !r.Archived && r.EndedLevel <= level.Four && len(r.Unlisted) > 0 {
 		fmt.Fprintln(out, "Only release 79c5c2f can take the later objects back. To keep their rows, run its restore and its take-back in place of this restore.")

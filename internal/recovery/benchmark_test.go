@@ -66,7 +66,7 @@ func BenchmarkRestore(b *testing.B) {
 		}
 		witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: bucket.Place{}.String()}
 		check(b, discovery.NewKeeper(store, witness).Raise(ctx, discovery.Progress{}))
-		watch := recovery.Watch{Ask: func(context.Context, string) (string, error) { return "", nil }}
+		watch := recovery.Watch{Ask: nothingListens}
 		b.StartTimer()
 
 		restore := must(recovery.Plan(ctx, watching(distant{store}, watch), toTheEnd))

@@ -37,7 +37,7 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 			return err
 		}
 	}
-	if r.Lossless && !r.watcher.mayBeCopy() {
+	if r.Lossless && r.watcher.usedThisPlace() {
 		return nil
 	}
 	r.cfg.say("Listing the bucket, which takes one request for each thousand objects.")
@@ -58,10 +58,14 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 			r.Missing, whole = append(r.Missing, missingFile(file)), min(whole, file.Index-1)
 		}
 	}
-	if r.Files -= len(r.Missing); len(r.Missing) > 0 && r.Lossless && request.To == 0 {
+	if r.Files -= len(r.Missing); len(r.Missing) > 0 && r.isAtEndOfArchive() && request.To == 0 {
 		return &AbsentError{r.Missing, whole, r.Source.Index}
 	}
 	return nil
+}
+
+func (r *Restore) isAtEndOfArchive() bool {
+	return r.Lossless || r.Copy && r.Source.Index == r.Ended.Index && r.watcher.traces.end.Number > 0
 }
 
 // checkNoneDeleted refuses a redo that brings a file back whose object is gone, or may be going.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -234,12 +235,33 @@ func TestOnlyARestoreOfWhatMayBeACopyListsTheBucket(t *testing.T) {
 	witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: here.String()}
 	check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
 	for endpoint, want := range map[string]error{"": nil, "http://mirror": errThrottled} {
-		watch := recovery.Watch{Place: bucket.Place{Location: here.Location, Endpoint: endpoint}, Ask: func(context.Context, string) (string, error) { return "", nil }}
+		watch := recovery.Watch{Place: bucket.Place{Location: here.Location, Endpoint: endpoint}, Ask: nothingListens}
 		if _, err := recovery.Plan(t.Context(), watching(unlistable{r.store}, watch), toTheEnd); !errors.Is(err, want) {
 			t.Errorf("at %q: %v", endpoint, err)
 		}
 	}
 }
+
+// The original may have confirmed points that were never copied.
+func TestARestoredCopyIsNotWholeBeyondItsArchive(t *testing.T) {
+	for _, watch := range []recovery.Watch{
+		{Place: bucket.Place{Location: bucket.Location{Bucket: "standby"}}, Ask: nothingListens},
+		{Place: bucket.Place{Location: bucket.Location{Bucket: "prod"}, Endpoint: "http://mirror"}},
+	} {
+		r := newRuin(t)
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "seconds", Window: int64(time.Second)}}})
+		r.checkpoint(t)
+		witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: "s3://prod/"}
+		check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
+		before, after := at(r.Now.Add(-10*time.Second).UnixNano()), at(r.Now.Add(10*time.Second).UnixNano())
+		r = r.apply(t, must(recovery.Plan(t.Context(), watching(r.store, watch), toTheEnd)), recovery.Options{})
+		if !r.report.Copy || !r.isWhole("seconds", before) || r.isWhole("seconds", after) {
+			t.Errorf("the report is %+v", r.report)
+		}
+	}
+}
+
+func nothingListens(context.Context, string) (string, error) { return "", nil }
 
 func TestARestoreGoesBackToAnIndexOrATimeAndForwardAgain(t *testing.T) {
 	for _, byTime := range []bool{false, true} {

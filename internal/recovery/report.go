@@ -33,6 +33,8 @@ type Report struct {
 	// Ended is the old cluster's last state that could be rebuilt. Archived is set if that has every answer which waited for the archive.
 	Ended    Point `json:"ended"`
 	Archived bool  `json:"archived"`
+	// Copy is set if the bucket is a copy of the cluster's own, and so is not known to be Archived.
+	Copy bool `json:"copy,omitempty"`
 	// EndedLevel is the level of that state.
 	EndedLevel level.Level `json:"endedLevel"`
 	// Reached is the highest index of the old cluster that the bucket knows of.

@@ -52,6 +52,9 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) error {
 	default:
 		r.Archived = r.isArchived(last.state.View())
 	}
+	if r.Copy = r.watcher.isSurelyCopy(); r.Copy { // The original may have gone on for any time after the last segment was copied.
+		r.Archived = false
+	}
 	r.past.latest, r.source = last.state.View(), last.state
 	if backup != nil {
 		r.source = backup.State

@@ -154,9 +154,14 @@ func (w *watcher) isCopy() bool {
 	return len(w.traces.witnesses) > 0 && !slices.ContainsFunc(w.traces.witnesses, w.wroteHere)
 }
 
-// mayBeCopy reports whether no writer is known to have used this very bucket, at this endpoint.
-func (w *watcher) mayBeCopy() bool {
-	return w.Watch.Ask == nil || !slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == w.Watch.Place.String() })
+// usedThisPlace reports whether a writer is known to have used this very bucket, at this endpoint.
+func (w *watcher) usedThisPlace() bool {
+	return slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == w.Watch.Place.String() })
+}
+
+// isSurelyCopy is also true of a bucket with the original's name at another endpoint, whose writers the operator ignores.
+func (w *watcher) isSurelyCopy() bool {
+	return w.isCopy() || w.Watch.Ask == nil && len(w.traces.witnesses) > 0 && !w.usedThisPlace()
 }
 
 // writerAddresses adds the newest checkpoint's writers to the witnesses', which may be out of date.

@@ -148,6 +148,9 @@ func TestProblems(t *testing.T) {
 		}},
 		{collectionLate, func(s *api.GetStatusResponse) { s.Work.CollectionLate = hours }},
 		{sweepHeld, func(s *api.GetStatusResponse) { s.Work.SweepHeld = true }},
+		{sweepHeld + " " + clockBehind, func(s *api.GetStatusResponse) {
+			s.Work.SweepHeld, s.Work.ClockBehind = true, durationpb.New(time.Minute)
+		}},
 		{clockBehind, func(s *api.GetStatusResponse) { s.Work.ClockBehind = hours }},
 	} {
 		status := &api.GetStatusResponse{Leader: "writer-1", Members: MembersOf(servertest.Fleet(3, 1)), FailureTolerance: new(int32(1)), Work: &api.ListJobsResponse{}}
