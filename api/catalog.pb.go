@@ -7,13 +7,14 @@
 package api
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -572,7 +573,7 @@ type CommitRequest struct {
 	NotAfter *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
 	// By table, where the added rows come from. A table refuses any origin but its first.
 	Origins map[string]string `protobuf:"bytes,5,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The log index as of which the added files were made, so that a later delete or drop wins over them. It needs level 4.
+	// The log index as of which the added files were made, so that a later delete or drop wins over them.
 	AsOf uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// What the answer waits for. A retry may choose differently.
 	Durability    Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`

@@ -7,13 +7,14 @@
 package api
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -434,9 +435,8 @@ func (x *Archive) GetFailure() string {
 
 // Build is the program that a member runs.
 type Build struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the first release, which reports none.
-	Version string `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The newest level that it supports.
 	NewestLevel   uint32 `protobuf:"varint,2,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,7 +626,7 @@ type Term struct {
 	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Since  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
-	// The last time that it is known to have worked. Absent while it lasts, and below level 3.
+	// The last time that it is known to have worked. Absent while it lasts.
 	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	// The latest times in which the term lasted and nothing was saved, among the entries that this process has applied.
 	Gaps          []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
@@ -829,11 +829,11 @@ type GetStatusResponse struct {
 	Runs        []*Run            `protobuf:"bytes,18,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The answering node's clock.
 	Time *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
-	// The cluster's level. Zero if the node has no state yet, or runs the first release.
+	// The cluster's level. Zero if the node has no state yet.
 	Level uint32 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`
-	// The newest level that the answering node supports. Zero from the first release.
+	// The newest level that the answering node supports.
 	NewestLevel uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
-	// The cluster's: of each, the longest that a voter was started with. Absent below level 3.
+	// The cluster's: of each, the longest that a voter was started with.
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Only a writer reports it, from level 5.
 	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`

@@ -7,13 +7,14 @@
 package api
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -535,7 +536,7 @@ type GetReadableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It owns a file of the table, or there is none yet.
 	Readable bool `protobuf:"varint,1,opt,name=readable,proto3" json:"readable,omitempty"`
-	// The rollups that it makes carry the tags of the rows that they count. Older builds leave it out.
+	// The rollups that it makes carry the tags of the rows that they count.
 	KeepsTags     *bool `protobuf:"varint,2,opt,name=keeps_tags,json=keepsTags,proto3,oneof" json:"keeps_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,7 +816,7 @@ type DeleteResponse struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Only of a dry run.
 	Impact *Impact `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
-	// The rollup tables that go on counting some of the deleted rows: with "keep", or below level 3.
+	// The rollup tables that go on counting some of the deleted rows, as "keep" allows.
 	FrozenRollups []string `protobuf:"bytes,3,rep,name=frozen_rollups,json=frozenRollups,proto3" json:"frozen_rollups,omitempty"`
 	// Only of a dry run: the impact on each rollup above the table that the delete reaches.
 	Rollups []*Impact `protobuf:"bytes,4,rep,name=rollups,proto3" json:"rollups,omitempty"`

@@ -32,7 +32,7 @@ var shortGrace = []string{"--delete-grace", "2s"}
 type cluster struct {
 	*local.Cluster
 	t *testing.T
-	// shed counts the writes that were sent again.
+	// shed counts the writes that were sent again. If it is nil, none is, and the caller gets the 429.
 	shed *atomic.Int64
 }
 

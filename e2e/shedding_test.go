@@ -23,7 +23,7 @@ type outwaiting struct {
 func (c cluster) outwaiting(client *http.Client) outwaiting { return outwaiting{client, c} }
 
 func (o outwaiting) Do(request *http.Request) (*http.Response, error) {
-	if request.Body == nil {
+	if request.Body == nil || o.cluster.shed == nil {
 		return o.Client.Do(request)
 	}
 	body, err := io.ReadAll(request.Body)

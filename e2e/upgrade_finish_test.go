@@ -185,6 +185,6 @@ func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	restoreWith(b.current).expect(t, 0)
 	resumeWith(b.current, level.Newest)
 
-	restoreWith(b.current, "--from", unfinished).expect(t, 0)
+	restoreWith(b.current, "--from", unfinished, "--keep-level").expect(t, 0)
 	resumeWith(b.released, b.level)
 }

@@ -52,6 +52,9 @@ func (c cluster) startWork(patient bool) *work {
 	c.t.Helper()
 	ctx, stop := context.WithCancel(c.t.Context())
 	w := &work{cluster: c, patient: patient, stop: stop, began: hoursAgo(1000), tables: map[string][]point{}}
+	if patient { // A writer that was frozen rightly sheds for a while, and the work turns to the next.
+		w.shed = nil
+	}
 	for i, nodes := 0, c.Nodes(); i < len(nodes); i++ {
 		w.clients = append(w.clients, c.client(slices.Concat(nodes[i:], nodes[:i])...))
 	}

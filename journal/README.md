@@ -15,6 +15,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [The log store](log-store.md)
 - [The archive](archive.md)
 - [Levels](levels.md)
+- [Serving at two levels only](two-levels.md)
 - [Identity](identity.md)
 
 ## The lead and the service gap

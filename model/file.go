@@ -40,7 +40,7 @@ type File struct {
 	Bytes uint64
 	// Meta is opaque to Keelson.
 	Meta []byte
-	// Striping covers the file's series. A change may set it from level 3 on. Deletes, rollups and queries
+	// Striping covers the file's series. Deletes, rollups and queries
 	// rely on it, so it must not be copied from another file.
 	Striping Striping
 	// Gaps holds, in order, parts of Span in which the file has no row. Adding it leaves the rollups of those parts
@@ -108,7 +108,7 @@ type Change struct {
 	Remove []File
 
 	// NotAfter, unless zero, is the latest time by the cluster's clock at which the change may be
-	// applied, in Unix nanoseconds. It and Origins need level 3.
+	// applied, in Unix nanoseconds.
 	NotAfter int64
 	// Origins says, by table, where the added rows come from. A table keeps the first origin that it is
 	// given until it is dropped, and refuses a change that names another. From level 4 an origin may be

@@ -3,7 +3,7 @@ package model
 import "time"
 
 // Merger is a Streamer that plans merges which share their series out by stripes, or reach across hours.
-// From level 3 on, Keelson calls it in place of Pick.
+// Keelson calls it in place of Pick.
 type Merger interface {
 	// PickMerge chooses the files that are worth merging now, or none. It does no I/O.
 	PickMerge(Offer) Merge

@@ -141,7 +141,7 @@ func (w *writer) keepClaim(ctx context.Context) error {
 			continue
 		}
 		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
-		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: members.Level}
+		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: claimable(w.cfg.Replica.View())}
 		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
 		cancel()
 		if owner.Ends(w.cluster) {

@@ -34,3 +34,12 @@ func (n *Node) raiseDirectory(id *identity, to level.Level) error {
 	id.Version = to
 	return nil
 }
+
+// claimable returns the level for the claim. A disaster just after the finish leaves only a checkpoint of the level
+// before, and none of the archive. The release before this one restores more of that, but refuses a newer claim.
+func claimable(view *state.View) level.Level {
+	if view.Jobs().Checkpoint().GetIndex() < view.Roster().Raised {
+		return min(view.Level(), level.Served)
+	}
+	return view.Level()
+}

@@ -1,13 +1,10 @@
 package state
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -92,26 +89,6 @@ func MayListObjects(data []byte) bool {
 func IsOrder(data []byte) bool {
 	var cmd logpb.Command
 	return proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder() != nil
-}
-
-// OvertakerIn is tables.OvertakerOf for a command.
-func OvertakerIn(data []byte) *tables.Overtaker {
-	var cmd logpb.Command
-	if proto.Unmarshal(data, &cmd) != nil {
-		return nil
-	}
-	return tables.OvertakerOf(cmd.GetJobs().GetOrder())
-}
-
-// Overtakes reports whether some orders may take rows that a command adds. One that names no file may add any.
-func (v *View) Overtakes(orders []tables.Overtaker, data []byte) bool {
-	var change model.Change
-	if encoded, ok := cutChange(data); ok {
-		change, _, _ = new(decoder).change(encoded)
-	}
-	return slices.ContainsFunc(orders, func(o tables.Overtaker) bool {
-		return len(change.Add) == 0 || slices.ContainsFunc(change.Add, func(f model.File) bool { return v.Jobs().MayTake(o, f) })
-	})
 }
 
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and

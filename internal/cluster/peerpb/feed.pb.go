@@ -7,12 +7,14 @@
 package peerpb
 
 import (
-	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 const (
@@ -557,7 +559,7 @@ type Attendance struct {
 	// Those that are not members yet.
 	Joining []*logpb.Member `protobuf:"bytes,2,rep,name=joining,proto3" json:"joining,omitempty"`
 	Leaving []uint64        `protobuf:"fixed64,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
-	// The roster.Origin of each of reports, and of joining. Builds of levels 1 and 2 send none.
+	// The roster.Origin of each of reports, and of joining.
 	ReportOrigins  []uint64 `protobuf:"fixed64,4,rep,packed,name=report_origins,json=reportOrigins,proto3" json:"report_origins,omitempty"`
 	JoiningOrigins []uint64 `protobuf:"fixed64,5,rep,packed,name=joining_origins,json=joiningOrigins,proto3" json:"joining_origins,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -36,8 +35,6 @@ type Request struct {
 	Term uint64
 	// Relayed is set if it came from a peer, which sends it again itself when the term ends.
 	Relayed bool
-	// Overtaker is set if its command is one.
-	Overtaker *tables.Overtaker
 	// InDoubt is set once an attempt may have been applied.
 	InDoubt bool
 	// HandedOver is the last term in which it started a handover. It may start only one in a term.

@@ -36,8 +36,6 @@ type leading struct {
 	reads trust.Reads
 	// admission shares the links among the writers' long changes.
 	admission requests.Admission
-	// overtakers are the latest deletes that it has appended.
-	overtakers requests.Overtakers
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64
@@ -48,7 +46,7 @@ type leading struct {
 }
 
 func (c *Core) beginTerm() {
-	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, overtakers: requests.OvertakersAfter(c.last.Index), rosterIndex: c.last.Index}
+	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.Clock.Wall}
 	c.leading.record.First, c.leading.record.After = c.last.Index, c.Replica.View().Clock().Wall
 	c.changes.last = min(c.changes.last, c.last.Index)

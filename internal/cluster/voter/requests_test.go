@@ -9,8 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,59 +32,13 @@ func TestADelayedForwardDoesNotLandInALaterTerm(t *testing.T) {
 	s.Hold("it is not applied", time.Second, func() bool { return change.Applied.Index == 0 })
 }
 
-func TestAChangeAsOfAnIndexFollowsNoLaterDelete(t *testing.T) {
-	for _, when := range []string{"before", "saved", "appended", "waiting", "in an earlier term"} {
-		t.Run(when, func(t *testing.T) {
-			s, leader, followers := start(t, writers(3))
-			view, _ := leader.Read()
-			now := time.Unix(0, view.Clock().Wall)
-			erase := func() *sim.Reply {
-				id := model.NewIDAt(now)
-				order := &logpb.Order{Table: "other", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: id.Bytes()}}}
-				command, _ := state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
-				return s.Ask(leader, &peerpb.Op{Command: command})
-			}
-			asOf := s.Confirm(leader).Succeeds(promptly).Index
-			switch when {
-			case "before":
-				asOf = erase().Succeeds(promptly).Index + 1
-			case "saved":
-				erase().Succeeds(promptly)
-			case "appended":
-				followers[0].StallDisk(true)
-				followers[1].StallDisk(true)
-				erase()
-				s.Run(5 * ms)
-			case "waiting":
-				leader.Pause()
-				erase()
-			default:
-				erase().Succeeds(promptly)
-				s.Ask(leader, sim.Transfer(followers[1].Name)).Succeeds(promptly)
-				s.Run(promptly)
-			}
-			reply := s.Ask(followers[0], &peerpb.Op{Command: state.EncodeMark(model.NewIDAt(now)), AsOf: asOf})
-			s.Run(5 * ms)
-			leader.Resume()
-			followers[0].StallDisk(false)
-			followers[1].StallDisk(false)
-			if when == "before" {
-				reply.Succeeds(promptly)
-			} else {
-				reply.IsRefused(model.Conflict)
-			}
-		})
-	}
-}
-
-func TestAChangeAsOfAnIndexFollowsADeleteOfAnotherTable(t *testing.T) {
+// The last release's take-back relies on the leader to check that no delete has come since.
+func TestACommandWithAConditionThatNoLeaderChecksIsRefused(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
-	change, asOf := s.NewChange(), s.Confirm(leader).Succeeds(promptly).Index
-	id := model.NewIDAt(change.ID.Timestamp())
-	order := &logpb.Order{Table: "other", Action: &logpb.Order_Drop{Drop: id.Bytes()}}
-	command, _ := state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
-	s.Ask(leader, &peerpb.Op{Command: command}).Succeeds(promptly)
-	s.SendAsOf(followers[0], change, asOf).Succeeds(promptly)
+	change := s.NewChange()
+	leader.Deliver(followers[0].Sender(), &peerpb.Forward{Term: leader.Status().Term, Ops: []*peerpb.Op{{Seq: 1, Command: change.Command, AsOf: 1}}})
+	s.Hold("it is not applied", time.Second, func() bool { return change.Applied.Index == 0 })
+	s.Ask(leader, &peerpb.Op{Command: change.Command, AsOf: 1}).IsRefused(model.Precondition)
 }
 
 func TestAChangeWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {

@@ -14,12 +14,10 @@ import (
 )
 
 // Attempt sends a change to the node once, and checks the answer against the history.
-func (n *Node) Attempt(change *Change, done requests.Done) { n.attemptAsOf(change, 0, done) }
-
-func (n *Node) attemptAsOf(change *Change, index uint64, done requests.Done) {
+func (n *Node) Attempt(change *Change, done requests.Done) {
 	change.attempts++
 	sent := n.c.now
-	n.Submit(&peerpb.Op{Command: change.Command, AsOf: index, Durability: uint32(change.Durability)}, func(at model.Position, err error) {
+	n.Submit(&peerpb.Op{Command: change.Command, Durability: uint32(change.Durability)}, func(at model.Position, err error) {
 		if n.c.checkAnswer(change, at, err); err == nil {
 			n.c.checkArchived(change, sent)
 		}

@@ -144,11 +144,6 @@ func (s *Script) Send(n *Node, change *Change) *Reply {
 	return s.reply(func(done requests.Done) { n.Attempt(change, done) })
 }
 
-// SendAsOf is Send, on the condition that no delete of the change's rows has come after an index.
-func (s *Script) SendAsOf(n *Node, change *Change, index uint64) *Reply {
-	return s.reply(func(done requests.Done) { n.attemptAsOf(change, index, done) })
-}
-
 // Confirm starts a linearizable read on a node.
 func (s *Script) Confirm(n *Node) *Reply { return s.reply(n.ReadIndex) }
 

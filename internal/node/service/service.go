@@ -28,8 +28,6 @@ type Consensus interface {
 	ProposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error)
 	// AwaitArchived returns nil once a restore would replay the log up to a saved index. It needs a writer.
 	AwaitArchived(ctx context.Context, index uint64) error
-	// ProposeAsOf refuses with a Conflict if a delete or a drop may have come after the index. An earlier release does not.
-	ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error)
 	// ReadIndex returns an index at or above every change saved before the call.
 	ReadIndex(ctx context.Context) (uint64, error)
 	Transfer(ctx context.Context, to string) (term uint64, err error)
@@ -160,14 +158,6 @@ func (s *Service) AwaitArchived(ctx context.Context, index uint64) error {
 func (s *Service) Propose(ctx context.Context, command []byte) (model.Position, error) {
 	began := time.Now()
 	at, err := s.consensus.Propose(ctx, command)
-	s.metrics.countChange(began, err)
-	return at, err
-}
-
-// ProposeAsOf is Consensus.ProposeAsOf.
-func (s *Service) ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error) {
-	began := time.Now()
-	at, err := s.consensus.ProposeAsOf(ctx, command, index)
 	s.metrics.countChange(began, err)
 	return at, err
 }

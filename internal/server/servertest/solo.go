@@ -37,11 +37,6 @@ func (c *Solo) Change(edit func(*Solo)) {
 	edit(c)
 }
 
-// ProposeAsOf implements service.Consensus.
-func (c *Solo) ProposeAsOf(ctx context.Context, command []byte, _ uint64) (model.Position, error) {
-	return c.Propose(ctx, command)
-}
-
 // Propose implements service.Consensus.
 func (c *Solo) Propose(_ context.Context, command []byte) (model.Position, error) {
 	c.mu.Lock()

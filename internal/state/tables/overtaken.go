@@ -55,8 +55,7 @@ func (v *View) concerns(d *PendingDelete, table string, file *model.File) bool {
 	return file.Table == v.Root(table) && v.Table(table).Rollup.align(d.Span).Overlaps(file.Span)
 }
 
-// Overtaker is an order that may take rows of a change which was made before it. Below level 4 no entry can say when that
-// was, so the leader judges by these, before it has applied them.
+// Overtaker is an order that may take rows of a change which was made before it.
 type Overtaker struct {
 	Table string
 	Span  model.Span
