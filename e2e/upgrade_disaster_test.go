@@ -45,7 +45,7 @@ func TestADisasterInMidUpgradeLosesNoMoreThanTheReleaseWould(t *testing.T) {
 	c.check(c.Start(c.ctx()))
 	c.leadWith(writers[1])
 	c.keelson("policy", "retention", "wind", "2d", "--yes")
-	c.try("job", "release-sweep").expect(t, 1, "will be deleted")
+	c.try("job", "release-sweep", "--url", writers[1].URL()).expect(t, 1, "will be deleted")
 	run(t, c.Environ(), b.released, "take-back", "--yes", "--url", writers[0].URL()).expect(t, 0)
 
 	raw := slices.Concat(except(sold, erased), last)

@@ -43,6 +43,8 @@ Three checks were not in the prototype:
   Every test with a made-up archive passed, and the first one on real processes failed. The chain now begins at the epoch's first state.
 - **The first rule for doubts took every row that had expired since the backup for a loss.** A test of the old behaviour caught it: where the later rollup is still whole, it would show a late point by a new file.
 - **A backup that was ahead of a broken archive was always replayed onward,** so it could not be restored even by its own index. Random histories found that within 60 seeds.
+- **The report gave an old field a new type,** so the reports of 79c5c2f read as damaged, and a delete that one had undone would have been repeated. It was found by listing which fields had changed.
+- **A survivor is nearly always ahead of the archive by a few ticks,** and an undo could not pass that gap. A restore now starts from the archive's end unless the gap has changed a file or obeyed an order.
 - **Closing the open jobs was moved into the step that begins an epoch.** The recorded histories of old releases then gave other bytes, since their restores are replayed by that step.
 
 ## Figures

@@ -39,6 +39,11 @@ func printPlan(out io.Writer, r recovery.Report) {
 	if !r.Archived && r.EndedLevel <= level.Four && len(r.Unlisted) > 0 {
 		fmt.Fprintln(out, "Only release 79c5c2f can take the later objects back. To keep their rows, run its restore and its take-back in place of this restore.")
 	}
+	for _, gap := range r.DeleteGaps {
+		if gap.Before < r.Start.Index {
+			fmt.Fprintf(out, "An earlier restore may have lost any delete between index %d and %d, unless it has been repeated.\n", gap.After, gap.Before)
+		}
+	}
 	if r.RedoneFrom != 0 {
 		fmt.Fprintf(out, "The commands at the indexes %v are left out. The merges, rollups and expiries since index %d are made again.\n", r.Redone, r.RedoneFrom)
 	}

@@ -18,6 +18,8 @@ import (
 // endOfLog is an index above all others.
 const endOfLog = math.MaxUint64 - 1
 
+var errTooOld = errors.New("checkpoints last only for the delete grace; restore a backup, or copy a table out of one")
+
 var errNoCheckpoint = errors.New("the bucket holds no checkpoint; check the bucket and its prefix, or restore from a backup file")
 
 // BrokenError says that a replay cannot go on: the archive lacks an entry, or an entry has another result than it had.
@@ -215,7 +217,7 @@ func (h *history) stateAt(ctx context.Context, index uint64, held *state.View) (
 	}
 	s, err := h.load(ctx, epoch, index, held)
 	if errors.Is(err, snapshot.ErrNone) {
-		return nil, errTooOld(fmt.Sprint("index ", index))
+		return nil, tooOld(fmt.Sprint("index ", index))
 	}
 	if err == nil {
 		err = h.replay(ctx, s, index)
@@ -226,8 +228,8 @@ func (h *history) stateAt(ctx context.Context, index uint64, held *state.View) (
 	return s, err
 }
 
-func errTooOld(what string) error {
-	return fmt.Errorf("no checkpoint from before %s is left, since they last only for the delete grace; restore a backup, or copy a table out of one", what)
+func tooOld(what string) error {
+	return fmt.Errorf("no checkpoint from before %s is left: %w", what, errTooOld)
 }
 
 // indexAt returns the last index that the cluster had reached by a time. Ticks tell the time four times a second, and
@@ -276,5 +278,5 @@ func (h *history) checkpointBefore(ctx context.Context, epoch uint64, when time.
 			return manifest.Position().Index, nil
 		}
 	}
-	return 0, errTooOld(when.UTC().Format(time.RFC3339))
+	return 0, tooOld(when.UTC().Format(time.RFC3339))
 }

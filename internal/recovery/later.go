@@ -97,6 +97,9 @@ func (r *Restore) readEarlierRestores(ctx context.Context) error {
 			epoch--
 			continue
 		}
+		if epoch == r.Ended.Epoch { // It has those of the restores before it.
+			r.DeleteGaps = slices.Clone(report.DeleteGaps)
+		}
 		if r.Undone = append(r.Undone, report.Undone...); epoch > r.Source.Epoch {
 			r.past.reports = append(r.past.reports, report)
 		}

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -311,5 +312,25 @@ func TestAFileWhoseGraceHasEndedIsNotRestored(t *testing.T) {
 		if r = r.restore(t, from(backup)); (len(r.shown()) == 1) != held || (len(r.report.Missing) == 0) != held {
 			t.Errorf("with a hold (%v) the report is %+v", held, r.report)
 		}
+	}
+}
+
+// This is a report of 79c5c2f, less most of its fields.
+func TestTheReportOfAnEarlierReleaseIsHeeded(t *testing.T) {
+	r := newRuinAt(t, level.Four)
+	r.save(t, at(1))
+	backup, again := r.backUp(t), r.backUp(t)
+	index := r.erase(t, "wind", firstHour)
+	r.leaveReceipt(t, index)
+	r.checkpoint(t)
+	r = r.restore(t, from(backup))
+	r.lose(t, layout.ReportKey(2))
+	must(r.store.Create(t.Context(), layout.ReportKey(2), fmt.Appendf(nil, `{"format": 2, "doubted": true, "source": {"epoch": 1}, "start": {"epoch": 2, "index": %d},
+		"deletesKnownUpTo": 3, "deletes": [{"id": %q, "index": %d, "table": "wind", "notApplied": "the operator has undone it", "above": ["hours"]}],
+		"unlisted": [{"key": "k", "fate": "late", "after": {"Index": 1}}]}`, r.report.Start.Index, r.report.Deletes[0].ID, index)))
+	r.checkpoint(t)
+	r = r.restore(t, from(again))
+	if r.shows(t, 1); r.report.DeletesKnown != 3 || len(r.report.DeleteGaps) != 2 {
+		t.Errorf("the report is %+v", r.report)
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// reportFormat is that of this build's reports. Those of earlier releases have a lower one. Of them, only Source,
-// Start, Deletes and Unlisted are read.
+// reportFormat is that of this build's reports. Those of earlier releases have a lower one. Each release reads
+// the other's, so no field may change its type.
 const reportFormat = 3
 
 // Report says what a restore keeps and what it gives up. It also holds all that the restore does to its source, so
@@ -43,6 +43,8 @@ type Report struct {
 	Source   Point `json:"source"`
 	Lossless bool  `json:"lossless"`
 	Files    int   `json:"files"`
+	// Newer is Ended, if that is later than the source.
+	Newer *Point `json:"newerCheckpoint,omitempty"`
 	// RedoneFrom, unless zero, is the index from which the source holds only what clients saved.
 	// Redone holds the indexes that it lacks besides.
 	RedoneFrom uint64   `json:"redoneFrom,omitempty"`
@@ -52,14 +54,18 @@ type Report struct {
 
 	// Deletes are those that came after the source, and those that an earlier restore could not apply to it.
 	Deletes []Delete `json:"deletes"`
+	// DeletesKnown is an index up to which every confirmed delete is known. DeleteGaps say where one may be lacking, since
+	// this restore or an earlier one had no archive.
+	DeletesKnown uint64 `json:"deletesKnownUpTo"`
+	DeleteGaps   []Gap  `json:"deleteGaps,omitempty"`
 	// Eased are the retentions that are not restored as they were, since the old cluster later kept more.
 	Eased []Eased `json:"eased,omitempty"`
 	// Unswept are the prefixes under which the source's sweep would delete, and the old cluster's no longer did.
 	Unswept []string `json:"unswept,omitempty"`
 	// Doubted says where raw tables may lack points that were saved after the source, and DoubtsAll that any may anywhere.
 	// No rollup is called whole there, nor between the source and Start.
-	Doubted   []Range `json:"doubted,omitempty"`
-	DoubtsAll bool    `json:"doubtsAll,omitempty"`
+	Doubted   []Range `json:"doubtedRanges,omitempty"`
+	DoubtsAll bool    `json:"doubted,omitempty"`
 	// Lapsed says where raw rows return that had expired, perhaps without later points. Only a new rollup is not whole there.
 	Lapsed []Range `json:"lapsed,omitempty"`
 	// Missing are the source's files whose objects have been deleted, or may be being deleted. They are left out.
@@ -92,6 +98,12 @@ type Point struct {
 
 func pointOf(view *state.View) Point {
 	return Point{view.Roster().Epoch, view.Position().Index, view.Position().Term, instant(view.Clock().Wall)}
+}
+
+// Gap is the indexes between two, without either.
+type Gap struct {
+	After  uint64 `json:"after"`
+	Before uint64 `json:"before"`
 }
 
 // Range is a table's rows from one instant to another, with both.
@@ -143,6 +155,9 @@ func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report,
 		return nil, fmt.Errorf("read %s: %w", key, err)
 	case report != nil && report.Format < reportFormat:
 		report.SeedIndex, report.Ended.Epoch, report.UnlistedCount = report.Start.Index, epoch-1, uint64(len(report.Unlisted))
+		if len(report.DeleteGaps) == 0 {
+			report.DeleteGaps = []Gap{{report.DeletesKnown, report.Start.Index}}
+		}
 		for _, d := range report.Deletes {
 			if d.NotApplied == undoneByOperator {
 				report.Undone = append(report.Undone, d.Index)

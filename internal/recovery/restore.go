@@ -116,7 +116,7 @@ func (r *Restore) chooseLevel(keep bool) error {
 	return nil
 }
 
-// planStart places the new epoch above all that is known of the old ones.
+// planStart places the new epoch above all that is known of the old ones, and notes what is unknown below it.
 func (r *Restore) planStart() {
 	found := r.watcher.traces
 	found.note(found.epoch, found.end.Last.Term, found.end.Last.Index)
@@ -130,5 +130,11 @@ func (r *Restore) planStart() {
 		Epoch: found.highestEpoch + 1,
 		Index: (found.reached.Index/indexLeap + 2) * indexLeap,
 		Term:  (found.reached.Term/termLeap + 2) * termLeap,
+	}
+	if r.DeletesKnown = r.Ended.Index; !r.Archived {
+		r.DeleteGaps = append(r.DeleteGaps, Gap{r.Ended.Index, r.Start.Index})
+	}
+	for _, gap := range r.DeleteGaps {
+		r.DeletesKnown = min(r.DeletesKnown, gap.After)
 	}
 }

@@ -39,6 +39,11 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) error {
 		}
 		backup = nil
 	}
+	if backup == nil && request.To == 0 {
+		if last, err = r.dropIdleTail(ctx, last); err != nil {
+			return err
+		}
+	}
 	switch {
 	case last.state == nil && backup == nil:
 		return errNoCheckpoint
@@ -64,6 +69,9 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) error {
 	r.past.source = r.source.View()
 	r.Source, r.Ended = pointOf(r.past.source), pointOf(r.past.latest)
 	r.Ended.Epoch, r.EndedLevel = r.watcher.traces.epoch, r.past.latest.Level()
+	if r.Source.Index < r.Ended.Index {
+		r.Newer = new(r.Ended)
+	}
 	r.Lossless = r.Archived && r.Source.Index == r.Ended.Index
 	return nil
 }
@@ -102,6 +110,27 @@ func (r *Restore) findTip(ctx context.Context) (last tip, err error) {
 		last.state, err = r.history.stateAt(ctx, last.broken.Good, last.base)
 	}
 	return last, err
+}
+
+// dropIdleTail takes the tip back to the archive's end, if what it has beyond that has changed no file and obeyed no order.
+// A survivor or a checkpoint is often ahead by a few ticks, and no redo could pass through entries that the archive lacks.
+func (r *Restore) dropIdleTail(ctx context.Context, last tip) (tip, error) {
+	end := r.watcher.traces.end
+	if last.state == nil || end.Number == 0 || last.state.Position().Index <= end.Last.Index {
+		return last, nil
+	}
+	ahead := last.state.View()
+	atEnd, err := r.history.stateAt(ctx, end.Last.Index, ahead)
+	if _, broken := errors.AsType[*BrokenError](err); broken || errors.Is(err, errTooOld) {
+		return last, nil
+	} else if err != nil {
+		return last, err
+	}
+	orders, _ := ahead.Jobs().OrderCount()
+	if archived, _ := atEnd.View().Jobs().OrderCount(); archived == orders && atEnd.View().Catalog().Records().Hash() == ahead.Catalog().Records().Hash() {
+		last.state = atEnd
+	}
+	return last, nil
 }
 
 // isArchived reports whether the latest state has every answer that waited for the archive. Below level 5 none waited.

@@ -22,7 +22,7 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 	}
 	s, err := r.history.load(ctx, route.epoch, route.first-1, r.past.latest)
 	if errors.Is(err, snapshot.ErrNone) {
-		return nil, errTooOld(fmt.Sprint("index ", route.first))
+		return nil, tooOld(fmt.Sprint("index ", route.first))
 	}
 	if err == nil {
 		err = r.history.replay(ctx, s, route.first-1)
@@ -39,6 +39,9 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 		if err := r.redoRestore(s, *report, route.undo); err != nil {
 			return nil, err
 		}
+	}
+	if end := r.watcher.traces.end.Last.Index; r.watcher.traces.end.Number > 0 && end < to && slices.Max(undo) <= end {
+		return nil, &BrokenError{end, errors.New("the commits after it are not in the archive, so an undo cannot apply them again")}
 	}
 	if err := r.redoStretch(ctx, redo, s, to); err != nil {
 		return nil, err

@@ -77,6 +77,40 @@ func TestAnUndoReachesThroughEarlierRestores(t *testing.T) {
 	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3, 5, 6)
 }
 
+// Each is ahead of the archive. Only a commit there keeps an undo from being exact, now or after the restore.
+func TestAnUndoPassesASurvivorOrACheckpointThatIsAheadByTicks(t *testing.T) {
+	for _, survives := range []bool{false, true} {
+		for _, commits := range []bool{false, true} {
+			r, mistake := mistaken(t)
+			r.landCheckpoint(t)
+			r.archive(t)
+			end := r.State.Position().Index
+			if r.Pass(time.Second); commits {
+				r.save(t, at(5))
+			}
+			r.recorder.Drop()
+			ahead := undoing
+			if survives {
+				ahead = func(undo ...uint64) recovery.Request {
+					return recovery.Request{From: staleBackup(r.State).From, Undo: undo}
+				}
+			} else {
+				r.checkpoint(t)
+			}
+			_, err := r.plan(t, ahead(mistake))
+			if broken, ok := errors.AsType[*recovery.BrokenError](err); commits != ok || ok && broken.Good != end || !ok && err != nil {
+				t.Errorf("with a commit (%v) the undo gives %v", commits, err)
+			}
+			r = r.restore(t, ahead())
+			if r.checkpoint(t); !commits {
+				r.restore(t, undoing(mistake)).shows(t, 1, 2, 3)
+			} else if _, err := r.plan(t, undoing(mistake)); err == nil {
+				t.Error("an undo has passed over a commit")
+			}
+		}
+	}
+}
+
 func TestASecondUndoKeepsTheFirst(t *testing.T) {
 	for _, first := range []int{0, 1} {
 		r := newRuin(t)

@@ -140,6 +140,8 @@ var plants = []plant{
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
 		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
+		{"internal/recovery/begin.go", "range r.Doubted {", "range r.Doubted[:0] {"},
+		{"internal/recovery/begin.go", "if r.DoubtsAll {", "if false {"},
 	}},
 	{"a reopen shrinks a cleared rollup", shrunk, []edit{
 		{rules + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},

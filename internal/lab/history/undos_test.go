@@ -3,11 +3,14 @@ package history
 import (
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/patch"
 )
 
 // These are the histories of TestManyRestores with an undo in most restores, which go back and forth between the backups.
@@ -65,5 +68,16 @@ func TestHistoriesThatLoseEveryDisk(t *testing.T) {
 	need.Long(t)
 	if reached := search(t, DrawDisastrous, *first, *seeds/2); reached["disaster"] == 0 && !t.Failed() {
 		t.Error("no seed lost its disks")
+	}
+}
+
+// To leave out the order alone is not enough, since maintenance has written its effect into files.
+func TestAnUndoThatReplaysMaintenanceIsFound(t *testing.T) {
+	patched := patch.New(t)
+	patched.Replace(filepath.Join("..", "..", "state", "redo.go"), "(cmd.GetJobs() == nil && cmd.GetMark() == nil || cmd.GetJobs().GetNote() != nil)", "true")
+	need.Long(t)
+	output := patched.Test("-run", "^TestAnUndoGivesTheHistoryWithoutTheMistake$", ".", "-failures", "1", "-shrink=false")
+	if !regexp.MustCompile(`seed \d+: `).MatchString(output) {
+		t.Fatalf("it was not found:\n%s", output)
 	}
 }
