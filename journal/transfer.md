@@ -44,6 +44,16 @@ and take each token as it comes. A node with a low rate arrives at random, and f
 
 The cost is highest at low rates. Three nodes that share 40 writes a second send 1.26 requests for each. A store that refuses 10%, 25% or 50% by chance is used at about 98%, 94% and 85% of the unhindered rate.
 
+Two more guesses failed once the engine drove the limiter. The first let the limit grow faster with each sample that had no refusal. A store's allowance for bursts hides the refusals for seconds,
+so the limit reached twice the store's, and writes that were admitted by it took 6 s. The second cut the limit to what had lately been sent. A sample that held the pause between two flushes then cut it from 83 to 14.
+
+### The flush
+
+A flush costs a file for each table, however many writes share it. So on a store that throttles, the pause lasts until the last flush has left the queue, and further points in a table that is being gathered are never refused.
+A write that adds tables is refused at once if the estimate says that the flush would be late. That replaced the turns of wide flushes, which refused after 5 s.
+
+Uploads are now kept by table. When a write drops out, only the tables that it touched are uploaded again. Before, one client that left, or one failed file, cost every file of the flush, and a mark for each attempt.
+
 ### The window: telling a queue from a hang
 
 [An earlier note](bugs/a-backlog-fills-a-small-stores-queue.md) found no sound bound for a store that queues. The way out is that only answers move the window, so requests that hang cannot shrink it,

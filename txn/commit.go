@@ -20,7 +20,7 @@ const (
 	lateCommit = 300 * time.Millisecond
 )
 
-// errUnwanted says that one of some writes has been abandoned, or has waited too long.
+// errUnwanted says that one of some writes has been abandoned or left out, or has waited too long.
 var errUnwanted = errors.New("a write is no longer to be saved")
 
 // CommitAll saves writes of one node, in one change if it can, and returns once each has its outcome for [Write.Wait].
@@ -67,6 +67,13 @@ func (b batch) save(ctx context.Context, members []member) {
 			return
 		}
 		err = b.saveTogether(ctx, at, members)
+		if leftOut, some := errors.AsType[LeftOut](err); some && len(leftOut) > 0 {
+			var apart []member
+			if members, apart = leaveOut(members, leftOut); len(apart) > 0 {
+				others.Go(func() { b.save(ctx, apart) })
+			}
+			err = errUnwanted
+		}
 	}
 	if reason := model.ReasonOf(err); len(members) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, ErrNotTogether)) {
 		others.Go(func() { b.save(ctx, members[:len(members)/2]) })
@@ -87,6 +94,20 @@ func dropUnwanted(members []member, now time.Time) (wanted []member) {
 		}
 	}
 	return wanted
+}
+
+func leaveOut(members []member, leftOut LeftOut) (rest, apart []member) {
+	for _, m := range members {
+		switch err := leftOut[m.Write]; {
+		case err == nil:
+			rest = append(rest, m)
+		case errors.Is(err, ErrNotTogether):
+			apart = append(apart, m)
+		default:
+			m.outcome <- err
+		}
+	}
+	return rest, apart
 }
 
 // saveTogether builds again whenever a delete has overtaken the writes and finished.

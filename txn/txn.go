@@ -38,6 +38,12 @@ var (
 	ErrNotTogether = errors.New("the writes cannot share a change")
 )
 
+// LeftOut is for a Build to say why some of its writes cannot be saved with the others, which are then built again with
+// the same Version. A write whose error is ErrNotTogether is tried in another change, and any other gets its error.
+type LeftOut map[*Write]error
+
+func (l LeftOut) Error() string { return fmt.Sprintf("%d writes were left out", len(l)) }
+
 // Build uploads the files of a draft, and returns the change that adds them. It needs no ID, NotAfter or AsOf.
 // A change with no file says that no row is left.
 //

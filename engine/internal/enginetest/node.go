@@ -240,6 +240,9 @@ func (n *Node[I, Q, E]) Upload(_ context.Context, key string, body []byte) error
 	return nil
 }
 
+// UploadWait implements host.Uploader.
+func (n *Node[I, Q, E]) UploadWait(int) (time.Duration, bool) { return 0, false }
+
 func (n *Node[I, Q, E]) put(key string, body []byte) {
 	n.Mu.Lock()
 	defer n.Mu.Unlock()

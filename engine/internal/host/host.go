@@ -32,6 +32,8 @@ type Catalog interface {
 // Uploader adds data files to the bucket.
 type Uploader interface {
 	Upload(ctx context.Context, key string, body []byte) error
+	// UploadWait is that of keelson.Objects.
+	UploadWait(uploads int) (wait time.Duration, throttled bool)
 }
 
 // Owns reports whether the engine wrote a file.

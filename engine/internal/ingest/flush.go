@@ -3,11 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
-	"time"
 
-	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -15,23 +11,12 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-const (
-	// The pauses between uploads double, and together outlast a second in which the bucket throttles.
-	retryPause     = 50 * time.Millisecond
-	uploadAttempts = 6
-)
-
 // flusher saves writes: it uploads their points, then commits all of the files as one change.
 // It never deletes an object. One that was not committed is left to Keelson's orphan sweep.
-type flusher struct {
-	catalog host.Catalog
-	objects host.Uploader
-	rounds  rounds
-	turns   uploadTurns
-}
+type flusher struct{ uploader }
 
 func newFlusher(c host.Catalog, objects host.Uploader) *flusher {
-	return &flusher{catalog: c, objects: objects, turns: make(uploadTurns, keelson.UploadsAtOnce())}
+	return &flusher{uploader{catalog: c, objects: objects}}
 }
 
 // flush gives each write its outcome.
@@ -49,39 +34,57 @@ func (f *flusher) flush(writes []write) {
 	})
 }
 
-// build uploads the points of some writes that no delete has taken, unless their last upload holds just those.
+// build uploads the points of some writes that no delete has taken. A table keeps its last upload if that holds just those.
 func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (change model.Change, err error) {
 	if change.Origins, err = f.origins(writes); err != nil {
 		return change, err
 	}
-	tables, rows := standing(draft, writes)
-	content := uploadContent{draft.Version, len(writes), rows}
-	if last := writes[0].uploads.last(); last != nil && last.content == content {
-		change.Add = last.files
-		return change, nil
+	tables, uploads := standing(draft, writes)
+	for table, u := range uploads {
+		u.content.origin = change.Origins[table]
+		if last := u.writes[0].uploads.current[table]; last != nil && last.content == u.content && last.left == 0 {
+			uploads[table] = last
+			delete(tables, table)
+		}
 	}
-	var tried []model.File // An upload that has failed may have been stored all the same.
-	if rows > 0 {
-		change.Add, tried, err = f.store(ctx, tables, draft.Version, change.Origins)
+	objects, err := f.encode(ctx, tables, draft.Version, change.Origins)
+	if err != nil {
+		return change, fmt.Errorf("nothing was written: %w", err)
 	}
-	made := &upload{content: content, files: change.Add, markRefused: sync.OnceValue(func() error { return f.markRefused(tried) })}
-	for _, w := range writes {
-		*w.uploads = append(*w.uploads, made)
+	f.assign(uploads, writes)
+	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
+		return change, txn.LeftOut(leftOut)
 	}
-	return change, err
+	for _, u := range uploads {
+		change.Add = append(change.Add, u.files...)
+	}
+	return change, nil
 }
 
-func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
-	objects, err := cores.Do(ctx, f.catalog.Resources().Cores(model.FlushWork), func() ([]tableObject, error) {
+func (f *flusher) encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) ([]tableObject, error) {
+	if len(tables) == 0 {
+		return nil, nil
+	}
+	return cores.Do(ctx, f.catalog.Resources().Cores(model.FlushWork), func() ([]tableObject, error) {
 		return encode(ctx, tables, version, origins, f.rounds.files(), f.catalog)
 	})
-	if err != nil {
-		return nil, nil, fmt.Errorf("nothing was written: %w", err)
+}
+
+// assign tells each write which uploads now hold its points.
+func (u *uploader) assign(byTable map[string]*upload, writes []write) {
+	next := map[*uploads]map[string]*upload{}
+	for _, w := range writes {
+		next[w.uploads] = make(map[string]*upload, len(w.tables))
 	}
-	if files, tried, err = f.uploadAll(ctx, objects); err != nil {
-		return nil, tried, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+	for table, one := range byTable {
+		for _, w := range one.writes {
+			next[w.uploads][table] = one
+		}
 	}
-	return files, tried, nil
+	for own, current := range next {
+		own.replace(current)
+		own.by = u
+	}
 }
 
 // origins returns those that the writes name. The log is asked even where this node knows the answer, since
@@ -104,49 +107,4 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 		}
 	}
 	return origins, nil
-}
-
-func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) (files, tried []model.File, _ error) {
-	attempts := make([][]model.File, len(objects))
-	err := f.turns.each(ctx, len(objects), f.rounds.parallel(len(objects)), func(ctx context.Context, i int) (err error) {
-		attempts[i], err = f.upload(ctx, objects[i])
-		return err
-	})
-	if err != nil {
-		return nil, slices.Concat(attempts...), err
-	}
-	for _, made := range attempts {
-		files = append(files, made[len(made)-1])
-	}
-	return files, slices.Concat(attempts...), nil
-}
-
-// upload takes a fresh key for each attempt, since a failed one may still land and keys are written once.
-// It returns the file of each.
-func (f *flusher) upload(ctx context.Context, object tableObject) (attempts []model.File, _ error) {
-	for attempt := 1; ; attempt++ {
-		id := model.NewIDAt(f.catalog.Now())
-		file := object.File(id, host.ObjectKey(f.catalog, object.table, id), object.table)
-		file.Striping, file.Gaps = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}, object.gaps
-		attempts = append(attempts, file)
-		began := time.Now()
-		err := f.objects.Upload(ctx, file.Key, object.Body)
-		if err == nil {
-			f.rounds.last.Store(int64(time.Since(began)))
-			return attempts, nil
-		}
-		if attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
-			return attempts, err
-		}
-	}
-}
-
-// pause reports whether it waited the whole time.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -163,7 +163,7 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 }
 
 func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
-	for failures, want := range map[int]int{uploadAttempts - 1: http.StatusNoContent, uploadAttempts: http.StatusServiceUnavailable} {
+	for failures, want := range map[int]int{0: http.StatusNoContent, 1: http.StatusServiceUnavailable} {
 		n := newFakeNode()
 		n.OnUpload = func(apply func()) error {
 			apply()
@@ -306,19 +306,22 @@ func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var flushes atomic.Int64
 			var answers sync.Map
-			q, random := newFlushQueue(func(writes []write) {
+			q, random := newFakeNode().Ingest.queue, rand.New(rand.NewPCG(1, 2))
+			q.flush = func(writes []write) {
 				flushes.Add(1)
 				time.Sleep(5 * time.Millisecond)
 				for _, w := range writes {
 					done, _ := answers.LoadAndDelete(w.uploads)
 					close(done.(chan struct{}))
 				}
-			}), rand.New(rand.NewPCG(1, 2))
+			}
 			save := func() {
 				w, done := newWrite(nil, requestBytes), make(chan struct{})
 				w.tables = map[string]*points.Pile{"m": nil}
 				answers.Store(w.uploads, done)
-				q.add(w)
+				if err := q.add(w); err != nil {
+					t.Error(err)
+				}
 				<-done
 			}
 			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {

@@ -38,7 +38,7 @@ func New(c host.Catalog, objects host.Uploader) *Service {
 	resources := c.Resources()
 	return &Service{
 		catalog: c, memory: resources.Memory(model.IngestMemory), cores: resources.Cores(model.IngestWork),
-		queue: newFlushQueue(newFlusher(c, objects).flush),
+		queue: newFlushQueue(newFlusher(c, objects)),
 	}
 }
 
@@ -122,7 +122,9 @@ func (in *Service) saveLines(client context.Context, w write, turn *cores.Turn, 
 			return refusal
 		}
 		w.tables, w.origin, tried = batch.Tables, o.origin, batch.Refused
-		in.queue.add(w)
+		if err := in.queue.add(w); err != nil {
+			return err
+		}
 		refusal = w.wait()
 		if refusal == nil && batch.Refused > 0 {
 			return &linesError{batch, batch.Taken}

@@ -5,15 +5,26 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// flushBytes of line protocol are flushed without waiting out the pause.
-const flushBytes = 16 << 20
+const (
+	// flushBytes of line protocol are flushed without waiting out the pause.
+	flushBytes = 16 << 20
+	// A store that throttles lengthens a pause up to throttledPause, so that the next flush finds the queue empty.
+	throttledPause = 2 * time.Second
+	// A write is refused if its tables would keep the oldest write of its flush waiting for over longestWait, which
+	// leaves time for the commit before Telegraf gives up. One that has under shortWait of other work ahead never is.
+	longestWait, shortWait = 3500 * time.Millisecond, 500 * time.Millisecond
+)
+
+var errBucketBusy = model.Refuse(model.Overloaded, "this writer has more files to upload than the bucket takes in time: send fewer tables in a batch, or batches less often")
 
 // flushQueue groups the writes that arrive close together. Flushes may overlap and land in any
 // order: none of their writes has been answered, so no client can tell which came first.
 type flushQueue struct {
-	flush func([]write)
+	flush    func([]write)
+	uploader *uploader
 
 	mu      sync.Mutex
 	pausing bool
@@ -21,34 +32,70 @@ type flushQueue struct {
 	bytes   int
 	tables  map[string]bool
 	pace    pace
+	// oldest is when the first of the writes came. started counts the tables of the flushes of this pause.
+	oldest  time.Time
+	started int
 }
 
-func newFlushQueue(flush func([]write)) *flushQueue {
-	return &flushQueue{flush: flush, tables: map[string]bool{}}
+func newFlushQueue(f *flusher) *flushQueue {
+	return &flushQueue{flush: f.flush, uploader: &f.uploader, tables: map[string]bool{}}
 }
 
-// add gives a write to the next flush.
-func (q *flushQueue) add(w write) {
+// add gives a write to the next flush, or refuses it at once if the bucket could not take it in time.
+func (q *flushQueue) add(w write) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	now, added := time.Now(), 0
+	for table := range w.tables {
+		if !q.tables[table] {
+			added++
+		}
+	}
+	if len(q.writes) == 0 {
+		q.oldest = now
+	}
+	if !q.fits(now, added) {
+		return errBucketBusy
+	}
+	if len(q.tables)+added > points.MaxTables {
+		q.start()
+		q.oldest = now
+	}
 	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
-	q.pace.arrive(time.Now(), w.bytes)
+	q.pace.arrive(now, w.bytes)
 	for table := range w.tables {
 		q.tables[table] = true
 	}
 	if !q.pausing {
 		q.startAndPause()
-	} else if q.bytes >= flushBytes || len(q.tables) >= points.MaxTables {
+	} else if q.bytes >= flushBytes {
 		q.start()
 	}
+	return nil
+}
+
+// fits reports whether the next flush may have more tables. Each costs a file, and further points in one cost nothing.
+func (q *flushQueue) fits(now time.Time, added int) bool {
+	if added == 0 {
+		return true
+	}
+	// Flushes share the node's queue, so the files that have yet to enter it hold a write up by no more than it has itself.
+	ahead := len(q.tables) + min(max(q.started, int(q.uploader.unsent.Load())), added)
+	before, _ := q.uploader.objects.UploadWait(ahead)
+	after, _ := q.uploader.objects.UploadWait(ahead + added)
+	return before <= shortWait || now.Sub(q.oldest)+after <= longestWait
 }
 
 // startAndPause needs the lock.
 func (q *flushQueue) startAndPause() {
-	if q.pausing = len(q.writes) > 0; !q.pausing {
+	if q.pausing, q.started = len(q.writes) > 0, 0; !q.pausing {
 		return
 	}
-	time.AfterFunc(q.pace.flush(time.Now(), len(q.tables)), func() {
+	pause := q.pace.flush(time.Now(), len(q.tables))
+	if wait, throttled := q.uploader.objects.UploadWait(len(q.tables)); throttled {
+		pause = max(pause, min(wait, throttledPause))
+	}
+	time.AfterFunc(pause, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.startAndPause()
@@ -59,6 +106,6 @@ func (q *flushQueue) startAndPause() {
 // start needs the lock.
 func (q *flushQueue) start() {
 	go q.flush(q.writes)
-	q.writes, q.bytes = nil, 0
+	q.writes, q.bytes, q.started = nil, 0, q.started+len(q.tables)
 	clear(q.tables)
 }

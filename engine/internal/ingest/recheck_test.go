@@ -27,7 +27,9 @@ func TestAWriteWhoseHangUpIsOnItsWayUndoesNoCorrection(t *testing.T) {
 		n := newFakeNode()
 		abandoned := passedOn(t, n, "m f=1 1", time.Second, true)
 		n.MustWrite(t, "m f=5 1")
-		n.Ingest.queue.add(abandoned)
+		if err := n.Ingest.queue.add(abandoned); err != nil {
+			t.Fatal(err)
+		}
 		err := abandoned.wait()
 		if sum := n.Total(t, "m", "f").Sum; sum != 5 || !errors.Is(err, txn.ErrAbandoned) {
 			t.Errorf("the value is %v, and the write ended with %v", sum, err)

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,54 +15,51 @@ import (
 // markPatience bounds how long the bucket may hold up the answer to a write that was not saved, beyond what the last upload took.
 const markPatience = 500 * time.Millisecond
 
-// upload is the files that were made for some writes.
-type upload struct {
-	content uploadContent
-	files   []model.File
-	// markRefused does its work only once, however many of the writes call it.
-	markRefused func() error
+// uploads holds those with the points of one write.
+type uploads struct {
+	// current holds by table those of its last change, which alone can have been committed.
+	current  map[string]*upload
+	outdated []*upload
+	by       *uploader
 }
 
-// uploadContent tells the uploads of one write apart. With one version, writes and rows only ever drop out.
-type uploadContent struct {
-	version      uint64
-	writes, rows int
+// replace takes the uploads of a new change.
+func (own *uploads) replace(next map[string]*upload) {
+	for table, old := range own.current {
+		if next[table] != old {
+			own.outdated = append(own.outdated, old)
+		}
+	}
+	own.current = next
 }
 
-// uploads holds those with the points of one write, oldest first. Only the last can have been committed.
-type uploads []*upload
-
-func (u *uploads) last() *upload {
-	if len(*u) == 0 {
-		return nil
+// markRefused marks and forgets the uploads of a write that has its outcome, so that they are not taken back after a
+// restore. It reports whether all marks were stored.
+func (own *uploads) markRefused(keepCurrent bool) (marked bool) {
+	outdated, current, u := own.outdated, slices.Collect(maps.Values(own.current)), own.by
+	if *own = (uploads{}); keepCurrent {
+		current = nil
 	}
-	return (*u)[len(*u)-1]
-}
-
-// markRefused marks and forgets the uploads of a write that has its outcome, and reports whether all marks were stored.
-func (u *uploads) markRefused(keepLast bool) (marked bool) {
-	refused := *u
-	if *u = nil; keepLast && len(refused) > 0 {
-		refused = refused[:len(refused)-1]
+	if len(outdated)+len(current) == 0 {
+		return true
 	}
-	var failures []error
-	for _, one := range refused {
-		failures = append(failures, one.markRefused())
-	}
-	return errors.Join(failures...) == nil
-}
-
-// markRefused keeps objects that will never be committed from being taken back after a restore.
-func (f *flusher) markRefused(files []model.File) error {
-	if len(files) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), markPatience+time.Duration(f.rounds.last.Load()))
+	ctx, cancel := context.WithTimeout(context.Background(), markPatience+time.Duration(u.rounds.last.Load()))
 	defer cancel()
-	var marks errgroup.Group
-	marks.SetLimit(parallelUploads)
-	for _, file := range files {
-		marks.Go(func() error { return f.objects.Upload(ctx, file.Key+model.RefusedSuffix, nil) })
+	mark := func(one *upload) error {
+		one.marking.Do(func() { // Its other writes wait for these marks.
+			one.unmarked = each(one.files, func(file model.File) error { return u.objects.Upload(ctx, file.Key+model.RefusedSuffix, nil) })
+		})
+		return one.unmarked
 	}
-	return marks.Wait()
+	return errors.Join(each(outdated, mark), each(current, mark)) == nil
+}
+
+// each returns the first error, once it has done all.
+func each[T any](items []T, do func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelUploads)
+	for _, item := range items {
+		group.Go(func() error { return do(item) })
+	}
+	return group.Wait()
 }

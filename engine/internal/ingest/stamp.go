@@ -30,3 +30,13 @@ func awaitStamp(ctx context.Context, c host.Catalog, read time.Time) (time.Time,
 		}
 	}
 }
+
+// pause reports whether it waited the whole time.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -38,17 +38,23 @@ func (w write) wait() error {
 	return err
 }
 
-// standing returns, by table, the rows of some writes that no delete has taken, and how many they are.
-func standing(draft txn.Draft, writes []write) (tables map[string][]*points.Pile, rows int) {
-	tables = map[string][]*points.Pile{}
+// standing returns, by table, the rows of some writes that no delete has taken, and an upload that is yet to hold them.
+func standing(draft txn.Draft, writes []write) (tables map[string][]*points.Pile, uploads map[string]*upload) {
+	tables, uploads = map[string][]*points.Pile{}, map[string]*upload{}
 	for _, w := range writes {
 		for table, pile := range w.tables {
-			if pile = withoutDeleted(draft, table, pile); len(pile.Times) > 0 {
-				tables[table], rows = append(tables[table], pile), rows+len(pile.Times)
+			if pile = withoutDeleted(draft, table, pile); len(pile.Times) == 0 {
+				continue
 			}
+			u := uploads[table]
+			if u == nil {
+				u = &upload{content: uploadContent{version: draft.Version}}
+			}
+			u.writes, u.content.writes, u.content.rows = append(u.writes, w), u.content.writes+1, u.content.rows+len(pile.Times)
+			tables[table], uploads[table] = append(tables[table], pile), u
 		}
 	}
-	return tables, rows
+	return tables, uploads
 }
 
 func withoutDeleted(draft txn.Draft, table string, pile *points.Pile) *points.Pile {

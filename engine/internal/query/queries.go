@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -60,6 +61,7 @@ type Service struct {
 	cores    model.Cores
 	memory   model.Memory
 	admitted *semaphore.Weighted
+	turns    turns
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 }
@@ -70,7 +72,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 	return &Service{
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
-		admitted: semaphore.NewWeighted(maxQueries), small: smallQueryBytes,
+		admitted: semaphore.NewWeighted(maxQueries), turns: newTurns(keelson.UploadsAtOnce()), small: smallQueryBytes,
 	}
 }
 
@@ -163,11 +165,17 @@ func (s *Service) attempt(ctx context.Context, q question, answer answerer) (mod
 
 func (s *Service) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
 	l.reader = reading.NewReader(s.catalog.Resources(), model.QueryWork, s.objects, min(queryAheadBytes, s.memory.Size()/4))
-	if found.stored <= s.cache.Size()/2 { // A larger one would push out all else, and its own start too.
-		l.reader.Objects = s.cache
-	}
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
+	if found.stored <= s.cache.Size()/2 { // A larger one would push out all else, and its own start too.
+		l.reader.Objects = s.cache
+	} else {
+		release, err := s.turns.take(waiting, found.count)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	held, err := s.memory.Reserve(waiting, "", l.memory+l.memory/4+min(found.stored, l.reader.Ahead)+found.memory)
 	if err != nil {
 		return err

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// The slowest of a thousand requests takes 15 times as long as the usual one, and the work behind
-	// it has to wait. So the reading runs four times as far ahead as there are requests.
-	parallelRequests = 256
-	filesAhead       = 4 * parallelRequests
+	// The slowest of a thousand requests takes 15 times as long as the usual one, and the work behind it has to wait.
+	// So the reading runs far ahead, and leaves it to the node's queue how many requests are under way.
+	groupsAhead = 256
+	filesAhead  = 4 * groupsAhead
 	// footerBytes is about what an open file holds besides its tail.
 	footerBytes = 16 << 10
 	// MostGroupBytes caps the estimate of a row group's memory. Only long strings come to more, and those are decoded in pieces.
@@ -101,9 +101,9 @@ func Blame(file *model.File, err error) error {
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
 	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
-		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
+		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects,
 		tails: newWindow(ahead), chunks: newWindow(ahead),
-		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, parallelRequests),
+		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
 	}
 	p.tasks, ctx = errgroup.WithContext(ctx)
 	p.run(func() error { return p.open(ctx) })
@@ -303,20 +303,6 @@ func newWindow(bytes int64) window { return window{semaphore.NewWeighted(bytes),
 func (w window) take(ctx context.Context, bytes int64) (int64, error) {
 	bytes = min(bytes, w.size)
 	return bytes, w.Acquire(ctx, bytes)
-}
-
-// fewAtOnce bounds the requests under way.
-type fewAtOnce struct {
-	objects  model.Objects
-	underWay chan struct{}
-}
-
-func (f fewAtOnce) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if err := send(ctx, f.underWay, struct{}{}); err != nil {
-		return nil, err
-	}
-	defer func() { <-f.underWay }()
-	return f.objects.GetRange(ctx, key, offset, length)
 }
 
 func send[T any](ctx context.Context, to chan<- T, value T) error {

@@ -110,6 +110,8 @@ func (o objects) Upload(ctx context.Context, key string, body []byte) error {
 	return err
 }
 
+func (objects) UploadWait(int) (time.Duration, bool) { return 0, false }
+
 // proposer is the log as one leader or a compactor reaches it.
 type proposer struct {
 	cluster *cluster

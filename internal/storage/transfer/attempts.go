@@ -49,10 +49,17 @@ func (a *attempts) due(usual time.Duration) (time.Time, bool) {
 		tries = a.throttledTries
 	}
 	pause := min(a.pause<<min(a.failed-1, 10), lastPause)
-	if left := a.patience - a.failedAt.Sub(a.failing); left > 0 {
+	if left := a.endurance() - a.failedAt.Sub(a.failing); left > 0 {
 		pause = min(pause, left)
 	}
 	return a.failedAt.Add(pause), a.failed < tries
+}
+
+func (a *attempts) endurance() time.Duration {
+	if errors.Is(a.failure, bucket.ErrThrottled) {
+		return a.throttledPatience
+	}
+	return a.patience
 }
 
 // hopeless returns when a call with no request under way runs out of patience, given when its class was last answered.
@@ -60,7 +67,7 @@ func (a *attempts) hopeless(answered time.Time) time.Time {
 	if answered.Before(a.failing) {
 		answered = a.failing
 	}
-	return answered.Add(a.patience)
+	return answered.Add(a.endurance())
 }
 
 // look takes the count of the bytes that the call has carried, and puts a copy off if it is moving. The copy would only

@@ -23,23 +23,29 @@ type budget struct {
 	// spent is how far it was below the reserve, at the time.
 	spent float64
 	at    time.Time
+	// rationed is when a failing table may next use the lower half.
+	rationed time.Time
 }
 
 func (b *budget) advance(now time.Time) {
 	b.spent, b.at = max(0, b.spent-refill*now.Sub(b.at).Seconds()), now
 }
 
-// wait returns how long it is until a repeat can be paid for. A table whose repeats keep failing may use only the
-// upper half of the reserve, so that it leaves some for the others.
+// wait returns how long it is until a repeat can be paid for. The tables whose repeats keep failing must leave some
+// for the others. They may use the upper half of the reserve, and below that only half of the refill.
 func (b *budget) wait(cost float64, failing bool) time.Duration {
-	usable := float64(reserve)
+	wait := seconds((b.spent + cost - reserve) / refill)
 	if failing {
-		usable /= 2
+		wait = max(wait, min(seconds((b.spent+cost-reserve/2)/refill), b.rationed.Sub(b.at)))
 	}
-	return seconds((b.spent + cost - usable) / refill)
+	return wait
 }
 
-func (b *budget) spend(cost float64) { b.spent = min(b.spent+cost, reserve) }
+func (b *budget) spend(cost float64, failing bool) {
+	if b.spent = min(b.spent+cost, reserve); failing {
+		b.rationed = b.at.Add(seconds(2 * cost / refill))
+	}
+}
 
 // earn may exceed the reserve until the next advance, so that the repeats which wait get all of it.
 func (b *budget) earn(tokens float64) { b.spent -= tokens }

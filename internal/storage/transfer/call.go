@@ -133,7 +133,7 @@ func (c *call) queueUp(now time.Time) (wake time.Time, goesOn bool) {
 		}
 		if fresh && goesOn {
 			c.waiting, c.queued = t, now
-			q.add(now, t)
+			q.add(t)
 		}
 	})
 	c.inspect(func(*queue, time.Time) {

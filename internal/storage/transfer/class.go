@@ -88,7 +88,7 @@ type policy struct {
 	// A call ends once so many of its requests have failed. A store that throttles is working, and gets more tries.
 	tries, throttledTries int
 	// It ends sooner if it has been failing for its patience, and no other call of its class has been answered meanwhile.
-	patience time.Duration
+	patience, throttledPatience time.Duration
 	// timeout, if set, ends one request.
 	timeout time.Duration
 }
@@ -97,8 +97,8 @@ func policyOf(class Class, r bucket.Request) policy {
 	const many = 1 << 10
 	p := policy{delay: timers.Hedge, maxDelay: timers.SlowestBucket, pause: firstPause, tries: 4, throttledTries: 12}
 	p.bytesTime = time.Duration(min(r.Length+int64(len(r.Body)), 1<<32)) * time.Second / byteRate
-	if p.patience = patience; class == Maintenance || class == Trial {
-		p.patience = jobPatience
+	if p.patience, p.throttledPatience = patience, 2*patience; class == Maintenance || class == Trial {
+		p.patience, p.throttledPatience = jobPatience, jobPatience
 	}
 	if r.Op.Writes() && class != Control {
 		p.timeout = writeTimeout + timeoutSlack*p.bytesTime
@@ -118,7 +118,7 @@ func policyOf(class Class, r bucket.Request) policy {
 		p.delay, p.copies = timers.MaxHedge, 3
 	}
 	if class == Trial && r.Op != bucket.GetRange { // A comparison takes many rounds, and counts each failure anyway.
-		p.throttledTries, p.patience = p.tries, trialPatience
+		p.throttledTries, p.patience, p.throttledPatience = p.tries, trialPatience, trialPatience
 	}
 	return p
 }

@@ -10,11 +10,11 @@ const (
 	// The limiter judges the answers of shortestSample. With no limit it waits up to longestSample for manyRefusals.
 	shortestSample, longestSample = 500 * time.Millisecond, 2 * time.Second
 	manyRefusals                  = 10
-	// It sets a limit once the store refuses more than the share bearable, beyond chance.
-	bearable = 0.12
-	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. Each one in
-	// a row without a refusal adds gain once more. The limit is lifted once the store has been calm for so long.
-	gain, step = 0.02, 0.25
+	// It sets a limit once the store refuses more than the share bearable, beyond chance, and keeps it while that is not negligible.
+	bearable, negligible = 0.12, 0.02
+	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. The limit
+	// is lifted once the store has been calm for so long.
+	gain, step = 0.01, 0.22
 	calm       = 8 * time.Second
 	// minRate is in requests a second. Those of one burst may go at once.
 	minRate = 3
@@ -41,8 +41,8 @@ type limiter struct {
 	rate   float64
 	next   time.Time
 	random rand.PCG
-	// clean counts the last samples, if they had no refusal.
-	clean int
+	// taken is the rate that the store has lately taken, which is steadier than the limit.
+	taken float64
 	// cause is the sample that set the limit, which was sent at causeRate. since sums the samples that have followed.
 	cause, since sample
 	causeRate    float64
@@ -70,7 +70,7 @@ func (s sample) chance(p float64) float64 { return 2 * math.Sqrt(p*(1-p)/float64
 // resembles reports whether the two may have the same true share.
 func (s sample) resembles(other sample) bool {
 	p := float64(s.refused+other.refused) / float64(s.answers+other.answers)
-	return math.Abs(s.share()-other.share()) <= gain+1.25*math.Hypot(s.chance(p), other.chance(p))
+	return math.Abs(s.share()-other.share()) <= negligible+1.25*math.Hypot(s.chance(p), other.chance(p))
 }
 
 // limit returns the requests that may go in a second, or zero for any number.
@@ -80,6 +80,10 @@ func (l *limiter) limit(now time.Time) float64 {
 	}
 	return l.rate
 }
+
+// pace returns how many requests can be expected to succeed in a second, or zero for any number. It errs upward, or
+// callers that go by it would never find out that the store takes more.
+func (l *limiter) pace(now time.Time) float64 { return min(l.limit(now), max(l.taken*5/4, minRate)) }
 
 // throttled reports whether the store has lately refused enough requests to hold work up.
 func (l *limiter) throttled(now time.Time) bool { return now.Sub(l.refusing) <= calm }
@@ -101,15 +105,18 @@ func (l *limiter) send(now time.Time) {
 	}
 }
 
-// answer takes the store's answer to a request. With no limit, only a refusal begins a sample: what a store takes
+// answer takes the store's answer to a request that was sent at a time. With no limit, only a refusal begins a sample: what a store takes
 // before that is its allowance for bursts, and says nothing of its rate.
-func (l *limiter) answer(now time.Time, refused bool) {
+func (l *limiter) answer(now, sent time.Time, refused bool) {
 	s, limited := &l.sample, l.limit(now) > 0
 	if now.Sub(s.began) > longestSample {
 		if *s = (sample{}); !limited && !refused {
 			return
 		}
 		s.began = now
+	}
+	if !limited && !refused && sent.Before(s.began) { // It may have got in ahead of an outage.
+		return
 	}
 	if s.answers++; refused {
 		s.refused++
@@ -122,7 +129,7 @@ func (l *limiter) answer(now time.Time, refused bool) {
 
 func (l *limiter) judge(now time.Time, s sample) {
 	sent, unbearable := float64(s.answers)/now.Sub(s.began).Seconds(), s.share() > bearable+s.chance(bearable)
-	if unbearable || l.rate > 0 && s.share() > gain {
+	if unbearable || l.rate > 0 && s.share() > negligible {
 		l.refusing = now
 	}
 	wasOutage := l.outage
@@ -133,33 +140,36 @@ func (l *limiter) judge(now time.Time, s sample) {
 		l.adjust(now, s, sent)
 	case unbearable && (now.Sub(l.background.began) > lifetime || !s.resembles(l.background)):
 		// The first cut at most halves the rate, since an outage may be beginning.
-		l.rate, l.clean = max(sent*max(1-s.share(), 0.5), minRate), 0
+		l.rate, l.taken = max(sent*max(1-s.share(), 0.5), minRate), max(sent*(1-s.share()), minRate)
 		l.cause, l.causeRate, l.since, l.background = s, sent, sample{began: now}, sample{}
 	}
 }
 
 func (l *limiter) adjust(now time.Time, s sample, sent float64) {
-	if tried := now.Sub(l.since.began); tried > settling {
+	tried := now.Sub(l.since.began)
+	if tried > settling {
 		l.since.answers, l.since.refused = l.since.answers+s.answers, l.since.refused+s.refused
-		if l.isFutile(tried) {
-			l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
-			return
-		}
 	}
-	from := l.rate
-	if l.clean++; s.refused > 0 {
-		from, l.clean = min(from, 1.5*sent), 0 // A limit that is far from used would take long to bite.
+	unchanged := l.since.refused >= manyRefusals && l.since.resembles(l.cause)
+	switch {
+	case unchanged && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
+		l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
+		return
+	case unchanged && tried >= futileTime, tried >= 2*settling && !l.refusing.After(l.since.began):
+		// The limit may have been set by chance, or for a short outage. That is too little for a background, since a
+		// node that wrongly ignores refusals crowds the others out.
+		l.rate = 0
+		return
 	}
-	l.rate = max(from*(1-s.share()+gain*float64(1+l.clean))+step*math.Sqrt(from), minRate)
+	taken, raise := min(l.rate, sent*(1-s.share())), gain*l.rate+step*math.Sqrt(l.rate)
+	if s.refused > 0 || taken > l.taken {
+		l.taken += (taken - l.taken) / 4
+	}
+	if sent < l.rate/2 { // A limit that is hardly used has not been tested.
+		raise = 0
+	}
+	l.rate = max(l.rate*(1-s.share())+raise, taken, minRate)
 	if l.since.answers > 0 && l.since.resembles(l.cause) { // A deeper cut would only delay the verdict.
 		l.rate = max(l.rate, l.causeRate/futileCut/2)
 	}
-}
-
-func (l *limiter) isFutile(tried time.Duration) bool {
-	if l.since.refused < manyRefusals || !l.since.resembles(l.cause) {
-		return false
-	}
-	// A hasty verdict takes stronger evidence, since a node that wrongly lifts its limit crowds the others out.
-	return tried >= futileTime || l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share()
 }

@@ -8,8 +8,8 @@ import (
 const (
 	// leastSlots is what a class may always use, however many requests of the others hang.
 	leastSlots = 2
-	// A flow is failing once so many of its repeats in a row have not worked, or not yet.
-	failingRepeats = 2
+	// A flow is failing once its repeats have cost so many tokens since the last that worked.
+	failingCost = 5
 )
 
 // queue decides which request is sent next. It does no I/O, reads no clock and takes no lock.
@@ -44,8 +44,8 @@ type flow struct {
 	lane            *lane
 	table           string
 	calls, inFlight int
-	// vain counts its repeats since the last that worked.
-	vain int
+	// vain is what its repeats have cost since the last that worked.
+	vain float64
 	// Repeats go before first requests, and those of the oldest call before the others, so that begun work ends.
 	repeats, firsts list.List
 	turn            *list.Element
@@ -62,6 +62,7 @@ type ticket struct {
 	place  *list.Element
 
 	granted bool
+	sent    time.Time
 	// crowded is set on a copy for which there was no slot. It must end the request whose slot it takes. A copy never
 	// waits for a slot: lost requests collect until they hold every one, and only copies end them.
 	crowded bool
@@ -101,11 +102,11 @@ func (f *flow) close() {
 
 // add makes a request wait. One of Control is granted at once and holds no slot. Its repeats are charged to the
 // budget, but may not use up what the other tables need.
-func (q *queue) add(now time.Time, t *ticket) {
+func (q *queue) add(t *ticket) {
 	f, l := t.flow, t.flow.lane
 	if l.class == Control {
-		if q.budget.advance(now); q.budget.wait(t.cost, true) == 0 {
-			q.budget.spend(t.cost)
+		if q.budget.spent+t.cost <= reserve/2 {
+			q.budget.spend(t.cost, false)
 		}
 		t.granted = true
 		return
@@ -120,6 +121,9 @@ func (q *queue) add(now time.Time, t *ticket) {
 	}
 	if l.waiting++; f.turn == nil {
 		f.turn = l.turns.PushBack(f)
+	}
+	if t.cost > 0 { // Its call has waited its turn already.
+		l.turns.MoveToFront(f.turn)
 	}
 }
 
@@ -202,7 +206,7 @@ func (q *queue) starves(t *ticket) time.Duration {
 	if l := t.flow.lane; l.class == Archive && l.direction == writes {
 		return 0
 	}
-	return q.budget.wait(t.cost, t.flow.vain >= failingRepeats)
+	return q.budget.wait(t.cost, t.flow.vain >= failingCost)
 }
 
 // share returns how many slots a lane may hold, beside those that the others hold now.
@@ -220,6 +224,7 @@ func (q *queue) hasRoom(f *flow) bool {
 func (q *queue) grant(now time.Time, t *ticket) {
 	f, l := t.flow, t.flow.lane
 	t.granted, t.crowded, t.beside, t.alone = true, !q.hasRoom(f), l.inFlight, f.inFlight == 0
+	t.sent = now
 	f.inFlight, l.inFlight, q.inFlight = f.inFlight+1, l.inFlight+1, q.inFlight+1
 	if f.unlink(t); f.turn != nil {
 		l.turns.MoveToBack(f.turn)
@@ -228,8 +233,8 @@ func (q *queue) grant(now time.Time, t *ticket) {
 		q.last[l.direction] = l.class
 	}
 	if t.cost > 0 {
-		f.vain++
-		q.budget.spend(t.cost)
+		f.vain += t.cost
+		q.budget.spend(t.cost, f.vain >= failingCost)
 	}
 	if l.class.isSpaced() {
 		q.limiters[l.direction].send(now)
@@ -249,7 +254,7 @@ type outcome struct {
 func (q *queue) learn(now time.Time, t *ticket, o outcome) {
 	f, l := t.flow, t.flow.lane
 	if l.class.isSpaced() && (o.answered || o.throttled) {
-		q.limiters[l.direction].answer(now, o.throttled)
+		q.limiters[l.direction].answer(now, t.sent, o.throttled)
 	}
 	if o.answered {
 		l.answered = now
@@ -270,7 +275,7 @@ func (q *queue) learn(now time.Time, t *ticket, o outcome) {
 func (q *queue) delay(now time.Time, l *lane, more int, usual time.Duration) time.Duration {
 	ahead, share := l.waiting+more, q.share(l)
 	forSlots := usual * time.Duration(max(0, l.inFlight+ahead-share)) / time.Duration(share)
-	if rate := q.limiters[l.direction].limit(now); rate > 0 {
+	if rate := q.limiters[l.direction].pace(now); rate > 0 {
 		return max(forSlots, seconds(float64(ahead)/rate))
 	}
 	return forSlots

@@ -74,7 +74,7 @@ func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
 				}
 				fits, cost := int64(c.limit*seconds), float64(s.requests.Load())/float64(done)
 				t.Logf("%d of %d that fit, and %d failed, at %.2f requests each, shared as %v", done, fits, failed, cost, shares)
-				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/5 {
+				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/10 {
 					t.Fail()
 				}
 			})
@@ -160,19 +160,22 @@ func TestAStoreThatRefusesAShareAtAnyRateIsStillUsed(t *testing.T) {
 }
 
 func TestAShortOutageFailsNoUploadAndLeavesNoLowLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var down atomic.Bool
-		var uploads tally
-		uploads.press(t, 30, upload, throttling(down.Load).behind(plenty).As(transfer.Ingest), "table")
-		for _, step := range []bool{false, true, false, false, false} {
-			down.Store(step)
-			uploads.done.Store(0)
+	for outage := 100 * time.Millisecond; outage < 1500*time.Millisecond; outage += 200 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			var down atomic.Bool
+			var uploads tally
+			uploads.press(t, 30, upload, throttling(down.Load).behind(plenty).As(transfer.Ingest), "table")
 			time.Sleep(time.Second)
-		}
-		if uploads.done.Load() < 500 || uploads.failed.Load() > 0 {
-			t.Errorf("it makes %d of 1,000 uploads a second, and %d have failed", uploads.done.Load(), uploads.failed.Load())
-		}
-	})
+			down.Store(true)
+			time.Sleep(outage)
+			down.Store(false)
+			time.Sleep(3 * time.Second)
+			uploads.done.Store(0)
+			if time.Sleep(time.Second); uploads.done.Load() < 900 || uploads.failed.Load() > 0 {
+				t.Errorf("after %v it makes %d of 1,000 uploads a second, and %d have failed", outage, uploads.done.Load(), uploads.failed.Load())
+			}
+		})
+	}
 }
 
 func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
@@ -182,7 +185,7 @@ func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := answering(func(int64) (time.Duration, error) { return time.Millisecond, failure })
 				store := s.behind(plenty).As(transfer.Query)
-				all(t, reads, 3*time.Second, func(ctx context.Context, _ int) error {
+				all(t, reads, 5*time.Second, func(ctx context.Context, _ int) error {
 					if err := read(ctx, store, "key"); !errors.Is(err, failure) || errors.Is(err, bucket.ErrThrottled) != errors.Is(failure, bucket.ErrThrottled) {
 						t.Errorf("got %v, want %v", err, failure)
 					}

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,12 +15,10 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) {
 	const clients, files, fewReads, deadline = 8, 400, 48, 30 * time.Second // Alone, one takes 9 s.
-	var wrong error
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
 		for hour := range files {
@@ -40,6 +37,7 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 		})
 		n.Queries = New(n, slow)
 		n.Queries.cache = reading.NewCache(slow, budget.New(budget.Config{Heap: 1}))
+		n.Queries.turns = newTurns(fewReads)
 		ctx, cancel := context.WithTimeout(t.Context(), deadline)
 		defer cancel()
 		var all sync.WaitGroup
@@ -49,10 +47,9 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 				_, failures[i] = n.Queries.Query(ctx, connect.NewRequest(&api.QueryRequest{Table: "m", Field: "f"}))
 			})
 		}
-		if all.Wait(); ctx.Err() != nil && !slices.Contains(failures, nil) {
-			wrong = errors.New("every query timed out")
+		if all.Wait(); ctx.Err() != nil || !slices.Contains(failures, nil) {
+			t.Errorf("a query timed out, or none was answered: %v", failures)
 		}
 		time.Sleep(time.Second) // The write's pause must end within the bubble.
 	})
-	known.Bug(t, wrong)
 }
