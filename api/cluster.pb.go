@@ -7,14 +7,13 @@
 package api
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -149,6 +148,8 @@ type Report struct {
 	Holdup string `protobuf:"bytes,13,opt,name=holdup,proto3" json:"holdup,omitempty"`
 	// The writer has restarted, moved or stood still, and has yet to learn that no restore has ended the cluster.
 	EpochInDoubt bool `protobuf:"varint,14,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
+	// The bucket refuses so many of the writer's requests, as too many, that its work waits.
+	Throttled bool `protobuf:"varint,15,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	// A reader or compactor cannot read the bucket.
 	ReadsFail bool `protobuf:"varint,30,opt,name=reads_fail,json=readsFail,proto3" json:"reads_fail,omitempty"`
 	// From a compactor: the files that it would merge now and has not begun on, and whether they have grown in number for minutes.
@@ -282,6 +283,13 @@ func (x *Report) GetHoldup() string {
 func (x *Report) GetEpochInDoubt() bool {
 	if x != nil {
 		return x.EpochInDoubt
+	}
+	return false
+}
+
+func (x *Report) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
 	}
 	return false
 }
@@ -841,6 +849,8 @@ type GetStatusResponse struct {
 	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The store's last error, while it fails every read or every write that the answering node makes of one kind of object.
 	BucketError string `protobuf:"bytes,24,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`
+	// "reads", "writes" or "reads and writes", while the store throttles those of the answering node.
+	BucketThrottles string `protobuf:"bytes,45,opt,name=bucket_throttles,json=bucketThrottles,proto3" json:"bucket_throttles,omitempty"`
 	// The readers and compactors that fell silent in the last day, and that none has replaced.
 	Lost []*LostMember `protobuf:"bytes,25,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The time of the state in the newest checkpoint; absent if there is none.
@@ -1057,6 +1067,13 @@ func (x *GetStatusResponse) GetClusterTime() *timestamppb.Timestamp {
 func (x *GetStatusResponse) GetBucketError() string {
 	if x != nil {
 		return x.BucketError
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetBucketThrottles() string {
+	if x != nil {
+		return x.BucketThrottles
 	}
 	return ""
 }
@@ -1538,7 +1555,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
-	"\t_priority\"\xe9\x04\n" +
+	"\t_priority\"\x87\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1554,7 +1571,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12!\n" +
 	"\fledger_fails\x18\f \x01(\bR\vledgerFails\x12\x16\n" +
 	"\x06holdup\x18\r \x01(\tR\x06holdup\x12$\n" +
-	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\x12\x1d\n" +
+	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\x12\x1c\n" +
+	"\tthrottled\x18\x0f \x01(\bR\tthrottled\x12\x1d\n" +
 	"\n" +
 	"reads_fail\x18\x1e \x01(\bR\treadsFail\x12#\n" +
 	"\rbacklog_files\x18\x1f \x01(\x04R\fbacklogFiles\x12#\n" +
@@ -1590,7 +1608,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\xd5\b\n" +
+	"\x10GetStatusRequest\"\x80\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1618,7 +1636,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12-\n" +
 	"\aarchive\x18( \x01(\v2\x13.keelson.v1.ArchiveR\aarchive\x12=\n" +
 	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTime\x12!\n" +
-	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12*\n" +
+	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12)\n" +
+	"\x10bucket_throttles\x18- \x01(\tR\x0fbucketThrottles\x12*\n" +
 	"\x04lost\x18\x19 \x03(\v2\x16.keelson.v1.LostMemberR\x04lost\x12C\n" +
 	"\x0fcheckpoint_time\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTimeB\x14\n" +
 	"\x12_failure_tolerance\"f\n" +

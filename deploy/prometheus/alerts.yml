@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a minute from that of most writers."
 
+      - alert: KeelsonBucketThrottles
+        expr: max by (job) (keelson_problems{kind="bucket_throttled"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The bucket throttles, so work waits and some writes may be refused."
+
       - alert: KeelsonMemoryShort
         expr: keelson_problems{kind="memory_short"} > 0
         for: 5m

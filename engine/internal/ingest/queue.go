@@ -13,6 +13,8 @@ const (
 	flushBytes = 16 << 20
 	// A store that throttles lengthens a pause up to throttledPause, so that the next flush finds the queue empty.
 	throttledPause = 2 * time.Second
+	// startUp is about how long a flush takes to reserve its place and encode its files.
+	startUp = 100 * time.Millisecond
 	// A write is refused if its tables would keep the oldest write of its flush waiting for over longestWait, which
 	// leaves time for the commit before Telegraf gives up. One that has under shortWait of other work ahead never is.
 	longestWait, shortWait = 3500 * time.Millisecond, 500 * time.Millisecond
@@ -32,9 +34,9 @@ type flushQueue struct {
 	bytes   int
 	tables  map[string]bool
 	pace    pace
-	// oldest is when the first of the writes came. started counts the tables of the flushes of this pause.
-	oldest  time.Time
-	started int
+	// oldest is when the first of the writes came. The last flush began at started, with so many tables.
+	oldest, started time.Time
+	startedTables   int
 }
 
 func newFlushQueue(f *flusher) *flushQueue {
@@ -80,7 +82,11 @@ func (q *flushQueue) fits(now time.Time, added int) bool {
 		return true
 	}
 	// Flushes share the node's queue, so the files that have yet to enter it hold a write up by no more than it has itself.
-	ahead := len(q.tables) + min(max(q.started, int(q.uploader.unsent.Load())), added)
+	unsent := int(q.uploader.unsent.Load())
+	if now.Sub(q.started) < startUp {
+		unsent = max(unsent, q.startedTables)
+	}
+	ahead := len(q.tables) + min(unsent, added)
 	before, _ := q.uploader.objects.UploadWait(ahead)
 	after, _ := q.uploader.objects.UploadWait(ahead + added)
 	return before <= shortWait || now.Sub(q.oldest)+after <= longestWait
@@ -88,7 +94,7 @@ func (q *flushQueue) fits(now time.Time, added int) bool {
 
 // startAndPause needs the lock.
 func (q *flushQueue) startAndPause() {
-	if q.pausing, q.started = len(q.writes) > 0, 0; !q.pausing {
+	if q.pausing = len(q.writes) > 0; !q.pausing {
 		return
 	}
 	pause := q.pace.flush(time.Now(), len(q.tables))
@@ -106,6 +112,6 @@ func (q *flushQueue) startAndPause() {
 // start needs the lock.
 func (q *flushQueue) start() {
 	go q.flush(q.writes)
-	q.writes, q.bytes, q.started = nil, 0, q.started+len(q.tables)
+	q.writes, q.bytes, q.started, q.startedTables = nil, 0, time.Now(), len(q.tables)
 	clear(q.tables)
 }

@@ -45,6 +45,24 @@ type uploadContent struct {
 	origin       string
 }
 
+// uploads holds those with the points of one write.
+type uploads struct {
+	// current holds by table those of its last change, which alone can have been committed.
+	current  map[string]*upload
+	outdated []*upload
+	by       *uploader
+}
+
+// replace takes the uploads of a new change.
+func (own *uploads) replace(next map[string]*upload) {
+	for table, old := range own.current {
+		if next[table] != old {
+			own.outdated = append(own.outdated, old)
+		}
+	}
+	own.current = next
+}
+
 // uploader sends files to the bucket. The node's queue paces them and repeats them.
 type uploader struct {
 	catalog host.Catalog

@@ -115,12 +115,12 @@ func NewFaults(f roster.Faults) *Faults {
 	if f == (roster.Faults{}) {
 		return nil
 	}
-	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Holdup: clip(f.Holdup, maxHoldupBytes)}
+	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Throttled: f.Throttled, Holdup: clip(f.Holdup, maxHoldupBytes)}
 }
 
 // Model is the inverse of NewFaults.
 func (f *Faults) Model() roster.Faults {
-	return roster.Faults{Uploads: f.GetUploads(), Ledger: f.GetLedger(), Holdup: clip(f.GetHoldup(), maxHoldupBytes)}
+	return roster.Faults{Uploads: f.GetUploads(), Ledger: f.GetLedger(), Throttled: f.GetThrottled(), Holdup: clip(f.GetHoldup(), maxHoldupBytes)}
 }
 
 // NewBuild returns the wire form of a build.

@@ -7,14 +7,12 @@
 package peerpb
 
 import (
+	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 const (

@@ -3,13 +3,13 @@ package history
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -95,22 +95,22 @@ func (l *link) Create(ctx context.Context, key string, body []byte) (string, err
 }
 
 // objects is a database's view of a bucket.
-type objects struct{ store bucket.Store }
+type objects struct {
+	model.Objects
+	uploads transfer.Store
+}
 
-func (o objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	body, err := o.store.GetRange(ctx, key, offset, length)
-	if errors.Is(err, bucket.ErrNotFound) {
-		err = fmt.Errorf("%s: %w", key, model.ErrNoObject)
-	}
-	return body, err
+func objectsOf(store bucket.Store) objects {
+	queue := transfer.New(machine.System(), store, bucket.Connections())
+	return objects{queue.As(transfer.Query).Objects(), queue.As(transfer.Ingest)}
 }
 
 func (o objects) Upload(ctx context.Context, key string, body []byte) error {
-	_, err := o.store.Create(ctx, key, body)
+	_, err := o.uploads.Create(ctx, key, body)
 	return err
 }
 
-func (objects) UploadWait(int) (time.Duration, bool) { return 0, false }
+func (o objects) UploadWait(uploads int) (time.Duration, bool) { return o.uploads.UploadWait(uploads) }
 
 // proposer is the log as one leader or a compactor reaches it.
 type proposer struct {

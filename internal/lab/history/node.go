@@ -49,9 +49,9 @@ func startNode(c *cluster, logger *slog.Logger) *node {
 func newNode(c *cluster, logger *slog.Logger) *node {
 	n := &node{cluster: c, logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objects{c.store}})
+	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objectsOf(c.store)})
 	n.server = server.New(server.Config{Node: n.Service, Bucket: c.store, Logger: logger})
-	n.executor = model.StreamerOf(engine.AttachTo(n, objects{n.ingest}))
+	n.executor = model.StreamerOf(engine.AttachTo(n, objectsOf(n.ingest)))
 	n.SetExecutor(n.executor)
 
 	listener := pipes{make(chan net.Conn), n.ctx}

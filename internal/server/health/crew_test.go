@@ -44,6 +44,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		"two of five do":         {[]roster.Report{doubts, doubts, up, up, up}, "12", 0, nil},
 		"uploads are denied":     {[]roster.Report{noUploads, noUploads, noUploads}, "123", 1, []string{bucketDown}},
 		"one writer's are":       {[]roster.Report{up, noUploads, up}, "123", 1, []string{bucketFails}},
+		"a writer is throttled":  {[]roster.Report{up, {Live: true, Faults: roster.Faults{Throttled: true}}, up}, "123", 1, []string{bucketThrottled}},
 		"the gate fails":         {[]roster.Report{up, {Live: true, Faults: roster.Faults{Holdup: "the gate fails"}}, up}, "123", 1, []string{maintenanceStuck}},
 	} {
 		members, reports := servertest.Fleet(len(c.writers), 0)

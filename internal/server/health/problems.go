@@ -37,6 +37,7 @@ const (
 	noNews           = "no_news"
 	bucketDown       = "bucket_down"
 	bucketFails      = "bucket_fails"
+	bucketThrottled  = "bucket_throttled"
 	archiveBehind    = "archive_behind"
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
@@ -60,7 +61,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,7 @@ func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (
 		p.add(bucketDown, "The bucket is down, or refuses every writer. No point can be written, and maintenance waits.%s", own)
 		return true
 	}
+	p.inThrottling(status, live)
 	for _, m := range live {
 		switch fault := bucketFaultOf(m.Report); {
 		case fault == "":
@@ -91,6 +93,22 @@ func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (
 		p.add(bucketFails, "This node cannot use the bucket.%s", own)
 	}
 	return false
+}
+
+// inThrottling names the writers that the store holds back, and the answering node.
+func (p *problems) inThrottling(status *api.GetStatusResponse, live []*api.Member) {
+	var names []string
+	for _, m := range live {
+		if m.Report.Throttled && m.Name != status.Name {
+			names = append(names, m.Name)
+		}
+	}
+	if status.BucketThrottles != "" {
+		names = append(names, fmt.Sprintf("%s (its %s)", status.Name, status.BucketThrottles))
+	}
+	if len(names) > 0 {
+		p.add(bucketThrottled, "The bucket throttles %s, so work waits, and writes that do not fit get 429. Raise the store's limit, or write to fewer tables at once.", strings.Join(names, ", "))
+	}
 }
 
 func bucketFaultOf(r *api.Report) string {

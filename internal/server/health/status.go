@@ -33,6 +33,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		status.FailureTolerance = new(int32(news.Tolerance))
 	}
 	if m.traffic != nil {
+		status.BucketThrottles = m.traffic.Throttling()
 		if err := m.traffic.Failure(); err != nil {
 			status.BucketError = jobs.Brief(err.Error())
 		}
@@ -111,6 +112,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
 		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt
+		report.Throttled = r.Faults.Throttled
 		report.UploadsFail, report.LedgerFails, report.Holdup = r.Faults.Uploads, r.Faults.Ledger, r.Faults.Holdup
 		if h.Sick() {
 			_, report.Health.Sick = h.Worst()

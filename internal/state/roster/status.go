@@ -77,6 +77,8 @@ type Report struct {
 type Faults struct {
 	// Uploads and Ledger are set while the bucket fails its uploads of data, and its writes of the ledger.
 	Uploads, Ledger bool
+	// Throttled is set while the bucket refuses enough of its requests, as too many, to hold work up.
+	Throttled bool
 	// Holdup is what has long kept all of a leader's maintenance waiting.
 	Holdup string
 }

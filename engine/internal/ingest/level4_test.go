@@ -46,3 +46,14 @@ func TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestFromLevel5ARefusedWriteLeavesNoMark(t *testing.T) {
+	n := newFakeNode()
+	n.AtLevel, n.OnUpload = archiveLevel, func(store func()) error { store(); return errLost }
+	if answer := n.Post("m f=1 1"); !strings.Contains(answer.Body.String(), "nothing was written") {
+		t.Errorf("the answer is %s", answer.Body)
+	}
+	for key := range n.Refused.Range {
+		t.Errorf("%s is marked", key)
+	}
+}

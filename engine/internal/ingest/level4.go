@@ -12,26 +12,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// archiveLevel is where a restore replays the archive, and so needs no marks. This file goes with the level before it.
+const archiveLevel = 5
+
 // markPatience bounds how long the bucket may hold up the answer to a write that was not saved, beyond what the last upload took.
 const markPatience = 500 * time.Millisecond
-
-// uploads holds those with the points of one write.
-type uploads struct {
-	// current holds by table those of its last change, which alone can have been committed.
-	current  map[string]*upload
-	outdated []*upload
-	by       *uploader
-}
-
-// replace takes the uploads of a new change.
-func (own *uploads) replace(next map[string]*upload) {
-	for table, old := range own.current {
-		if next[table] != old {
-			own.outdated = append(own.outdated, old)
-		}
-	}
-	own.current = next
-}
 
 // markRefused marks and forgets the uploads of a write that has its outcome, so that they are not taken back after a
 // restore. It reports whether all marks were stored.
@@ -40,7 +25,7 @@ func (own *uploads) markRefused(keepCurrent bool) (marked bool) {
 	if *own = (uploads{}); keepCurrent {
 		current = nil
 	}
-	if len(outdated)+len(current) == 0 {
+	if len(outdated)+len(current) == 0 || u.catalog.Level() >= archiveLevel {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), markPatience+time.Duration(u.rounds.last.Load()))
