@@ -104,7 +104,7 @@ func (d *Disk) supervise(listener int) {
 		}
 		var n notification
 		if ready[0].Revents&unix.POLLIN == 0 || !ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&n)) {
-			continue // the caller was interrupted or killed
+			continue // The caller was interrupted or killed.
 		}
 		answers.Go(func() {
 			answer := response{id: n.id}
@@ -122,7 +122,12 @@ func (d *Disk) supervise(listener int) {
 	}
 }
 
+// ioctl repeats a request that a signal has interrupted. An answer that is dropped leaves its caller waiting for
+// good, which would look like a stalled disk.
 func ioctl(fd int, request uintptr, argument unsafe.Pointer) (ok bool) {
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(argument))
-	return errno == 0
+	for {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(argument)); errno != unix.EINTR {
+			return errno == 0
+		}
+	}
 }
