@@ -36,6 +36,7 @@ var conformance = map[string]func(*testing.T, bucket.Store){
 	"ListingResumesFromAnyKey":   listingResumesFromAnyKey,
 	"BadArgumentsChangeNothing":  badArgumentsChangeNothing,
 	"ProbePassesAndPassesAnew":   probePassesAndPassesAnew,
+	"ProbePassesWithItsTimeouts": probePassesWithItsTimeouts,
 	"ListingHasSizeAndWriteTime": listingHasSizeAndWriteTime,
 }
 
@@ -341,6 +342,18 @@ type patient struct{ machine.Runtime }
 
 func (patient) WithTimeout(ctx context.Context, _ time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithCancel(ctx)
+}
+
+// probePassesWithItsTimeouts is the probe as a node runs it. Only its listings and deletes may be cut short.
+func probePassesWithItsTimeouts(t *testing.T, store bucket.Store) {
+	for range 3 {
+		wantError(t, bucket.Probe(t.Context(), machine.System(), store, "writer-1"), nil)
+	}
+	for object, err := range bucket.Objects(t.Context(), store, "") {
+		if wantError(t, err, nil); !strings.HasPrefix(object.Key, "_keelson/probe/writer-1.d/") {
+			t.Errorf("it has left %s, where no later probe would delete it", object.Key)
+		}
+	}
 }
 
 func probePassesAndPassesAnew(t *testing.T, store bucket.Store) {

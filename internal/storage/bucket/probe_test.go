@@ -222,6 +222,23 @@ func TestProbeGivesNoVerdictWithoutEvidence(t *testing.T) {
 	}
 }
 
+type slowDeletes struct{ bucket.Store }
+
+func (s slowDeletes) Delete(ctx context.Context, keys []string) error {
+	if err := machine.System().Sleep(ctx, 900*time.Millisecond); err != nil {
+		return err
+	}
+	return s.Store.Delete(ctx, keys)
+}
+
+func TestProbeLeavesNothingOnAStoreThatDeletesJustInItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := bucket.NewMemory(time.Now)
+		wantError(t, bucket.Probe(background, machine.System(), slowDeletes{memory}, "n"), nil)
+		wantKeys(t, memory, "", "")
+	})
+}
+
 func TestProbeClearsAwayWhatOthersLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := bucket.NewMemory(time.Now)
