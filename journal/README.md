@@ -25,6 +25,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [The lead is held by results](lead.md)
 - [The size of the code that decides the lead](lead-size.md)
 - [One policy for the lead](lead-policy.md)
+- [The lead moves only when that helps](circling.md)
 - [Slow stores, links and names](slow-worlds.md)
 - [The save gap at the customer's size](gap.md)
 - [The client's retries](client-retries.md)

@@ -14,7 +14,7 @@ B and C now hold exactly what they would after a plain power cut before the chan
 | After a restart, wait for all three or for the bucket, unless the bucket was up | B's old disk does not know that the bucket went down. |
 | Note "saving without the ledger" in the bucket beforehand | It is down when that becomes true. Noting it for good makes every later bare majority wait for the third writer, which breaks P4 more often. |
 
-So the choice is between P4 under two faults and P1 with P6 under two. Time gives way to data. `TestABareMajoritySavesWithoutTheBucket` is expected to fail.
+So the choice is between P4 under two faults and P1 with P6 under two. Time gives way to data. `TestABareMajorityThatLosesTheBucketAnswersInTime` holds what is promised in its place.
 
 ## A change that was sent just as the majority went gets "unknown"
 
@@ -62,7 +62,7 @@ A database that gives its rows the index from `Reserve`, and returns that from `
 ## A leader's first short pause costs a term
 
 For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.
-So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoTerm` is expected to fail.
+So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoMoreThanAFreeze` holds the bound.
 
 The test's first form, with no shorter pauses, does pass with a wait of 65 ms, but only by where its pause falls between two heartbeats. Over 20 such places, no wait keeps both limits:
 

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,5 +185,42 @@ func TestAnUnfitStoreStopsWhoeverFindsIt(t *testing.T) {
 		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx)
 		c.equal("the follower is stopped", errors.Is(err, bucket.ErrUnfit), true)
 		c.equal("size of the head", c.size(layout.HeadKey), -1)
+	})
+}
+
+// oneCore is an executor whose rollups run one at a time, for a second each, and read as they go.
+func (c *cluster) oneCore() option {
+	core := machine.System().NewSemaphore(1)
+	return using(rolling{do: func(ctx context.Context, objects model.Objects, file model.File) error {
+		if err := core.Acquire(ctx); err != nil {
+			return err
+		}
+		defer core.Release()
+		for range 4 {
+			if _, err := objects.GetRange(ctx, file.Key, 0, 1); err != nil {
+				return err
+			}
+			time.Sleep(time.Second / 4)
+		}
+		return nil
+	}})
+}
+
+// The leader's rehearsal waits behind the backlog, and a follower's does not. It would, if that follower led.
+func TestABacklogAfterASharedFaultMovesNothing(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const tables = 30
+		for i := range tables {
+			c.rollUp(fmt.Sprint("raw", i), fmt.Sprint("sums", i), time.Minute)
+			c.write(fmt.Sprint("raw", i), point(-time.Hour, "a", 1))
+		}
+		writer := func() option { return always(c.oneCore(), on("range data", denied))(c) }
+		w, nodes := c.newWriters(writer(), writer(), writer())
+		time.Sleep(10 * time.Second)
+		for _, n := range nodes {
+			n.set(healthy)
+		}
+		c.until("the rollups", 2*tables*time.Second, func() bool { return len(c.runs(jobs.Rollup)) == tables })
+		c.equal("moves", w.moved(), 0)
 	})
 }

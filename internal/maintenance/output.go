@@ -15,7 +15,7 @@ import (
 var errSealed = errors.New("the key has been sealed")
 
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
-	step := w.progress.begin(job, "an upload", timeFor(sizeOf(objects)))
+	step := w.progress.begin(job, anUpload, timeFor(sizeOf(objects)))
 	defer step.end()
 	// A denial is told at once, since a request that hangs beside it and the seals may take seconds.
 	store := w.Bucket.For(job.GetTable()).Watch(func(err error) {
@@ -26,6 +26,9 @@ func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object
 	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
 		w.amend(job.Id, func(own *ownedJob) { own.unsettled++ })
 		err := w.upload(ctx, store, o)
+		if err == nil {
+			step.advance(0)
+		}
 		if denied := transfer.NotApplied(err) && errors.Is(err, bucket.ErrDenied); denied || err == nil {
 			w.amend(job.Id, func(own *ownedJob) { own.unsettled, own.denied = own.unsettled-1, own.denied || denied })
 		}
@@ -46,6 +49,9 @@ func (w *worker) upload(ctx context.Context, store bucket.Store, o object) error
 	if errors.Is(err, bucket.ErrPrecondition) {
 		w.countFenced()
 		err = errSealed
+	}
+	if err == nil && w.rehearses && len(o.body) > transfer.MaxOffered { // Only the key has been tried, and not the length.
+		err = bucket.ProbeLength(ctx, w.Runtime, w.Bucket.As(transfer.Maintenance), w.Node, len(o.body))
 	}
 	if err != nil {
 		return fmt.Errorf("upload %s: %w", o.key, err)

@@ -23,6 +23,12 @@ const (
 	startSlack = 100 * time.Millisecond
 )
 
+// These kinds of step wait for others of their kind.
+const (
+	anExecutorCall = "the executor"
+	anUpload       = "an upload"
+)
+
 // timeFor is what a step is allowed for handling that many bytes.
 func timeFor(size int64) time.Duration {
 	return time.Duration(float64(size) / minRate * float64(time.Second))
@@ -32,12 +38,30 @@ func timeFor(size int64) time.Duration {
 // A stall alone ends none of them: a bucket or an executor that is slow for every writer must still get done.
 type progress struct {
 	runtime machine.Runtime
+	*queue
+}
 
+// queue holds the steps of a leader and of its rehearsals, which share one executor and one link.
+type queue struct {
 	mu    sync.Mutex
 	steps []*step
 }
 
-func newProgress(runtime machine.Runtime) *progress { return &progress{runtime: runtime} }
+func newProgress(runtime machine.Runtime) *progress { return &progress{runtime, new(queue)} }
+
+// behind returns a progress with no steps of its own, whose steps may be queued behind those of p.
+func (p *progress) behind() *progress { return &progress{p.runtime, p.queue} }
+
+// own yields the steps that p has begun, with the lock held.
+func (p *progress) own(yield func(*step) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.steps {
+		if s.progress == p && !yield(s) {
+			return
+		}
+	}
+}
 
 // A step is something that maintenance waits for, with all of its attempts.
 type step struct {
@@ -45,8 +69,6 @@ type step struct {
 	// job is nil if all jobs wait for the step.
 	job  *logpb.Job
 	what string
-	// executes marks a call to the executor.
-	executes bool
 	// abandon, if set, ends an attempt that has no timely end of its own.
 	abandon func()
 
@@ -61,7 +83,7 @@ func (p *progress) begin(job *logpb.Job, what string, extra time.Duration) *step
 
 // beginCall starts the step of a call to the executor.
 func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
-	return p.add(&step{job: job, what: "the executor", executes: true, abandon: abandon}, 0)
+	return p.add(&step{job: job, what: anExecutorCall, abandon: abandon}, 0)
 }
 
 func (p *progress) add(s *step, extra time.Duration) *step {
@@ -84,7 +106,7 @@ func (s *step) advance(extra time.Duration) {
 
 // allow gives the step extra time, counted from its last sign of life.
 //
-// An executor may queue its calls, so the calls that began later get the same deadline. Otherwise a
+// An executor may queue its calls, and uploads share a link, so those that began later get the same deadline. Otherwise a
 // backlog would look like a stall, and the lead would go round the writers as long as it lasted.
 func (s *step) allow(extra time.Duration) {
 	p := s.progress
@@ -92,7 +114,7 @@ func (s *step) allow(extra time.Duration) {
 	defer p.mu.Unlock()
 	deadline := s.alive.Add(stallAfter + extra)
 	for _, other := range p.steps {
-		queued := s.executes && other.executes && other.began.Add(startSlack).After(s.began)
+		queued := other.what == s.what && (s.what == anExecutorCall || s.what == anUpload) && other.began.Add(startSlack).After(s.began)
 		if (other == s || queued) && other.deadline.Before(deadline) {
 			other.deadline = deadline
 		}
@@ -126,9 +148,7 @@ var errStalled = errors.New("shows no sign of life")
 // holdups returns the oldest first.
 func (p *progress) holdups() (found []holdup) {
 	now := p.runtime.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.steps {
+	for s := range p.own {
 		switch {
 		case s.failure != nil:
 			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure), s.began})
@@ -142,9 +162,7 @@ func (p *progress) holdups() (found []holdup) {
 // abandonStalled ends the stalled attempts at a job's work, or with no job at the gate's.
 func (p *progress) abandonStalled(job *logpb.Job) {
 	now := p.runtime.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.steps {
+	for s := range p.own {
 		if same := s.job == job || s.job != nil && job != nil && jobs.Collide(s.job, job); same && s.abandon != nil && now.After(s.deadline) {
 			s.abandon()
 		}
@@ -154,10 +172,8 @@ func (p *progress) abandonStalled(job *logpb.Job) {
 // abandonCalls ends the calls to the executor that have stalled for so long, and whose jobs are picked.
 func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*logpb.Job) bool) {
 	before := p.runtime.Now().Add(-stalledFor)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.steps {
-		if s.executes && s.deadline.Before(before) && picks(s.job) {
+	for s := range p.own {
+		if s.what == anExecutorCall && s.deadline.Before(before) && picks(s.job) {
 			s.abandon()
 		}
 	}
@@ -165,7 +181,10 @@ func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*logpb.Job)
 
 // underWay reports whether a job has a step.
 func (p *progress) underWay(id []byte) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.ContainsFunc(p.steps, func(s *step) bool { return bytes.Equal(s.job.GetId(), id) })
+	for s := range p.own {
+		if bytes.Equal(s.job.GetId(), id) {
+			return true
+		}
+	}
+	return false
 }

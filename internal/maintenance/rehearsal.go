@@ -28,6 +28,8 @@ type rehearsal struct {
 	// gated is set once the gate has been passed, and gateWrites once the head has been read.
 	gated      bool
 	gateWrites atomic.Pointer[[]object]
+	// gateTime is the extra time for each of the gate's calls, which may be slow for every writer.
+	gateTime time.Duration
 	// repeats counts the requests of its runs that have failed, and throttled is set once the store has turned one away.
 	repeats   atomic.Int64
 	throttled atomic.Bool
@@ -39,7 +41,7 @@ type rehearsal struct {
 func (w *Runner) newRehearsal() *rehearsal {
 	deps := w.deps
 	deps.Fenced = nil
-	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, width: narrow}
+	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, gateTime: stallAfter, width: narrow}
 	r.rehearses, r.callLimit, r.Bucket = true, trialLimit, r.counting(&r.repeats)
 	return r
 }
@@ -165,7 +167,7 @@ func (r *rehearsal) passGate(ctx context.Context) error {
 	if probing.end(); err != nil {
 		return err
 	}
-	step := r.progress.begin(nil, "the gate", stallAfter)
+	step := r.progress.begin(nil, "the gate", r.gateTime)
 	defer step.end()
 	if r.gateWrites.Load() == nil {
 		writes, err := r.readGate(ctx)
@@ -173,7 +175,7 @@ func (r *rehearsal) passGate(ctx context.Context) error {
 			return err
 		}
 		r.gateWrites.Store(&writes)
-		step.advance(stallAfter)
+		step.advance(r.gateTime)
 	}
 	return machine.Each(r.Runtime, *r.gateWrites.Load(), func(i int, o object) (err error) {
 		if i == 0 { // the head

@@ -270,6 +270,8 @@ type node struct {
 	mu       sync.Mutex
 	executor model.Executor
 	unprobed bool
+	// longWrites, if set, wraps each creation of an object that is longer than an offer.
+	longWrites func(ctx context.Context, call func() error) error
 	// around wraps each call to the bucket, and each proposal.
 	around func(ctx context.Context, op, key string, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
@@ -426,7 +428,13 @@ func (n *node) GetRange(ctx context.Context, key string, offset, length int64) (
 }
 
 func (n *node) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
-	err = n.through(ctx, "create", key, func() (err error) { etag, err = n.c.store.Create(n.c.ctx, key, body); return err })
+	create := func() (err error) { etag, err = n.c.store.Create(n.c.ctx, key, body); return err }
+	err = n.through(ctx, "create", key, func() error {
+		if n.longWrites != nil && len(body) > transfer.MaxOffered {
+			return n.longWrites(ctx, create)
+		}
+		return create()
+	})
 	return etag, err
 }
 

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,14 +29,18 @@ func unless(well bool, complaint string) error {
 	return errors.New(complaint)
 }
 
-func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
+// The old leader may yet upload to the key, and only a seal refuses that: see journal/no-fix.md.
+func TestAKeyThatNobodyCanSealIsNamedAndHoldsUpMaintenanceOnlyUntilItIsAllowed(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		anInterruptedRollup.prepare(c)
 		c.rollUp("other", "other-sums", time.Minute)
 		c.write("other", point(-time.Hour, "a", 4))
-		c.elect(onWrite("data/sums", denied))
+		leader := c.elect(onWrite("data/sums", denied))
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(len(c.files("other-sums")) == 1, "another table is not rolled up"))
+		c.equal("windows of another table", len(c.files("other-sums")), 0)
+		c.equal("the key is named", strings.Contains(leader.runner.Holdup(), "data/sums"), true)
+		leader.set(healthy)
+		c.until("both rollups", 5*time.Second, func() bool { return aRollup.done(c) && len(c.files("other-sums")) == 1 })
 	})
 }
 
@@ -132,13 +137,51 @@ func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
 // A fault that comes after a write's condition spares every write that cannot land.
 var faultsOfStoring = map[string]option{"fail": on("create data", failWith(errLost)), "hang": on("create data", hang)}
 
-func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
+// The leader can store anything but the job's own keys, which no follower may write.
+func TestAFaultOfStoringInOneFolderIsNamedAndEndedByATransfer(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
-		c.newWriters(on("create data", failWith(errLost)), spared, spared)
+		_, nodes := c.newWriters(faultsOfStoring["fail"], spared, spared)
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
+		c.equal("the job is named", strings.Contains(nodes[0].whyBehind(), `a rollup of "raw"`), true)
+		nodes[0].stop()
+		nodes[1].lead()
+		c.until("the rollup", time.Second, func() bool { return aRollup.done(c) })
 	})
+}
+
+// bulky is an executor whose rollups are too long for an offer.
+type bulky struct{ toy }
+
+func (x bulky) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	output, err := x.toy.Rollup(ctx, objects, task)
+	output.Body = append(output.Body, bytes.Repeat([]byte{' '}, transfer.MaxOffered)...)
+	return output, err
+}
+
+// A proxy's limit, or a link that drops full packets, spares every short write.
+func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
+	for name, fault := range map[string]func(context.Context, func() error) error{"fail": failWith(errLost), "hang": hang} {
+		for struck, moves := range map[int]int{1: 1, 3: 0} {
+			t.Run(fmt.Sprint(name, " on ", struck), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					c.dueWindow()
+					options := slices.Repeat([]option{using(bulky{})}, 3)
+					for i := range struck {
+						options[i] = always(using(bulky{}), func(n *node) { n.longWrites = fault })(c)
+					}
+					w, _ := c.newWriters(options...)
+					if moves > 0 {
+						c.until("the rollup", 10*time.Second, func() bool { return aRollup.done(c) })
+					}
+					time.Sleep(time.Minute)
+					c.equal("moves", w.moved(), moves)
+					stored := slices.DeleteFunc(c.keys(), func(key string) bool { return c.size(key) <= transfer.MaxOffered })
+					c.equal("long objects", len(stored), moves)
+				})
+			})
+		}
+	}
 }
 
 func TestUploadsThatAreStoredForNoWriterMoveNothing(t *testing.T) {

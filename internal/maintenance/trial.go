@@ -173,6 +173,11 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	}
 	r := w.newRehearsal()
 	r.gated = pass.Work != "" // The gate has a trial of its own.
+	r.gateTime = min(r.gateTime, pass.Took)
+	leading := w.leading.Load()
+	if leading != nil { // A successor would have the same backlog, so a run that waits behind it has not stalled.
+		r.progress = leading.behind()
+	}
 	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
 	// A pass has no denials, so those are weighed by themselves too. Among failures by chance they would take long to show.
 	rights, byChance := tally{}, false
@@ -193,7 +198,7 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		case errors.Is(got.err, bucket.ErrUnfit):
 			return false, got.err
 		case own.succeeded >= narrow && 2*own.share() >= theirs.share():
-			if leading := w.leading.Load(); leading != nil { // The same work now goes well, so a call that is still silent is lost.
+			if leading != nil { // The same work now goes well, so a call that is still silent is lost.
 				leading.abandonStalled(work[i].job)
 			}
 			return true, nil
@@ -215,12 +220,10 @@ func (r *rehearsal) gatedRound(ctx context.Context, job *logpb.Job) tally {
 	return got
 }
 
-// weightedRound is a narrow round in about the follower's time, in which a slow failure counts as several: there is no time for many.
+// weightedRound is a narrow round in which a slow failure counts as several: there is no time for many.
 func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead.Pass) tally {
 	began := r.Runtime.Now()
-	timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
-	defer cancel()
-	got := r.gatedRound(timely, job)
+	got := r.gatedRound(ctx, job)
 	if got.runs == narrow && (pass.Failed == 0 || errors.Is(got.err, errStalled)) {
 		got.failed = max(got.failed, int(time.Duration(got.failed)*min(r.Runtime.Now().Sub(began), stallAfter)/slowFailure))
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -350,14 +349,23 @@ func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T
 						lost++
 					}
 				}
-				if lost == 1 { // See journal/bugs/throttled-leader-loses-a-match-by-chance.md.
-					known.Race(t, errors.New("the leader lost a match by chance"))
-					return
-				}
 				c.equal("matches lost", lost, 0)
 			})
 		})
 	}
+}
+
+// A few slow calls in a row come by chance. A run is silent only once it has stalled, on the leader as on a follower.
+func TestALeaderThatIsMerelySlowerMatchesAQuickPass(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(on("range data", denied))
+		time.Sleep(time.Second)
+		leader.stop()
+		leader.set(always(healthy, latency(400*time.Millisecond))(c))
+		matched, err := leader.runner.Match(c.ctx, lead.Pass{Work: undoneWork(c.view())[0].exactly(), Succeeded: passingRuns, Took: 200 * time.Millisecond})
+		c.equal("the leader's answer", []any{matched, err}, []any{true, nil})
+	})
 }
 
 // A follower's earlier trials count too, so its pass may be a poor one. That takes many runs to tell from none at all.

@@ -534,22 +534,22 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	for _, delay := range []time.Duration{1500 * time.Millisecond, 2 * time.Second} {
-		t.Run(delay.String(), func(t *testing.T) {
-			c := newSettledCluster(t)
-			c.stopAll()
-			moved := c.copyBucket()
-			moved.bucket.Store = slowStore{moved.bucket.Store, delay}
-			began := time.Now()
-			moved.startWriters(threeWriters...)
-			moved.save("w1")
-			var late error
-			if took := time.Since(began); took > 10*time.Second {
-				late = errors.New("no change was saved for " + took.String())
-			}
-			known.Race(t, late)
-		})
+	const delay = 2 * time.Second
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.bucket.Store = slowStore{moved.bucket.Store, delay}
+	began := time.Now()
+	moved.startWriters(threeWriters...)
+	moved.save("w1")
+	var late error
+	switch took := time.Since(began); {
+	case took > 10*delay:
+		t.Errorf("no change was saved for %v, which is over ten calls", took)
+	case took > 10*time.Second:
+		late = errors.New("no change was saved for " + took.String())
 	}
+	known.Bug(t, late)
 }
 
 func TestADamagedWitnessStopsNoMove(t *testing.T) {

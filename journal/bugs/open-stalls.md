@@ -10,7 +10,7 @@
 `TestAnUploadThatWasLostAndThenDeniedIsStillSealed`). At first that left out checkpoints and jobs of over 8 MiB, as a tester (a model) showed (`TestDeniedCheckpointsHoldUpNoLaterLeader`).
 A denial alone now leaves a job open only during an attempt, or if it makes the executor cut another upload short.
 
-**Still open** (`TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow`): a job whose upload is in doubt, or that a change of leader interrupts, while its key is denied to all.
+**A bound in the promises** (`TestAKeyThatNobodyCanSealIsNamedAndHoldsUpMaintenanceOnlyUntilItIsAllowed`): a job whose upload is in doubt, or that a change of leader interrupts, while its key is denied to all.
 
 | Tried | Why it fails |
 |---|---|

@@ -18,8 +18,8 @@ type Election struct {
 	heard time.Duration
 	// paused is set if this writer has itself been held up since.
 	paused bool
-	// deposed is the last short silence that has cost a live leader its term.
-	deposed jitter
+	// leading is the jitter that comes with the lead, whoever has it.
+	leading jitter
 	// held is for how long this writer has lately been paused while it did not lead.
 	held jitter
 
@@ -52,7 +52,7 @@ func (e *Election) Heard(now time.Duration) { e.heard, e.paused, e.vacancy = now
 // bring such pauses on, so its successors are given as long. Otherwise each would have to lose a term first.
 // A long one counts if this writer has had the like as a follower: no successor would be free of them.
 func (e *Election) Deposed(now, silence time.Duration) {
-	e.deposed.learn(now, silence, max(timers.ShortPause, e.held.patience(now)))
+	e.leading.learn(now, silence, max(timers.ShortPause, e.held.patience(now)))
 }
 
 // gone reports whether the leader has been silent for longer than it asks for. What has held this writer up
@@ -66,7 +66,7 @@ func (e *Election) gone(now, worth, asked time.Duration, allStarved func() bool)
 		asked = max(asked, timers.ShortPause)
 	}
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= max(worth, asked, e.deposed.patience(now)) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= max(worth, asked, e.leading.patience(now)) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their
@@ -106,8 +106,8 @@ func (e *Election) Balloting(now time.Duration) bool { return e.voted != 0 && no
 // peers that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.
 func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.Duration, rank, allies int) bool {
-	// A rest begins only when the others could stand. They may follow its last, slow words for long.
-	if e.opens = cmp.Or(e.opens, now); allies < -1 && rest(now) > 0 {
+	// Turns and rests begin only once a majority has given up. Otherwise the last to do so would let several win at once.
+	if e.opens = cmp.Or(e.opens, now); allies < -1 {
 		e.opens, e.slept = max(e.opens, now), 0
 	}
 	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + max(0, rest(e.opens)-e.slept)

@@ -128,16 +128,19 @@ func (f *failing) wait(o *Observation, c candidate) time.Duration {
 	sounder := func(w Writer) bool {
 		return w.Live && harm(w.GetBarred()) < c.barred && w.GetHealth().Model().Strain() < maxPeak
 	}
-	confirm := f.confirm
+	confirm, trip := f.confirm, c.trip()
+	if !f.leaderOnly { // Links that have just slowed delay the news of a shared fault, and of their own slowness.
+		trip = max(trip, min(c.Outdated, timers.MaxRoundTrip))
+	}
 	if f.byCalls {
 		confirm = max(confirm, time.Duration(c.GetLuck()))
 	}
 	if f.ownTrip {
 		return confirm + 2*o.Self.trip()
 	} else if f.harm != noSaves && slices.ContainsFunc(o.Peers, sounder) {
-		return confirm + 2*c.trip() + timers.Rest
+		return confirm + 2*trip + timers.Rest
 	}
-	return confirm + 2*c.trip()
+	return confirm + 2*trip
 }
 
 // hidden returns the harm of a failing that the writer's measures will not show once it follows.
@@ -154,11 +157,12 @@ type strain struct {
 	margin float64
 }
 
-// Two like disks or buckets easily differ threefold over one request, so those need the wider margin.
+// Two like disks or buckets easily differ threefold over one request, and two like processors over a few pauses, so
+// those need the wider margin.
 var (
 	disk   = strain{func(h roster.Health) float64 { return h.Disk }, 4}
 	bucket = strain{func(h roster.Health) float64 { return h.Bucket }, 4}
-	cpu    = strain{func(h roster.Health) float64 { return h.CPU }, 2}
+	cpu    = strain{func(h roster.Health) float64 { return h.CPU }, 4}
 	load   = strain{func(h roster.Health) float64 { return h.Load }, 2}
 )
 

@@ -64,7 +64,7 @@ type Sample struct {
 	Elapsed, Awake time.Duration
 	// DiskWait is how long the disk has been at its present write.
 	DiskWait time.Duration
-	// Computing is set if maintenance has kept a core busy. Short pauses then say nothing: they would
+	// Computing is set if maintenance has had a good share of a core. A pause is then no strain, since it would
 	// follow the lead to any writer.
 	Computing bool
 	// Load is the embedding database's, where 1 is all that it can take.
@@ -77,9 +77,11 @@ func (m *Meter) Tick(s Sample) {
 		return
 	}
 	weight, wait := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
-	if !s.Computing || s.Elapsed > timers.ShortPause {
-		m.lostTime += weight * (ratio(max(0, s.Elapsed-timers.Hiccup), s.Elapsed) - m.lostTime)
+	lost := max(0, s.Elapsed-timers.Hiccup)
+	if s.Computing {
+		lost = 0
 	}
+	m.lostTime += weight * (ratio(lost, s.Elapsed) - m.lostTime)
 	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
 	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= m.DeadDisk()
 	if m.calling {

@@ -38,6 +38,8 @@ type office struct {
 	results       results
 	// linksInDoubt is set if its entries take far longer than the quickest round trip. Its own may include their queue.
 	linksInDoubt bool
+	// answerTrip is the longest that the round trip to a majority may now be.
+	answerTrip time.Duration
 	// rivals holds how each follower compares. Zero stands for an election.
 	rivals map[uint64]*rival
 
@@ -63,6 +65,9 @@ func (p *Policy) Begin(now time.Duration, term uint64) {
 
 // End reports that it no longer leads.
 func (p *Policy) End() { p.office = nil }
+
+// QuorumCheck returns how long a leader waits for a majority's answer, which must outlast a round trip.
+func (p *Policy) QuorumCheck() time.Duration { return max(timers.QuorumCheck, 3*p.office.answerTrip/2) }
 
 // Appended counts the bytes of a leader's new entries.
 func (p *Policy) Appended(bytes uint64) { p.office.backlog.behind += bytes }
@@ -133,6 +138,9 @@ func (p *Policy) steer(o *Observation) []Action {
 func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	t := p.office
 	p.silences.review(o, t.began)
+	if t.answerTrip = p.trip; p.silences.length > timers.ShortPause && o.quorum(func(w Writer) bool { return w.Present }) {
+		t.answerTrip = timers.MaxRoundTrip // Links that have just slowed are measured only by their first answer.
+	}
 	r := &t.results
 	r.Health, r.stalled = p.Present, p.stalled
 	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket

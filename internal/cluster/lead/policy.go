@@ -37,6 +37,8 @@ type Writer struct {
 	Priority uint32
 	// Away is the round trip to it, and Age is how long its process has run.
 	Away, Age time.Duration
+	// Outdated is how much older its pulse may be than one that had come over instant links.
+	Outdated time.Duration
 	// Answered is when it last answered a heartbeat. Untold, unless it is zero, is since when the answers to its
 	// changes have not reached it.
 	Answered, Untold time.Duration
@@ -141,6 +143,7 @@ func (p *Policy) Tick(s Sample) {
 	p.Meter.Tick(s)
 	if s.Computing {
 		p.silences.busyUntil = p.now + busyMemory
+		p.silences.busy.learn(p.now, s.Elapsed, timers.MaxSilence)
 	}
 	if p.opens != 0 && p.now >= p.opens {
 		p.slept += s.Elapsed - s.Awake
@@ -173,6 +176,9 @@ func (p *Policy) Decide(o *Observation) []Action {
 	}
 	p.stray = 0
 	for _, w := range o.Peers {
+		if w.Present {
+			p.leading.learn(o.Now, time.Duration(w.GetBusyPause()), timers.MaxSilence)
+		}
 		if w.leaderless() && !w.GetStalled() && !w.GetBucketInDoubt() {
 			p.stray = w.ID
 		}
@@ -183,7 +189,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 		return p.lead(o, elapsed)
 	case o.Leader == 0:
 		return p.seekLead(o)
-	case p.gone(o.Now, max(p.trip, p.usualSync/2), time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
+	case p.gone(o.Now, max(p.trip, p.usualSync)/2, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
 	p.memory.explained = p.memory.explained || p.padding.bad(o.Now)
@@ -214,7 +220,7 @@ func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing, pulse.Luck = int64(p.trip), int64(p.padding.crossing), int64(p.luck())
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
-	pulse.Patience, pulse.Stray = int64(p.silences.asked(p.now)), p.stray
+	pulse.Patience, pulse.BusyPause, pulse.Stray = int64(p.silences.asked(p.now)), int64(p.silences.busy.remembered(p.now)), p.stray
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.results.behind, t.linksInDoubt

@@ -25,6 +25,8 @@ type silences struct {
 	since, length time.Duration
 	// Until busyUntil, its maintenance counts as keeping the cores busy.
 	busyUntil time.Duration
+	// busy is the pause that this has caused. Every writer learns of it, so that no successor has to lose a term first.
+	busy jitter
 }
 
 // asked allows for the pauses that maintenance causes. They come with a new leader's first jobs, before it
@@ -64,8 +66,11 @@ func (j *jitter) learn(now, silence, ordinary time.Duration) {
 	}
 }
 
+func (j *jitter) remembered(now time.Duration) time.Duration {
+	return time.Duration(float64(j.longest) * math.Exp2(-ratio(now-j.at, jitterHalfLife)))
+}
+
 // patience is twice the jitter that is still remembered.
 func (j *jitter) patience(now time.Duration) time.Duration {
-	remembered := time.Duration(float64(j.longest) * math.Exp2(-ratio(now-j.at, jitterHalfLife)))
-	return min(max(timers.MinSilence, 2*remembered), timers.MaxSilence)
+	return min(max(timers.MinSilence, 2*j.remembered(now)), timers.MaxSilence)
 }

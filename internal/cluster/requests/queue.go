@@ -57,6 +57,10 @@ func (r *Request) Conclude(at model.Position, err error) {
 // order reports whether it is a transfer or a removal. Either may move the lead, so a time with no leader is then its own work.
 func (r *Request) order() bool { return r.Op.GetTransfer() != nil || r.Op.GetRemove() != 0 }
 
+// OwnWork reports whether the request is a leader's own. Once that is in its log, it waits until it is saved or the
+// term ends. To give up sooner would only leave a job open that nobody runs.
+func (r *Request) OwnWork() bool { return r.Term != 0 && !r.Relayed }
+
 // Fail gives up on the request.
 func (r *Request) Fail(err error) { r.Conclude(model.Position{}, err) }
 
@@ -196,7 +200,7 @@ func (q *Queue) Expire(by time.Duration, cause error) {
 
 // ExpireSent does the same for the sent ones.
 func (q *Queue) ExpireSent(by time.Duration, cause error) {
-	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by && !r.order() }) {
+	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by && !r.order() && !r.OwnWork() }) {
 		r.Fail(cause)
 	}
 }
@@ -207,7 +211,7 @@ func (q *Queue) ExpireUnanswered(patience time.Duration) {
 	q.failWaiting(func(r *Request) bool { return q.window.now-r.Since >= patience }, ErrNoAnswer)
 	for _, r := range q.takeSent(func(r *Request) bool {
 		waited := q.window.now - r.Since
-		return waited >= patience || waited >= 2*timers.Answer && len(r.Op.GetCommand()) < leastWindow
+		return !r.OwnWork() && (waited >= patience || waited >= 2*timers.Answer && len(r.Op.GetCommand()) < leastWindow)
 	}) {
 		r.Fail(ErrNoAnswer)
 	}

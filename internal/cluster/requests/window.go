@@ -63,7 +63,7 @@ func (w *window) left(r *Request, saved bool) {
 // cost is zero for a request that never waits for the window: a read, an operator's transfer or removal,
 // and the leader's own maintenance, which clients must not starve.
 func (r *Request) cost() int {
-	if size := len(r.Op.GetCommand()); size > 0 && (r.Term == 0 || r.Relayed) {
+	if size := len(r.Op.GetCommand()); size > 0 && !r.OwnWork() {
 		return size + overheadBytes
 	}
 	return 0

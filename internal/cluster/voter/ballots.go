@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 )
 
@@ -65,12 +66,14 @@ func (c *Core) leap() uint64 {
 	return term
 }
 
-// stand asks for votes. A leap ends any leader's term, so it waits until a majority has none.
+// stand asks for votes. A leap ends any leader's term and any ballot, so it waits until a majority has no leader.
+// A writer that has just been cleared knows too little to say so, or to rank the others.
 func (c *Core) stand() {
 	if c.mustLeap() {
-		if !c.quorums.Quorum(func(id uint64) bool {
+		leaderless := func(id uint64) bool {
 			return id == c.Self.ID || c.peers.byID[id].present() && c.peers.byID[id].pulse.GetLeader() == raft.None
-		}) {
+		}
+		if c.awake < c.clearedAt+timers.MinBallot || !c.quorums.Quorum(leaderless) {
 			return
 		}
 		c.leap()

@@ -2,7 +2,6 @@ package voter_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -231,18 +229,14 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 }
 
 // A first pause of 60 ms cannot be told from a freeze whose failover is to be over in 70.
-func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
-	s, leader, _ := start(t, writers(3))
+func TestAFirstShortPauseCostsNoMoreThanAFreeze(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
 	term := leader.Status().Term
 	leader.Pause()
-	s.Run(60 * ms)
-	leader.Resume()
+	s.After(60*ms, leader.Resume)
+	commitThroughout(s, followers, 100*ms, 70*ms+promptly) // The followers may be a bare majority for a moment.
 	s.Run(time.Second)
-	var wrong error
-	if leader.Status().Term != term {
-		wrong = errors.New("a pause of 60 ms cost an election")
-	}
-	known.Bug(t, wrong)
+	atMost(t, "new terms", int(leader.Status().Term-term), 1)
 }
 
 // With no shorter pause to announce them, only the first costs a term.

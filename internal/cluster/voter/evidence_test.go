@@ -101,6 +101,39 @@ func TestABareMajorityWithNoBucketRefusesAndRecovers(t *testing.T) {
 	}
 }
 
+// P4 would have it save, and P1 with P6 rules that out: see journal/no-fix.md. A bucket that has just fallen silent
+// cannot be told from a slow one, so the changes that were already in the log wait for it.
+func TestABareMajorityThatLosesTheBucketAnswersInTime(t *testing.T) {
+	const onset, doubtWithin, refusalWithin = 3 * time.Second, 4500 * ms, 2 * time.Second
+	for name, lose := range map[string]func(*sim.Node){
+		"it fails":     func(n *sim.Node) { n.BucketDown = true },
+		"it throttles": func(n *sim.Node) { n.BucketThrottle = 1 },
+		"it hangs":     func(n *sim.Node) { n.BucketLatency = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			all(s, lose)
+			followers[0].Crash()
+			offer := func(d time.Duration) (replies []*sim.Reply) {
+				for range d / (200 * ms) {
+					replies = append(replies, s.Commit(leader), s.Commit(followers[1]))
+					s.Run(200 * ms)
+				}
+				return replies
+			}
+			early, later := offer(onset), offer(10*time.Second)
+			for _, r := range early {
+				equal(t, "it is saved", r.Wait().Err == nil, false)
+				atMost(t, "the time to an early failure", r.Took, doubtWithin)
+			}
+			for _, r := range later {
+				r.IsRefused(model.NoMajority)
+				atMost(t, "the time to a refusal", r.Took, refusalWithin)
+			}
+		})
+	}
+}
+
 func TestABareMajorityElectsByItselfAfterAPowerCut(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for first := range size {

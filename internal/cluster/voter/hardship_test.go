@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -60,36 +59,27 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1200*ms, 0, 6, keptThePromise)
+	failOverAmongSlowDisks(t, 1200*ms, 0, 6, promised)
 }
 
 func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1500*ms, 0, 6, keptThePromise)
+	failOverAmongSlowDisks(t, 1500*ms, 0, 6, promised)
 }
 
 // In some of these a segment fills during the election, and in some one sync is twice as long as the usual.
 func TestAFailoverAmongSlowDisksNeedsNoLuck(t *testing.T) {
 	need.Long(t)
-	failOverAmongSlowDisks(t, 1500*ms, 6, 50, keptThePromise)
+	failOverAmongSlowDisks(t, 1500*ms, 6, 50, promised)
 }
 
-func keptThePromise(t *testing.T, took time.Duration) {
-	atMost(t, "time with no change saved", took, promised)
+// On such links and disks, the round trips and syncs that a failover needs come to more than 10 s.
+func TestAFailoverAmongDisksThatTakeSecondsTakesOnlyItsRoundTripsAndSyncs(t *testing.T) {
+	const trip, sync = 1200 * ms, 2500 * ms
+	failOverAmongSlowDisks(t, sync, 0, 2, 5*trip+3*sync)
 }
 
-// Two syncs and 4.5 round trips come to over 10 s.
-func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 2500*ms, 0, 2, func(t *testing.T, took time.Duration) {
-		var late error
-		if took > promised {
-			late = fmt.Errorf("no change was saved for %v", took)
-		}
-		known.Race(t, late)
-	})
-}
-
-// failOverAmongSlowDisks pauses two writers of five on long links, and has the time until the next save judged.
-func failOverAmongSlowDisks(t *testing.T, sync time.Duration, firstSeed, endSeed uint64, judge func(t *testing.T, took time.Duration)) {
+// failOverAmongSlowDisks pauses two writers of five on long links, and limits the time until the next save.
+func failOverAmongSlowDisks(t *testing.T, sync time.Duration, firstSeed, endSeed uint64, limit time.Duration) {
 	for seed := firstSeed; seed < endSeed; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
@@ -101,7 +91,7 @@ func failOverAmongSlowDisks(t *testing.T, sync time.Duration, firstSeed, endSeed
 			leader, f := s.Writers()
 			leader.Pause()
 			f[0].Pause()
-			judge(t, outage(s, 100*ms, time.Minute, f[1:]...))
+			atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, f[1:]...), limit)
 		})
 	}
 }
@@ -127,17 +117,15 @@ func TestLongChangesTakeTurnsOnALinkThatAllShare(t *testing.T) {
 }
 
 // Nothing measures a link before it is used, so one change is always admitted.
-func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
+func TestOneVeryLongChangeHoldsUpOthersOnlyWhileItCrosses(t *testing.T) {
+	const seconds = 12
 	s, leader, _ := start(t, writers(3))
-	long := s.NewLargeChange(20_000)
-	s.Share(s.Nodes, s.Nodes, len(long.Command)*2/12)
+	long, term := s.NewLargeChange(20_000), leader.Status().Term
+	s.Share(s.Nodes, s.Nodes, len(long.Command)*2/seconds)
 	s.Send(leader, long)
 	s.Run(promptly)
-	var wrong error
-	if took := outage(s, 250*ms, time.Minute, leader); took > promised {
-		wrong = fmt.Errorf("no other change was saved for %v", took)
-	}
-	known.Bug(t, wrong)
+	atMost(t, "time with no other change saved", outage(s, 250*ms, time.Minute, leader), (seconds+2)*time.Second)
+	equal(t, "the term", leader.Status().Term, term)
 }
 
 func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {

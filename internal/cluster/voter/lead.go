@@ -30,6 +30,7 @@ func (c *Core) observation() *lead.Observation {
 				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned,
 				Offered: p.appends.upTo, Untold: p.untoldSince, Loading: c.awake < p.loadingUntil,
 				Age: time.Duration(p.pulse.GetSent()), Away: p.away, Answered: p.answered, Priority: c.roster.Priority(p.ID),
+				Outdated: c.awake - time.Duration(p.answer(c.Boot).GetEcho()) - 2*(timers.Pulse+timers.Tick),
 			})
 		}
 	}
@@ -135,16 +136,18 @@ func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.S
 // disks. Either may take longer than any ballot. Were it to stand again or to help a rival meanwhile, a bare
 // majority with a slow bucket would never elect, and one slow sync would cost a term.
 func (c *Core) winning() bool {
-	coming := func(id uint64) bool {
-		p := c.peers.byID[id]
-		return id == c.Self.ID || c.evidence.Voted(id) || p.live() && p.pulse.GetWriting() && p.pulse.GetTerm() < c.term()
-	}
 	if c.evidence.Pending(c.last) {
 		return c.standing() && c.hasBucket()
 	}
-	// A vote waits for the sync under way, and then for its own.
+	// A disk that counts as dead is waited for too, if no ballot could be won without it.
+	syncing := func(p *peer) bool {
+		return p.present() && p.pulse.GetWriting() && p.pulse.GetTerm() < c.term() && (p.live() || !c.quorums.Quorum(c.live))
+	}
+	coming := func(id uint64) bool { return id == c.Self.ID || c.evidence.Voted(id) || syncing(c.peers.byID[id]) }
+	// Votes that have come may not count, so the wait has a limit once no more are being synced.
 	longest := max(timers.MaxBallot, 3*c.Lead.UsualSync()+c.Lead.RoundTrip())
-	return c.standing() && c.opposed < c.term() && c.awake < c.votedAt+longest && c.quorums.Quorum(coming)
+	hopeful := c.awake < c.votedAt+longest || slices.ContainsFunc(c.peers.all, syncing)
+	return c.standing() && c.opposed < c.term() && hopeful && c.quorums.Quorum(coming)
 }
 
 // counting reports whether another has asked for this node's vote, and could not yet have said that it has won.

@@ -89,6 +89,7 @@ func (c *Core) reviewRestart() {
 	by, term := c.restart.Review(c.situation(), c.Self.ID)
 	if by != "" {
 		c.Logger.Info("cleared to take part", "by", by, "term", term)
+		c.clearedAt = c.awake
 		c.enterTerm(term)
 		c.drain() // Its next pulse must be of that term.
 		for _, p := range c.peers.all {

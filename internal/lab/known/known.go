@@ -16,9 +16,3 @@ func Bug(t testing.TB, wrong error) {
 	}
 	t.Logf("expected to fail: %v", wrong)
 }
-
-// Race is Bug for one that shows only in some runs, where a pass proves nothing.
-func Race(t testing.TB, wrong error) {
-	t.Helper()
-	t.Logf("expected to fail in some runs: %v", wrong)
-}

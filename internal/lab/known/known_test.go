@@ -12,16 +12,11 @@ type outcome struct {
 
 func (o *outcome) Errorf(string, ...any) { o.failed = true }
 
-func TestOnlyASteadyBugThatDoesNotShowFails(t *testing.T) {
-	shown := errors.New("shown")
-	for i, c := range []struct {
-		mark  func(testing.TB, error)
-		wrong error
-		fails bool
-	}{{Bug, shown, false}, {Bug, nil, true}, {Race, shown, false}, {Race, nil, false}} {
+func TestOnlyABugThatDoesNotShowFails(t *testing.T) {
+	for _, wrong := range []error{errors.New("shown"), nil} {
 		got := &outcome{TB: t}
-		if c.mark(got, c.wrong); got.failed != c.fails {
-			t.Errorf("case %d failed: %v", i, got.failed)
+		if Bug(got, wrong); got.failed != (wrong == nil) {
+			t.Errorf("given %v, it failed: %v", wrong, got.failed)
 		}
 	}
 }

@@ -44,6 +44,9 @@ type Node struct {
 	ReadsFail, OwnsNothing, NoExecutor bool
 	// Computing, if set, is how long an executor call keeps the machine's one core busy.
 	Computing time.Duration
+	// Slices, if set, is the longest that the loop then waits for the core. Crowding is the share of the core that other programs take.
+	Slices   time.Duration
+	Crowding float64
 	// Served counts the snapshots that it has sent, and Requests its calls to the bucket.
 	Served, Requests int
 	// Lag, if set, is how long a writer's loop is held up after every Flush.
@@ -176,7 +179,7 @@ func (p *process) run() (err error) {
 	c, n := p.c, p.node
 	cfg := node.Config{
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
-		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: n.cpuTime, Logger: n.logger,
+		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: p.chargeCPU, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
 		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}
@@ -241,6 +244,7 @@ func (n *Node) Drain() {
 func (n *Node) Pause() {
 	if n.Up() {
 		n.c.note(n.Name, "pause")
+		n.process.chargeCPU()
 		n.process.paused = true
 	}
 }
@@ -250,6 +254,7 @@ func (n *Node) Suspend() {
 	if p := n.process; p != nil && !p.paused {
 		n.c.note(n.Name, "suspension")
 		since := n.c.now
+		p.chargeCPU()
 		p.paused, p.backlog = true, []func(){func() { p.suspended += n.c.now - since }}
 	}
 }

@@ -131,7 +131,7 @@ func (o observer) Flushed(core *voter.Core) {
 	case o.node.Lag > 0 && !w.fetching:
 		o.busy(c.around(o.node.Lag))
 	case o.computing > 0:
-		o.busy(c.around(timeSlices))
+		o.busy(o.awaitCore())
 	case c.chance(lagChance):
 		o.busy(c.around(c.Latency))
 	}

@@ -200,7 +200,7 @@ var missingRules = []plant{
 		{"cluster/voter/configuration.go", "Alone: len(writers) == 1", "Alone: len(c.roster.Voters().New) == 1"},
 	}},
 	{"a vote counts for any process of the candidate", Saved, []string{"AVoteCountsOnlyForTheProcessThatAsked"}, []edit{
-		{"cluster/voter/messages.go", "len(m.GetContext()) == 0 ||", "true ||"},
+		{"cluster/voter/messages.go", "if bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {", "if true || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {"},
 	}},
 	{"a heartbeat commits what this process never acknowledged", Saved, []string{"ARolledBackTailThatDivergesIsNeverCommitted"}, []edit{
 		{"cluster/voter/messages.go", "c.step(c.withinAcknowledged(m))", "c.step(m)"},

@@ -26,6 +26,8 @@ type process struct {
 	freed int
 	// computing counts the executor's calls that share the core with the loop.
 	computing int
+	// cpu is the processor time that they have had until the time charged.
+	cpu, charged time.Duration
 
 	dead, paused bool
 	// backlog holds what happened during a pause.
@@ -72,6 +74,7 @@ func (p *process) handle(event func()) {
 // reach a loop together.
 func (p *process) wake() {
 	backlog, older := p.backlog, len(p.tasks)
+	p.chargeCPU()
 	p.paused, p.backlog = false, nil
 	p.handle(func() {
 		for _, event := range backlog {

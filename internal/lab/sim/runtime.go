@@ -165,19 +165,30 @@ func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
 // timeSlices is about how long a loop waits for a core that executor calls keep busy.
 const timeSlices = 50 * time.Millisecond
 
+// awaitCore returns how long the loop next waits for that core.
+func (p *process) awaitCore() time.Duration {
+	if p.node.Slices > 0 {
+		return p.c.between(time.Millisecond, p.node.Slices)
+	}
+	return p.c.around(timeSlices)
+}
+
 // compute is an executor call's use of the core, if the machine has only one.
 func (p *process) compute(ctx context.Context) {
 	if p.node.Computing > 0 {
+		p.chargeCPU()
 		p.computing++
 		_ = p.Sleep(ctx, p.c.around(p.node.Computing)) // The call's next read sees ctx end.
+		p.chargeCPU()
 		p.computing--
 	}
 }
 
-// cpuTime keeps up with the clock while executor calls have the core.
-func (n *Node) cpuTime() time.Duration {
-	if n.process.computing == 0 {
-		return 0
+// chargeCPU must be called before the process begins or ceases to compute. It returns its processor time.
+func (p *process) chargeCPU() time.Duration {
+	if p.computing > 0 && !p.paused {
+		p.cpu += time.Duration(float64(p.c.now-p.charged) * (1 - p.node.Crowding))
 	}
-	return n.process.c.now
+	p.charged = p.c.now
+	return p.cpu
 }

@@ -26,6 +26,15 @@ func bareMajority(t *testing.T, manners Manners) (s *Script, leader, follower *N
 	return s, leader, followers[1]
 }
 
+// withPolicies sets the rollups and retentions, and returns a scenario that can keep them busy.
+func (s *Script) withPolicies() *scenario {
+	s.t.Helper()
+	chores := &scenario{Cluster: s.Cluster}
+	chores.setPolicies()
+	s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+	return chores
+}
+
 // commitFor sends changes at a steady pace, and demands that each is saved within the limit.
 func (s *Script) commitFor(d, gap, limit time.Duration, through *Node) {
 	s.t.Helper()
@@ -201,9 +210,7 @@ func TestADeposedLeaderCallsNoMemberRemovedThatItHasNeverSeen(t *testing.T) {
 // rollupGapBehind gives a bare majority a hardship and its leader a fault, and returns how long a rollup was due.
 func rollupGapBehind(t *testing.T, seed uint64, hardship, fault func(*Node)) time.Duration {
 	s := Start(t, Config{Writers: 3, Seed: seed})
-	chores := &scenario{Cluster: s.Cluster}
-	chores.setPolicies()
-	s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+	chores := s.withPolicies()
 	leader, followers := s.Writers()
 	followers[0].Pause()
 	chores.onAll(hardship)
@@ -240,9 +247,7 @@ func deniedLeadersStay(t *testing.T, seeds uint64, write func(*Script) *Change) 
 	var times []time.Duration
 	for seed := range seeds {
 		s := Start(t, Config{Writers: 3, Seed: seed})
-		chores := &scenario{Cluster: s.Cluster}
-		chores.setPolicies()
-		s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+		chores := s.withPolicies()
 		leader, began := s.Leader(), s.now
 		chores.onAll(throttleAndSlow)
 		denySums(leader)
@@ -286,9 +291,7 @@ func underEachBurden(t *testing.T, seeds uint64, run func(t *testing.T, s *Scrip
 		for seed := range seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				s := Start(t, Config{Writers: 3, Seed: seed})
-				chores := &scenario{Cluster: s.Cluster}
-				chores.setPolicies()
-				s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+				chores := s.withPolicies()
 				run(t, s, chores, func(n *Node) { burden(chores, n) })
 			})
 		}
@@ -328,9 +331,7 @@ func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {
 	need.Long(t)
 	for seed := range uint64(3) {
 		s := Start(t, Config{Writers: 3, Seed: seed})
-		chores := &scenario{Cluster: s.Cluster}
-		chores.setPolicies()
-		s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+		chores := s.withPolicies()
 		first := s.Leader()
 		first.dropsData = true
 		chores.keepBusy([]*Node{first}, time.Second)

@@ -49,14 +49,29 @@ type probe struct {
 	prefix  string
 }
 
+func newProbe(runtime machine.Runtime, store Store, node string) probe {
+	var random [8]byte
+	_, _ = runtime.Read(random[:]) // It never fails.
+	return probe{store, runtime, fmt.Sprintf("%s%s%s%x-", probePrefix, node, probeFolder, random)}
+}
+
+// ProbeLength stores so many zeros, and deletes them. If that fails, a later probe deletes what is left.
+func ProbeLength(ctx context.Context, runtime machine.Runtime, store Store, node string, length int) error {
+	p := newProbe(runtime, store, node)
+	_, err := p.Create(ctx, p.prefix+plainKey, make([]byte, length))
+	_ = p.briefly(context.WithoutCancel(ctx), func(ctx context.Context) error { return p.Delete(ctx, []string{p.prefix + plainKey}) })
+	if errors.Is(err, ErrPrecondition) { // The key is fresh, so an earlier copy of this request has stored it.
+		return nil
+	}
+	return err
+}
+
 // Probe tries every behaviour that Keelson relies on, on small objects that it then deletes. An error
 // that wraps ErrUnfit is a verdict, and names its reason. It rests only on answers that a sound store
 // could not give, whatever requests were lost or late. Any other error proves nothing, as when the
 // bucket is unreachable: try again later.
 func Probe(ctx context.Context, runtime machine.Runtime, store Store, node string) error {
-	var random [8]byte
-	_, _ = runtime.Read(random[:]) // never fails
-	p := probe{store, runtime, fmt.Sprintf("%s%s%s%x-", probePrefix, node, probeFolder, random)}
+	p := newProbe(runtime, store, node)
 
 	// One plain write comes first, so a store that is down or denies the node gets one request and not thirty.
 	etag, err := p.createFresh(ctx, p.prefix+plainKey, "first")

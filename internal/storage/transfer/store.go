@@ -16,8 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
-const maxOffered = 1 << 20
+// MaxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
+const MaxOffered = 1 << 20
 
 // Store is a bucket.Store whose calls go through a node's queue, as work of one Class. It is a small value, and the
 // methods that return another leave this one as it is.
@@ -182,7 +182,7 @@ func (v view) rehearse(ctx context.Context, r bucket.Request) (bucket.Reply, err
 		reply, _, err := v.call(ctx, r)
 		return reply, err
 	}
-	_, _, err := v.call(ctx, bucket.Request{Op: bucket.Swap, Key: r.Key, Body: r.Body[:min(len(r.Body), maxOffered)], ETag: bucket.NoETag})
+	_, _, err := v.call(ctx, bucket.Request{Op: bucket.Swap, Key: r.Key, Body: r.Body[:min(len(r.Body), MaxOffered)], ETag: bucket.NoETag})
 	return bucket.Reply{ETag: bucket.NoETag}, bucket.Offered(r.Key, err)
 }
 

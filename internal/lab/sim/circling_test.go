@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+// These scripts give every writer a burden that no change of leader would lift. Each new leader starts cold.
+
+// inSeeds plays a script on five writers that have a rollup. Only the first seed is among the quick tests.
+func inSeeds(t *testing.T, seeds uint64, play func(s *Script, chores *scenario)) {
+	t.Parallel()
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed > 0 {
+				need.Long(t)
+			}
+			t.Parallel()
+			s := Start(t, Config{Writers: 5, Seed: seed})
+			play(s, s.withPolicies())
+		})
+	}
+}
+
+// demandTerms fails if more than so many terms have begun after the given one.
+func (s *Script) demandTerms(after uint64, most int) {
+	s.t.Helper()
+	var reasons []string
+	for _, term := range s.View().Roster().Terms {
+		if term.Term > after {
+			reasons = append(reasons, term.Reason)
+		}
+	}
+	if len(reasons) > most {
+		s.t.Errorf("%d terms began, and not %d: %q", len(reasons), most, reasons)
+	}
+}
+
+// bearOnset lets pauses of up to 350 ms begin, and returns the last term. The first cannot be told from a freeze. Each
+// that costs a term at least doubles the wait, which begins at 40 ms.
+func (s *Script) bearOnset(chores *scenario) uint64 {
+	s.t.Helper()
+	term := s.LastTerm().Term
+	chores.keepBusy(nil, 12*time.Second)
+	s.demandTerms(term, 3)
+	return s.LastTerm().Term
+}
+
+// Maintenance holds up the loop of whichever writer leads, for as long as was measured on two cores.
+func TestThreeFaultsCostThreeLeadersWhileMaintenanceFillsTheCores(t *testing.T) {
+	for name, crowding := range map[string]float64{"alone": 0, "beside other programs": 0.4} {
+		t.Run(name, func(t *testing.T) {
+			inSeeds(t, 8, func(s *Script, chores *scenario) {
+				chores.onAll(func(n *Node) {
+					n.Computing, n.Slices, n.Crowding = 800*time.Millisecond, 350*time.Millisecond, crowding
+				})
+				term := s.bearOnset(chores)
+				for range 3 {
+					s.Leader().Crash()
+					chores.keepBusy(nil, 12*time.Second)
+				}
+				s.demandTerms(term, 3)
+			})
+		})
+	}
+}
+
+func TestDisksAndLinksThatSlowTogetherMoveNothing(t *testing.T) {
+	inSeeds(t, 24, func(s *Script, chores *scenario) {
+		term, delay := s.LastTerm().Term, s.Delay
+		chores.keepBusy(nil, s.around(time.Second))
+		sync := s.between(100*time.Millisecond, 2500*time.Millisecond)
+		chores.onAll(func(n *Node) { n.Sync = sync })
+		s.Delay = s.between(20*time.Millisecond, 600*time.Millisecond)
+		chores.keepBusy(nil, 10*time.Second)
+		if sync <= 1500*time.Millisecond { // A longer sync that outlasts the fault cannot be told from a disk that hangs.
+			chores.onAll(func(n *Node) { n.Sync = time.Millisecond })
+			s.Delay = delay
+		}
+		chores.keepBusy(nil, 5*time.Second)
+		s.demandTerms(term, 0)
+	})
+}
+
+// All writers wait for the cores of one host, each at its own moments.
+func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
+	inSeeds(t, 8, func(s *Script, chores *scenario) {
+		chores.onAll(func(n *Node) {
+			var wait func()
+			wait = func() {
+				n.Pause()
+				pause := s.between(20*time.Millisecond, 250*time.Millisecond)
+				s.After(pause, n.Resume)
+				s.After(pause+s.between(100*time.Millisecond, 500*time.Millisecond), wait)
+			}
+			s.After(s.around(100*time.Millisecond), wait)
+		})
+		term := s.bearOnset(chores)
+		chores.keepBusy(nil, time.Minute)
+		s.demandTerms(term, 0)
+	})
+}
