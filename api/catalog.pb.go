@@ -100,7 +100,9 @@ type File struct {
 	// Covers the file's series, if it is set. Deletes and queries rely on it, so never copy it from another file.
 	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
 	// In listings: the log index up to which its rows reflect deletes and expiries, unless that is index.
-	AsOf          uint64 `protobuf:"varint,14,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,14,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// In commits, from level 5: the time ranges, in order, in which it has no row. Their rollups are not made again.
+	Gaps          []*Span `protobuf:"bytes,15,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *File) GetAsOf() uint64 {
 		return x.AsOf
 	}
 	return 0
+}
+
+func (x *File) GetGaps() []*Span {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 // Span is a time range that includes both ends.
@@ -1319,7 +1328,7 @@ var File_keelson_v1_catalog_proto protoreflect.FileDescriptor
 const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/catalog.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf3\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -1335,7 +1344,8 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12*\n" +
 	"\aexpired\x18\f \x03(\v2\x10.keelson.v1.SpanR\aexpired\x120\n" +
 	"\bstriping\x18\r \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x13\n" +
-	"\x05as_of\x18\x0e \x01(\x04R\x04asOf\"t\n" +
+	"\x05as_of\x18\x0e \x01(\x04R\x04asOf\x12$\n" +
+	"\x04gaps\x18\x0f \x03(\v2\x10.keelson.v1.SpanR\x04gaps\"t\n" +
 	"\x04Span\x125\n" +
 	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xec\x02\n" +
@@ -1481,48 +1491,49 @@ var file_keelson_v1_catalog_proto_depIdxs = []int32{
 	3,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
 	2,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
 	4,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
-	20, // 5: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	20, // 6: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	20, // 7: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	20, // 8: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	18, // 9: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	4,  // 10: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
-	21, // 11: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	1,  // 12: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	1,  // 13: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	20, // 14: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
-	19, // 15: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
-	0,  // 16: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
-	7,  // 17: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	11, // 18: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	6,  // 19: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	20, // 20: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	20, // 21: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	21, // 22: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	1,  // 23: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	5,  // 24: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	20, // 25: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	21, // 26: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
-	5,  // 27: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	1,  // 28: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	1,  // 29: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	3,  // 30: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	2,  // 31: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	7,  // 32: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	9,  // 33: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	12, // 34: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	14, // 35: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	16, // 36: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	8,  // 37: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	10, // 38: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	13, // 39: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	15, // 40: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	17, // 41: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 5: keelson.v1.File.gaps:type_name -> keelson.v1.Span
+	20, // 6: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	20, // 7: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	20, // 8: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	20, // 9: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	18, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	4,  // 11: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
+	21, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	1,  // 13: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	1,  // 14: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	20, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	19, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	0,  // 17: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
+	7,  // 18: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	11, // 19: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	6,  // 20: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	20, // 21: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	20, // 22: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	21, // 23: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	1,  // 24: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	5,  // 25: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	20, // 26: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	21, // 27: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 28: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	1,  // 29: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	1,  // 30: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	3,  // 31: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 32: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	7,  // 33: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	9,  // 34: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	12, // 35: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	14, // 36: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	16, // 37: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	8,  // 38: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	10, // 39: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	13, // 40: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	15, // 41: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	17, // 42: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }

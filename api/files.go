@@ -21,7 +21,7 @@ func FilesOf(files []model.File) []*File {
 			Id: f.ID.String(), Key: f.Key, Table: f.Table, Shard: f.Shard,
 			MinTime: TimeOf(f.Span.Min), MaxTime: TimeOf(f.Span.Max),
 			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Striping: StripingOf(f.Striping),
-			Index: f.Index, AsOf: f.AsOf, Expired: SpansOf(f.Expired),
+			Index: f.Index, AsOf: f.AsOf, Expired: SpansOf(f.Expired), Gaps: SpansOf(f.Gaps),
 		}
 		for _, d := range f.PendingDeletes {
 			k := key{d.ID, d.Index, d.Span}
@@ -114,6 +114,9 @@ func (f *File) Model() (model.File, error) {
 		return model.File{}, err
 	}
 	file.Striping, file.AsOf = f.Striping.Model(), f.AsOf
+	if file.Gaps, err = parseSpans(f.Gaps); err != nil {
+		return file, err
+	}
 	file.PendingDeletes, file.Expired, err = parseHiding(f.PendingDeletes, f.Expired)
 	return file, err
 }
@@ -126,14 +129,19 @@ func parseHiding(pending []*PendingDelete, expired []*Span) (deletes []model.Del
 		}
 		deletes = append(deletes, d)
 	}
-	for _, message := range expired {
+	spans, err = parseSpans(expired)
+	return deletes, spans, err
+}
+
+func parseSpans(messages []*Span) (spans []model.Span, _ error) {
+	for _, message := range messages {
 		span, err := ParseSpan(message.MinTime, message.MaxTime)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		spans = append(spans, span)
 	}
-	return deletes, spans, nil
+	return spans, nil
 }
 
 // Model converts a pending delete.

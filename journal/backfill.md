@@ -24,7 +24,8 @@ A window that may have landed becomes dirty only if a file has a row in it. One 
 jobs, however sparse it is. What cannot be joined is bounded at the door: at 131,072 stretches, a rollup refuses rows for the windows that it has already made. A cleared rollup may
 refuse nothing, so at that limit it joins as before.
 
-A flush gives each window a file if it has at most four, or 1,000 rows for each. Otherwise it takes the narrowest of compaction's slots that does. Widths that double, as before,
+A flush of under 1,000 rows gives each window a file, as before. At first it did not, and a retention that was set afterwards then took a small backfill by the hour, where it had by the window.
+A larger flush does so if it has at most four windows, or 1,000 rows for each. Otherwise it takes the narrowest of compaction's slots that does. Widths that double, as before,
 straddle days, and such files are merged late or never. Up to 128 runs are still filed apart, so that a late point does not widen the file of fresh ones.
 
 ## Figures

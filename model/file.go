@@ -44,7 +44,7 @@ type File struct {
 	// rely on it, so it must not be copied from another file.
 	Striping Striping
 	// Gaps holds, in order, parts of Span in which the file has no row. Adding it leaves the rollups of those parts
-	// alone. A change may set it from level 5 on, through a writer's own Node. The catalog does not keep it.
+	// alone. A change may set it from level 5 on. The catalog does not keep it.
 	Gaps []Span
 
 	// Index is the log index at which the file was added. Listings set it.

@@ -28,6 +28,15 @@ func TestAWriterThatCannotReadTheBucketHasAnotherConfirmAMerge(t *testing.T) {
 func checkMerges(c *cluster) {
 	compactor := c.start("compactor", model.Compactor)
 	c.awaitReady()
+	// The writers have no executor, so they can check only an object's size, and only where that is to be enough.
+	trust, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{
+		Order: &logpb.Order{Table: "t", Action: &logpb.Order_TrustCompactors{TrustCompactors: true}},
+	}})
+	c.must(err)
+	c.await("the compactors are trusted", func() bool {
+		_, err := compactor.Propose(c.Context(), trust)
+		return err == nil
+	})
 	for body, confirmed := range map[string]bool{"": false, "cut": false, "whole": true} {
 		c.save("compactor")
 		output := &logpb.JobResult_Output{Key: "data/" + model.NewID().String(), Rows: 1, Bytes: uint64(len("whole"))}

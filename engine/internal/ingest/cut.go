@@ -11,10 +11,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Narrow files are cheap to revise, merge and expire, but each costs an upload however few rows it has. So a flush
-// gives each window a file only if its rows can fill them, and otherwise uses the wider slots of compaction.
+// Narrow files are cheap to revise, merge and expire, but each costs an upload however few rows it has. A small flush
+// can afford one for each window. A bulk load cannot, so unless its rows fill those files it uses the wider slots of compaction.
 const (
-	// rowsPerFile are worth a file, beyond the minFilesPerTable that any rows are.
+	// From rowsPerFile on a flush is in bulk, and gets a file for each so many rows, or minFilesPerTable.
 	rowsPerFile = 1000
 	// Up to maxRuns of neighbouring windows are filed apart, so that late points do not widen the file of fresh ones.
 	maxRuns = 128
@@ -62,6 +62,9 @@ func (l layout) occupiedBy(times []int64) occupied {
 // a closed span, so the files end at those too.
 func (l layout) cuts(o occupied, rows int) []int64 {
 	wanted, apart := max(minFilesPerTable, rows/rowsPerFile), l.files
+	if rows < rowsPerFile {
+		wanted = l.files
+	}
 	if l.namesGaps || l.policy.Window == 0 {
 		apart = min(apart, maxRuns)
 	}

@@ -39,6 +39,14 @@ func TestABatchOfAnExportTakesFewFiles(t *testing.T) {
 	}
 }
 
+func TestASmallBackfillTakesAFileForEachWindow(t *testing.T) {
+	n := newFakeNode()
+	n.AtLevel, n.Rules.Window = host.GapLevel, time.Minute
+	if n.MustWrite(t, oneSeries(60, time.Minute, n.Now())); len(n.Files) != 60 {
+		t.Errorf("%d files", len(n.Files))
+	}
+}
+
 func TestNoFileOfABackfillOutlivesAShortRetention(t *testing.T) {
 	n := newFakeNode()
 	n.AtLevel, n.Rules.Window, n.Rules.Cutoff = host.GapLevel, time.Minute, n.Now().Add(-48*time.Hour).UnixNano()
@@ -66,6 +74,12 @@ func TestAFlushMakesDueJustTheWindowsThatItHasPointsIn(t *testing.T) {
 					fmt.Fprintf(&text, "m,s=%d f=1 %d\n", i, at)
 				}
 			}
+		}
+		if rapid.Bool().Draw(t, "in bulk") {
+			for series := range rowsPerFile {
+				fmt.Fprintf(&text, "m,other=%d f=1 0\n", series)
+			}
+			hasPoint[0] = true
 		}
 		n.MustWrite(t, text.String())
 		due := map[int64]bool{}
