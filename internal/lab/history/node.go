@@ -100,7 +100,7 @@ func (n *node) Level() int                 { return int(n.cluster.replica.Roster
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 
 func (n *node) BeginWrite(r *http.Request) *txn.Write {
-	return txn.Begin(logAtLevel{n}, txn.Client{Context: r.Context(), Arrived: n.Now()}) // It is never paused.
+	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now()}) // It is never paused.
 }
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {

@@ -116,6 +116,9 @@ var plants = []plant{
 	{"a window that lacks points for good is called whole", uncounted, []edit{
 		{rules + "whole.go", "stopAt(v.shortWithin(r, r.align(span)))", ""},
 	}},
+	{"the rules of level 2 differ from the release's", "another state than the release's", []edit{
+		{rules + "level2_orders.go", "d.Index, d.At = env.At.Index, env.Clock.Wall", "d.Index = env.At.Index"},
+	}},
 	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
 		{rules + "raise3.go", "s.edit(r.Into).Rollup.frozen.Add(r.align(expired.Span))", ""},
 	}},

@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -95,9 +94,9 @@ func (p *player) takeOver(old *handover) error {
 	s.Convert()
 	p.cluster.setSkew(p.skew)
 	p.cluster.begin(s)
-	p.model.Raise(meaning.Full, p.now())
+	p.model.Convert(p.now())
 	if p.backup != nil { // A restore converts it.
-		p.backup.model.Raise(meaning.Full, p.now())
+		p.backup.model.Convert(p.now())
 	}
 	p.Reached["a conversion"] = true
 	return nil

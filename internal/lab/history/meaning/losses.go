@@ -196,17 +196,15 @@ func (m *Model) Doubt(name string, span Span, picks func(series string) bool) {
 	}
 }
 
-// Raise follows the finish of an upgrade.
-func (m *Model) Raise(to Rules, now Time) {
-	if m.rules <= to {
+// Convert follows the conversion of an old cluster.
+func (m *Model) Convert(now Time) {
+	if m.rules == Full {
 		return
 	}
 	if m.rules == Lenient {
 		m.excuseLenient()
 	}
-	if m.rules = to; to != Full {
-		return
-	}
+	m.rules = Full
 	if len(m.doubted) > 0 { // The old rules kept no record of when a restore was.
 		m.doubted = append(m.doubted, Span{Always, now + max(0, m.skew) + 1})
 	}

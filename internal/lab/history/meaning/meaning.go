@@ -191,7 +191,8 @@ type Model struct {
 	latest Time
 }
 
-// Rules says what a cluster is held to. Those of a released level are fixed for ever, with their faults.
+// Rules says what a cluster is held to. Only a model that the last release has handed over can be under any but Full,
+// and Convert must then come before any other call.
 type Rules int
 
 const (
@@ -210,7 +211,7 @@ type cut struct {
 }
 
 // New returns the model of an empty cluster.
-func New(rules Rules) *Model { return &Model{tables: map[string]*table{}, rules: rules} }
+func New() *Model { return &Model{tables: map[string]*table{}} }
 
 // Skew sets how far ahead the writers' clocks are.
 func (m *Model) Skew(skew time.Duration) { m.skew = skew }
@@ -250,10 +251,10 @@ func (m *Model) Window(name string) time.Duration {
 }
 
 // Saved returns the points of some series in a span that a table has been told of, whatever has become of
-// them. Under Lenient rules it returns none, since those promise no erasure.
+// them.
 func (m *Model) Saved(name string, span Span, picks func(series string) bool) (points []Point) {
 	for p := range m.table(name).points {
-		if span.holds(p.Time) && picks(p.Series) && m.rules != Lenient {
+		if span.holds(p.Time) && picks(p.Series) {
 			points = append(points, p)
 		}
 	}

@@ -101,19 +101,7 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 			}
 		}
 	}
-	atOnce := span
-	if m.rules == Lenient {
-		atOnce = Span{}
-		for _, above := range m.upward(t)[1:] {
-			if m.halted(above, Cleared) { // The raise freezes it there, lest it shrink when it is set again.
-				above.sealed = append(above.sealed, span)
-			}
-			if above.filling == Cleared && picks("") {
-				above.spared = append(above.spared, span)
-			}
-		}
-	}
-	m.withdraw(t, deleted, func(p Point) bool { return span.holds(p.Time) && picks(p.Series) }, atOnce)
+	m.withdraw(t, deleted, func(p Point) bool { return span.holds(p.Time) && picks(p.Series) }, span)
 }
 
 // Choose comes after a Delete whose caller has said what becomes of a cut window that cannot be counted
@@ -179,11 +167,6 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 		t.adrift = adrift
 	}
 	t.Delay, t.filling, t.ordered, t.spared = r.Delay, status, t.ordered+1, nil
-	for _, above := range m.upward(t) {
-		if m.rules == Trusting && slices.ContainsFunc(m.downward(above)[1:], func(below *table) bool { return below.keep > 0 }) {
-			above.unsure = max(above.unsure, m.now+max(0, m.skew)+1)
-		}
-	}
 	m.obeyStanding()
 	return nil
 }
@@ -238,7 +221,6 @@ func (m *Model) Drop(name string) error {
 	}
 	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
 	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, append(t.lost, t.hull())
-	t.dropped = m.rules == Trusting
 	m.standing = slices.DeleteFunc(m.standing, func(d standingDelete) bool { return d.rollup == name || d.root == name })
 	return nil
 }
@@ -275,7 +257,7 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 	})
 	for _, t := range m.upward(m.table(name))[1:] {
 		t.change(func(p Point, s *standing) {
-			if m.rules == Full && m.halted(t, Cleared) && s.shown { // The order takes no row from it.
+			if m.halted(t, Cleared) && s.shown { // The order takes no row from it.
 				return
 			}
 			// Only a restore leaves a point deleted from a rollup and not from its source.
@@ -295,7 +277,7 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 // MustTakeWrite reports whether nothing could keep a rollup from counting a point.
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
-	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && m.isOpen(t, p, now) && !m.isStoodOn(name, p)
+	return t.raw() && p.Time >= now-m.keptFor(t) && m.isOpen(t, p, now) && !m.isStoodOn(name, p)
 }
 
 // isOpen reports whether no window of a point may be the only record of its rows.
@@ -304,7 +286,7 @@ func (m *Model) isOpen(t *table, p Point, now Time) bool {
 		row := above.row(p.Time)
 		return above.hull().overlaps(row) && row.To <= max(m.latest, now+max(0, m.skew)) || slices.ContainsFunc(above.sealed, row.overlaps)
 	}
-	return !m.worn(t, p.instant()) || m.rules == Full && !slices.ContainsFunc(m.upward(t)[1:], protects)
+	return !m.worn(t, p.instant()) || !slices.ContainsFunc(m.upward(t)[1:], protects)
 }
 
 // keptFor counts a paused retention too, which may refuse what it would take on resuming.
@@ -320,7 +302,7 @@ func (m *Model) keptFor(t *table) time.Duration {
 
 // MustTakeDelete reports whether every window that a delete cuts can be counted again.
 func (m *Model) MustTakeDelete(name string, span Span) bool {
-	return m.table(name).raw() && m.rules != Lenient && !m.cutsFixed(m.table(name), span)
+	return m.table(name).raw() && !m.cutsFixed(m.table(name), span)
 }
 
 // cutsFixed reports whether a span cuts a window that may be past counting again.

@@ -56,8 +56,8 @@ func (m *Model) mayLack(t *table, row Span) bool {
 	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
 		remade := below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To // between expired rows
 		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
-			m.rules == Full && (remade || slices.ContainsFunc(m.doubted, row.overlaps))
-	}) || m.rules == Full && m.disowned(t, row)
+			remade || slices.ContainsFunc(m.doubted, row.overlaps)
+	}) || m.disowned(t, row)
 }
 
 // disowned reports whether a history that a restore has ended may have expired a row's points, along with any trace of a
@@ -99,7 +99,7 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 			continue
 		}
 		for p, s := range later.table(name).points {
-			traced := s.shown && span.holds(p.Time) || m.rules == Full && (s.shown || s.cause == expired) && p.Time < span.To
+			traced := s.shown && span.holds(p.Time) || (s.shown || s.cause == expired) && p.Time < span.To
 			if _, told := t.points[p]; !told && traced && later.table(name).raw() {
 				t.points[p] = standing{cause: lost}
 				for _, above := range m.upward(t)[1:] {
