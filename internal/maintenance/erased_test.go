@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -120,6 +121,7 @@ func TestAnUploadFromAFastClockHoldsUpNoErasure(t *testing.T) {
 }
 
 func TestAnErasureDoesNotWaitOutTheRestOfALargeSweep(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		c.write("old", point(0, "a", 1))
@@ -184,6 +186,7 @@ func (c *cluster) putAhead(ahead time.Duration) string {
 }
 
 func TestADeleteWaitsForAnUploadOfClocksThatWereFastBeforeIt(t *testing.T) {
+	need.Long(t)
 	for _, ahead := range []time.Duration{2 * settings.Horizon, 5 * time.Minute, 6 * time.Minute, time.Hour, 1000 * time.Hour} {
 		for name, rest := range map[string]time.Duration{"at once": 0, "when its time has come": min(ahead, time.Hour)} {
 			t.Run(fmt.Sprint(ahead, ", swept ", name), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -246,6 +247,7 @@ func TestLargeJobsThatAreSlowAndSilentAllLand(t *testing.T) {
 }
 
 func TestADeleteGoesOnSoonAfterUploadsHaveLongFailed(t *testing.T) {
+	need.Long(t)
 	for name, fault := range map[string]func(context.Context, func() error) error{"hung": hang, "reset": failWith(errLost)} {
 		for _, lasts := range []time.Duration{30 * time.Minute, 33 * time.Minute} {
 			t.Run(fmt.Sprint(name, " for ", lasts), func(t *testing.T) {

@@ -301,6 +301,7 @@ func TestTheEndOfASharedFaultMovesNothing(t *testing.T) {
 }
 
 func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
+	need.Long(t)
 	for _, calls := range []string{"", "range data", "swap " + layout.HeadKey} {
 		for _, share := range []float64{0.5, 0.7, 0.9} {
 			t.Run(fmt.Sprint(share, " of ", calls), func(t *testing.T) {

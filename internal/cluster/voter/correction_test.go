@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -54,6 +55,7 @@ func TestAWriterWhoseClockIsOffStampsByTheOthers(t *testing.T) {
 }
 
 func TestAClockThatIsJustAboutOffIsNotCorrectedBackAndForth(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for _, skew := range []time.Duration{-100 * ms, 100 * ms, 125 * ms, 150 * ms, 15 * time.Second} {
 		t.Run(skew.String(), func(t *testing.T) {

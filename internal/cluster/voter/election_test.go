@@ -26,7 +26,7 @@ func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 		{"crash", (*sim.Node).Crash, 15 * ms},
 		{"silence", (*sim.Node).PowerOff, 130 * ms},
 	} {
-		for seed := range uint64(5) {
+		for seed := range need.Seeds(5) {
 			t.Run(fmt.Sprint(fault.reason, seed), func(t *testing.T) {
 				s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
 				first := slices.MinFunc(followers, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
@@ -122,7 +122,7 @@ func TestALateSnapshotRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
 }
 
 func TestALeaderWhoseHeartbeatsAloneGetThroughGivesUp(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
 			s.Drop(raftpb.MsgApp, leader, nil)
@@ -338,7 +338,7 @@ func TestASickWriterWithTheOnlyFullLogStillStands(t *testing.T) {
 
 // Each of two writers ranks itself first, since each hears that the other is strained.
 func TestWritersThatDisagreeOnTheirRanksStillElect(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range need.Seeds(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
 			s.Latency = 12 * ms
@@ -380,7 +380,7 @@ func TestFaultsThatHealAfterTheirFailoverLengthenNoWait(t *testing.T) {
 
 // A leader that wakes is some hundred entries behind, and is needed for a strong quorum at the next fault.
 func TestAWriterThatWasFrozenCatchesUpAtOnce(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range need.Seeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, frozen, f := start(t, sim.Config{Writers: 5, Seed: seed})
 			s.Latency = ms

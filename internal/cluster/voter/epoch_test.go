@@ -98,6 +98,7 @@ func TestALeaderThatWakesAmongRestartedWritersConfirmsNoReadBeforeTheirPulses(t 
 }
 
 func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		for name, still := range map[string]func(*sim.Script, *sim.Node){
 			"paused":    func(_ *sim.Script, n *sim.Node) { n.Pause() },
@@ -298,6 +299,7 @@ func TestWritersThatRestartAndSeeTheBucketThroughAPeerVouchForNoEpoch(t *testing
 }
 
 func TestWritersThatGoOnSavingNeverDoubtTheirEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		for name, hinder := range map[string]func(s *sim.Script, followers []*sim.Node){
 			"the followers hear only the leader": func(s *sim.Script, followers []*sim.Node) {

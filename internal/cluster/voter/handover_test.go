@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -49,7 +50,7 @@ func TestALeaderHandsOverBeforeItStops(t *testing.T) {
 // The handover itself delays no change by more than a few round trips. After it the rest are soon
 // a bare majority, where a change may wait for the write of the ledger that is under way, and then for its own.
 func TestTheHandoverOfALeaderThatStopsIsPromptInEverySeed(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range need.Seeds(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withEachBucket(t, sim.Config{Writers: 3, Seed: seed}, func(t *testing.T, s *sim.Script, ledger time.Duration) {
 				leader, followers := s.Writers()
@@ -171,6 +172,7 @@ func TestTroubleThatAllShareMovesNothing(t *testing.T) {
 }
 
 func TestTheCoolDownDoublesWhileTheLoadFollowsTheLead(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, writers(5))
 	for coolDown := time.Duration(0); coolDown <= 32*time.Second; coolDown = max(2*time.Second, 2*coolDown) {
 		began := s.Now()

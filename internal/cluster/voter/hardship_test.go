@@ -18,7 +18,7 @@ import (
 
 func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(3) {
+	for seed := range need.Seeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
 			s.Run(2 * time.Second)
@@ -59,11 +59,11 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1200*ms, 0, 6, promised)
+	failOverAmongSlowDisks(t, 1200*ms, 0, need.Seeds(6), promised)
 }
 
 func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1500*ms, 0, 6, promised)
+	failOverAmongSlowDisks(t, 1500*ms, 0, need.Seeds(6), promised)
 }
 
 // In some of these a segment fills during the election, and in some one sync is twice as long as the usual.
@@ -75,7 +75,7 @@ func TestAFailoverAmongSlowDisksNeedsNoLuck(t *testing.T) {
 // On such links and disks, the round trips and syncs that a failover needs come to more than 10 s.
 func TestAFailoverAmongDisksThatTakeSecondsTakesOnlyItsRoundTripsAndSyncs(t *testing.T) {
 	const trip, sync = 1200 * ms, 2500 * ms
-	failOverAmongSlowDisks(t, sync, 0, 2, 5*trip+3*sync)
+	failOverAmongSlowDisks(t, sync, 0, need.Seeds(2), 5*trip+3*sync)
 }
 
 // failOverAmongSlowDisks pauses two writers of five on long links, and limits the time until the next save.
@@ -157,7 +157,7 @@ func TestAFavouriteLeadsAgainSoonAfterAMildFailure(t *testing.T) {
 
 // Each writer hears that the others are strained, and ranks itself first. A bare majority needs every vote.
 func TestWritersThatDisagreeOnLongLinksSplitNoVote(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range need.Seeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
 			for ; s.Delay < 300*ms; s.Delay += 10 * ms {
@@ -285,6 +285,7 @@ func TestFollowersThatCannotElectHearALeaderThatWakes(t *testing.T) {
 
 // The hosts take every writer's cores away now and then. That is too seldom to count as a strain.
 func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
+	need.Long(t)
 	for _, pause := range []time.Duration{200 * ms, 600 * ms} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			s, _, _ := start(t, writers(5))

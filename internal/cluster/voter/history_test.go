@@ -61,7 +61,7 @@ func TestOneNewWitnessDoesNotHideWhatTheOthersShow(t *testing.T) {
 // it, and elect again. A reader that holds the lost changes must not take the new history on top of them.
 func TestAReaderDoesNotJoinTwoHistoriesOfOneTerm(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(8) {
+	for seed := range need.Seeds(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Readers: 1, Seed: seed})
 			writers, reader := s.Nodes[:3], s.Nodes[3]

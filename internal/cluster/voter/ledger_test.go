@@ -91,7 +91,7 @@ func TestABareMajorityElectsOnASlowBucket(t *testing.T) {
 	need.Long(t)
 	for _, latency := range []time.Duration{200 * ms, 500 * ms, time.Second, 1500 * ms} {
 		for _, n := range []int{3, 5} {
-			for seed := range uint64(4) {
+			for seed := range need.Seeds(4) {
 				t.Run(fmt.Sprint(n, "/", latency, "/", seed), func(t *testing.T) {
 					s, leader, f := start(t, sim.Config{Writers: n, Seed: seed})
 					all(s, func(n *sim.Node) { n.BucketLatency = latency })
@@ -181,7 +181,7 @@ func TestARestartedBareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) 
 
 func TestARestartedBareMajorityElectsOnAFlakyBucket(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(40) {
+	for seed := range need.Seeds(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
 			leader.PowerOff()
@@ -337,7 +337,7 @@ func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 
 // The candidate waits in vain for the ledger, so a change that was sent on to it would be in doubt.
 func TestABareMajorityOnAHungBucketRefusesAfterThreeSeconds(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range need.Seeds(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
 			all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })

@@ -148,7 +148,7 @@ func cutPowerBehindASnapshot(t *testing.T, seed uint64, sync, after time.Duratio
 
 func TestADroppedTailCostsNoSoundDisk(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(4) {
+	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, old := staleTail(t, seed)
 			s.Commit(s.Leader()).Succeeds(promptly)
@@ -164,7 +164,7 @@ func TestADroppedTailCostsNoSoundDisk(t *testing.T) {
 // If the tail came back into the log of a writer that then leads, a follower would get it as committed.
 func TestADroppedTailIsFedToNoFollower(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(4) {
+	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, old := staleTail(t, seed)
 			absent := s.Select(func(n *sim.Node) bool { return !n.Up() })[0]
@@ -245,7 +245,7 @@ func TestNoOldChangeOfVotersIsAppliedOverASnapshot(t *testing.T) {
 // A feed that ran between the new state and the new log would send the old log's tail as committed.
 // This is a race between goroutines: the one here spins, so that it meets the moment.
 func TestAFeedSendsNoOldTailWhileASnapshotIsInstalled(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range need.Seeds(50) {
 		s := sim.Start(t, sim.Config{Seed: seed, Writers: 3, Tail: shortTail})
 		old, _ := s.Writers()
 		s.Isolate(old)

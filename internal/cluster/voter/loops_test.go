@@ -133,7 +133,7 @@ func TestALeaderWhoseWordsComeSecondsLateIsGivenUp(t *testing.T) {
 }
 
 func TestALeaderWithNoBucketGivesWayToThrottledWriters(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, _ := start(t, sim.Config{Writers: 3, Seed: seed})
 			all(s, func(n *sim.Node) { n.BucketThrottle = 0.3 })

@@ -206,7 +206,7 @@ func TestALargeChangeCrossesANarrowLinkOnce(t *testing.T) {
 func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
 	need.Long(t)
 	for _, share := range []float64{0.5, 0.7, 0.85, 0.95} {
-		for seed := range uint64(3) {
+		for seed := range need.Seeds(3) {
 			t.Run(fmt.Sprint(share, "/", seed), func(t *testing.T) {
 				s, leader, _ := start(t, sim.Config{Writers: 3, Seed: seed})
 				for _, n := range s.Nodes {

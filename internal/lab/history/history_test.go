@@ -46,7 +46,7 @@ func TestAFewHistories(t *testing.T) {
 			return DrawRolled(seed)
 		}
 		return Draw(seed)
-	}, 1, quickSeeds)
+	}, 1, max(4, need.Seeds(quickSeeds)))
 }
 
 func TestHistoriesAtLevel4(t *testing.T) {

@@ -28,10 +28,11 @@ const (
 
 var restoreSeeds = flag.Uint64("restore-seeds", longRestoreSeeds, "how many seeds TestManyRestores draws")
 
-func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
+func TestAFewRestores(t *testing.T) { searchRestores(t, 1, need.Seeds(quickRestoreSeeds)) }
 
 // Each of these seeds has found a mistake.
 func TestKnownRestores(t *testing.T) {
+	need.Long(t)
 	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 42003027, 56000494, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}

@@ -20,9 +20,21 @@ const (
 // Long skips a test that takes long, unless KEELSON_TEST_LONG is set or -run has picked it.
 func Long(t testing.TB) {
 	t.Helper()
-	if os.Getenv(longVariable) == "" && flag.Lookup("test.run").Value.String() == "" {
+	if quick() {
 		t.Skipf("this test is long: set %s=1, or name it with -run", longVariable)
 	}
+}
+
+// Seeds returns how many of a test's seeds to play: all where Long would let a test run, and otherwise the first.
+func Seeds(all uint64) uint64 {
+	if quick() {
+		return 1
+	}
+	return all
+}
+
+func quick() bool {
+	return os.Getenv(longVariable) == "" && flag.Lookup("test.run").Value.String() == ""
 }
 
 // Program returns the path of an outside program, or ends the test as Missing does.

@@ -22,6 +22,11 @@ func (e *ending) end(how string) {
 
 func TestWhatIsLeftOut(t *testing.T) {
 	absent := func(t testing.TB) { Program(t, "no-such-program") }
+	seeded := func(t testing.TB) {
+		if Seeds(8) < 8 {
+			t.Skipf("some seeds are left out")
+		}
+	}
 	defer flag.Set("test.run", flag.Lookup("test.run").Value.String()) //nolint:errcheck // The flag exists.
 	for _, c := range []struct {
 		name, long, strict, run string
@@ -31,6 +36,8 @@ func TestWhatIsLeftOut(t *testing.T) {
 		{name: "a long test", test: Long, want: "skipped"},
 		{name: "a long test, asked for", long: "1", test: Long},
 		{name: "a long test, named", run: "TestSomething", test: Long},
+		{name: "many seeds", test: seeded, want: "skipped"},
+		{name: "many seeds, asked for", long: "1", test: seeded},
 		{name: "a missing program", test: absent, want: "skipped"},
 		{name: "a missing program, in CI", strict: "1", test: absent, want: "failed"},
 		{name: "a program that is there", strict: "1", test: func(t testing.TB) { Program(t, "sh") }},

@@ -13,11 +13,8 @@ import (
 // inSeeds plays a script on five writers that have a rollup. Only the first seed is among the quick tests.
 func inSeeds(t *testing.T, seeds uint64, play func(s *Script, chores *scenario)) {
 	t.Parallel()
-	for seed := range seeds {
+	for seed := range need.Seeds(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if seed > 0 {
-				need.Long(t)
-			}
 			t.Parallel()
 			s := Start(t, Config{Writers: 5, Seed: seed})
 			play(s, s.withPolicies())
