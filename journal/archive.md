@@ -43,6 +43,8 @@ Trimming frees keys, and a paused writer could create one again and believe that
 ## What went wrong
 
 - A writer that met the fence reported it as the chain's end, and its pulses spread that. The followers then wrote the segment after the fence, and confirmed writes. The first script that placed a fence found this.
+- A segment could at first resume only from a checkpoint that the log still reached. A random seed with a short log and a slow bucket showed that this can never be so: each checkpoint was too old by the time
+  that it landed, and nothing was confirmed for 30 s. At 150,000 changes a second the real log lasts 8 s. A segment may now name a checkpoint and hold no entries.
 - In the prototype a follower waited its 0.5 s before every segment, so a leader that could not archive made every write slow. The follower that has written the last segment now goes on at once.
 - Trimming first ran in a task of its own. That one more task changed the simulator's random draws, and three scripts of the lead failed. On the unchanged code they failed in 7, 6 and 3 of 15 other seeds, so they had passed by luck.
   Trimming now follows a checkpoint, which is also the only time at which there is more to trim.

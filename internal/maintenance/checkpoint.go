@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -71,6 +72,9 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: view.Jobs().NextTombstone(),
 		Keys: append([]string{key}, draft.Manifest.Packs()...),
 	}}
+	if view.Level() >= level.Five {
+		result.Checkpoint.Term = view.Position().Term
+	}
 	if l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
 		return effects{result: result, write: func(ctx context.Context, job *logpb.Job) error { return l.uploadCheckpoint(ctx, job, draft) }}
 	}) == nil {

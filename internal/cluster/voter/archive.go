@@ -144,8 +144,13 @@ func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
 		return c.extensionFrom(end, end.Last.Index), true
 	}
 	checkpoint, base := c.Replica.View().Jobs().Checkpoint(), c.log.First()-1
-	if checkpoint == nil || checkpoint.Index < max(base, c.roster.Raised) {
+	switch {
+	case checkpoint.GetTerm() == 0 || checkpoint.Index <= end.Last.Index: // One from below level 5 has no term.
 		return Extension{}, false
+	case checkpoint.Index < base:
+		// The log has moved on meanwhile. If each checkpoint takes that long, the chain must advance by checkpoints alone.
+		start := model.Position{Index: checkpoint.Index, Term: checkpoint.Term}
+		return Extension{After: end, Resumes: true, Checkpoint: checkpoint.Keys[0], Start: start, View: c.Replica.View()}, true
 	}
 	// An undo may reach back across a restore, and then needs the entries before the epoch's first checkpoint too.
 	// The chain must still never end before that checkpoint, or no replay could begin.

@@ -193,7 +193,7 @@ func TestTheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast(t
 
 			outage(false, s.Nodes...)
 			at := s.Send(followers[0], s.NewWrite()).Succeeds(timers.ArchiveAnswer)
-			equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 1)
+			equal(t, "whether it has resumed", s.Reached["the archive resumes from a checkpoint"] > 0, true)
 			if reached := replay(t, s, first); reached < at.Index {
 				t.Errorf("a replay reaches index %d, and not %d", reached, at.Index)
 			}
@@ -201,6 +201,21 @@ func TestTheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast(t
 				t.Error("the archive lacks the order that was saved during the outage")
 			}
 		})
+	}
+}
+
+func TestTheArchiveAdvancesThoughEachCheckpointOutlastsTheLog(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: shortTail})
+	all(s, func(n *sim.Node) { n.BucketLatency = 300 * ms })
+	var writes []*sim.Reply
+	for i := range 1000 {
+		if s.Commit(leader); i%100 == 0 && i < 500 {
+			writes = append(writes, s.Send(leader, s.NewWrite()))
+		}
+		s.Run(20 * ms)
+	}
+	for _, write := range writes {
+		write.Succeeds(timers.ArchiveAnswer)
 	}
 }
 

@@ -1833,7 +1833,9 @@ type Checkpoint struct {
 	// From level 3: how many orders that state had ever obeyed.
 	Orders uint64 `protobuf:"varint,40,opt,name=orders,proto3" json:"orders,omitempty"`
 	// From level 4: how many keys it had ever buried.
-	Tombstones    uint64 `protobuf:"varint,50,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Tombstones uint64 `protobuf:"varint,50,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// From level 5: the term of the entry at index.
+	Term          uint64 `protobuf:"varint,60,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1906,6 +1908,13 @@ func (x *Checkpoint) GetOrders() uint64 {
 func (x *Checkpoint) GetTombstones() uint64 {
 	if x != nil {
 		return x.Tombstones
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -4090,7 +4099,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04meta\x18\a \x01(\fR\x04meta\x124\n" +
 	"\bstriping\x18\b \x01(\v2\x18.keelson.log.v1.StripingR\bstripingB\n" +
 	"\n" +
-	"\b_foreign\"\x98\x01\n" +
+	"\b_foreign\"\xac\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4100,7 +4109,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06orders\x18( \x01(\x04R\x06orders\x12\x1e\n" +
 	"\n" +
 	"tombstones\x182 \x01(\x04R\n" +
-	"tombstones\"\x9a\x01\n" +
+	"tombstones\x12\x12\n" +
+	"\x04term\x18< \x01(\x04R\x04term\"\x9a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +

@@ -14,7 +14,7 @@ func Compose(view *state.View, after Cursor, resume *Checkpoint, entries []state
 	s := &Segment{After: after, Resume: resume, Entries: make([]Entry, len(entries))}
 	start := s.Start().Index
 	verdicts, known := view.Verdicts(start+1, len(entries))
-	if !known {
+	if !known && len(entries) > 0 {
 		return nil, fmt.Errorf("the state has forgotten what became of entry %d", start+1)
 	}
 	for i, e := range entries {
