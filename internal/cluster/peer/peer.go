@@ -93,7 +93,7 @@ type Identity struct {
 	Boot uint64
 	// Cluster names the cluster and its epoch.
 	Cluster string
-	// Bucket names its bucket and prefix.
+	// Bucket names its bucket and prefix. The first release names none: it is let in, and halts at the raise.
 	Bucket string
 	// Place also names the endpoint. Its callers are told it.
 	Place string
@@ -112,9 +112,9 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 	switch {
 	case from.Cluster != id.Cluster:
 		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
-	case from.Level < id.Level && (id.Converting || from.Bucket == ""): // The first release names no bucket.
+	case id.Converting && from.Level < id.Level:
 		return fmt.Errorf("%s runs a newer build, which converts the cluster; stop this node, and start it on that build", id.Name)
-	case from.Bucket != id.Bucket:
+	case from.Bucket != "" && from.Bucket != id.Bucket:
 		return fmt.Errorf("%s uses the bucket %s; one of the two is a copy", id.Name, id.Bucket)
 	case to != id.ID:
 		return fmt.Errorf("this is %s, under another id", id.Name)
