@@ -32,3 +32,24 @@ type Confirmer interface {
 	// Confirm returns an error unless the file's object is sound, and has the rows and the span that it states.
 	Confirm(ctx context.Context, objects Objects, file File) error
 }
+
+// Describer served `keelson take-back`.
+//
+// Deprecated: A restore replays the log, and calls neither this nor the next two.
+type Describer interface {
+	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)
+}
+
+// MergeDescriber extended Describer.
+//
+// Deprecated: See Describer.
+type MergeDescriber interface {
+	IsMerge(File) bool
+}
+
+// OriginDescriber extended Describer.
+//
+// Deprecated: See Describer.
+type OriginDescriber interface {
+	DescribeOrigin(ctx context.Context, objects Objects, file File) (string, error)
+}

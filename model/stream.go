@@ -27,6 +27,8 @@ type Abilities struct {
 	KeepsTags bool
 	// Stripes says that it heeds a task's StripeTag and Stripes.
 	Stripes bool
+	// Spares says that it heeds a task's Landed. One task then takes many windows of a sparse table.
+	Spares bool
 	// Private says that only the database makes its files, so that the ingest right may commit none of them.
 	Private bool
 }

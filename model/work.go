@@ -32,32 +32,9 @@ type Executor interface {
 	Pick(now time.Time, candidates []File) []File
 }
 
-// Describer is an Executor that can tell what an object holds when no catalog lists it, so that
-// what a restore has dropped can be taken back. That may add a row twice, as both an object and the merge
-// of it are unlisted, so it suits only a format in which a row overrides its copy.
-type Describer interface {
-	// Describe returns a *Refusal unless the object is a sound file of raw rows, and names its table and shard.
-	// If the rows carry their own ranks, as those of a merge do, it sets Index to the highest, or at least to 1. If they are of one write, and
-	// the object says as of which index that was made, it also sets AsOf. With a refusal it may still give Table and Span.
-	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)
-}
-
-// MergeDescriber is a Describer that can tell a rewrite's output from a write. Such an output is passed over while
-// its inputs are there, as they are the better record. With any other Describer, only the log can show one.
-type MergeDescriber interface {
-	// IsMerge reports whether a rewrite made a file that Describe has returned. It does no I/O.
-	IsMerge(File) bool
-}
-
 // RefusedSuffix follows an object's key in that of an empty one, which says that the object will never be
-// committed. It is then not taken back after a restore.
+// committed. The fourth release's `take-back` then passes it over. From level 5 nothing reads it.
 const RefusedSuffix = ".refused"
-
-// OriginDescriber is a Describer whose objects can say where their rows come from. See Change.Origins.
-type OriginDescriber interface {
-	// DescribeOrigin returns "" if a file that Describe has returned does not say.
-	DescribeOrigin(ctx context.Context, objects Objects, file File) (string, error)
-}
 
 // ErrNoObject says that a key is not in the bucket.
 var ErrNoObject = errors.New("no such object")
@@ -76,6 +53,10 @@ type RollupTask struct {
 	// Inputs are the files of every shard that overlap Span. They may reach beyond it, and are
 	// themselves rollups if Table is the target of another policy.
 	Inputs []File
+
+	// Landed holds, in order, whole windows of Span that must not land again. It is given only to a Streamer that
+	// Spares them. If one has a row, the answer must be ErrTooLarge.
+	Landed []Span
 
 	// StripeTag and Stripes pick the series to aggregate. Only a Streamer is given less than all.
 	StripeTag string

@@ -119,18 +119,3 @@ func (e *executor) Count(ctx context.Context, objects model.Objects, files []mod
 	defer e.recover("Count", &err)
 	return e.inner.(model.Counter).Count(ctx, objects, files)
 }
-
-func (e *executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (_ model.File, err error) {
-	defer e.recover("Describe", &err)
-	return e.inner.(model.Describer).Describe(ctx, objects, key, size)
-}
-
-func (e *executor) IsMerge(file model.File) bool {
-	defer e.recover("IsMerge", nil)
-	return e.inner.(model.MergeDescriber).IsMerge(file)
-}
-
-func (e *executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (_ string, err error) {
-	defer e.recover("DescribeOrigin", &err)
-	return e.inner.(model.OriginDescriber).DescribeOrigin(ctx, objects, file)
-}

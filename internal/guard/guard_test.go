@@ -21,9 +21,6 @@ type (
 		model.Confirmer
 		model.Matcher
 		model.Counter
-		model.Describer
-		model.MergeDescriber
-		model.OriginDescriber
 	}
 )
 

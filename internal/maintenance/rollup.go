@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -40,6 +41,9 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 	task := model.RollupTask{
 		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
+	}
+	if budget.Splittable && len(inputs) > 0 && w.Executor.Abilities().Spares {
+		task.Landed = slices.Collect(r.Clean(span))
 	}
 	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}
 	result.Untagged = len(inputs) > 0 && !w.Executor.Abilities().KeepsTags

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -163,5 +164,16 @@ func TestAnObjectIsDescribedAsWhatItIs(t *testing.T) {
 		if _, err := n.Executor.DescribeObject(t.Context(), n, file.Key, int64(file.Bytes-1)); model.ReasonOf(err) != model.Invalid {
 			t.Errorf("a file of %s with the wrong size: %v", file.Table, err)
 		}
+	}
+}
+
+func TestAnObjectThatIsNotTheEnginesIsRefused(t *testing.T) {
+	n := newFakeNode()
+	n.Land("foreign", model.Output{Body: []byte("not Parquet at all, but long enough")}, nil)
+	if _, err := n.Executor.DescribeObject(t.Context(), n, n.Files[0].Key, int64(n.Files[0].Bytes)); model.ReasonOf(err) != model.Invalid {
+		t.Error(err)
+	}
+	if _, err := n.Executor.DescribeObject(t.Context(), n, "absent", 100); !errors.Is(err, model.ErrNoObject) {
+		t.Error(err)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -103,24 +102,6 @@ func TestMatchCountsRowsAndNoticesAField(t *testing.T) {
 	}
 }
 
-func TestDescribeTellsWhatTheCatalogDid(t *testing.T) {
-	n := newFakeNode()
-	n.MustWrite(t, `a\ b f=1 1`+"\n"+`a\ b f=1 9`)
-	want := n.Files[0]
-	want.Index = 0
-	if got, err := n.Executor.Describe(t.Context(), n, want.Key, int64(want.Bytes)); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("%+v, %v", got, err)
-	}
-	n.MustRollUp(t, model.RollupTask{Table: "a b", Into: "r", Window: 10, Span: model.AllTime()})
-	n.Land("old", model.Output{Body: enginetest.Released(t, "fresh")}, nil)
-	n.Land("foreign", model.Output{Body: []byte("not Parquet at all, but long enough")}, nil)
-	for _, file := range n.Files[1:] {
-		if _, err := n.Executor.Describe(t.Context(), n, file.Key, int64(file.Bytes)); model.ReasonOf(err) != model.Invalid {
-			t.Errorf("%s: %v", file.Table, err)
-		}
-	}
-}
-
 func TestAFleetOfManySensorsIsRolledUpThroughAChain(t *testing.T) {
 	need.Long(t)
 	const turbines, sensors = 14_000, 600
@@ -145,24 +126,13 @@ func TestAFleetOfManySensorsIsRolledUpThroughAChain(t *testing.T) {
 	}
 }
 
-func TestDescribeTellsAPackedMergeFromAPackedRollup(t *testing.T) {
+func TestARollupGivesUpOnARowInAWindowThatHasLanded(t *testing.T) {
 	n := newFakeNode()
-	for i := range 20 {
-		line := fmt.Appendf(nil, "m,unit=u%d kw=1", i)
-		for j := range 900 {
-			line = fmt.Appendf(line, ",s%d_%d=1", i, j)
-		}
-		n.MustWrite(t, string(line)+" 1")
-	}
-	merged, err := n.Executor.Rewrite(t.Context(), n, n.Files)
-	if err != nil {
-		t.Fatal(err)
-	}
-	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
-	n.Land("m", merged, nil)
-	for _, file := range n.Files[20:] {
-		if _, err := n.Executor.Describe(t.Context(), n, file.Key, int64(file.Bytes)); (err == nil) != (file.Table == "m") {
-			t.Errorf("%s: %v", file.Table, err)
+	n.MustWrite(t, "m f=1 5\nm f=1 25\nm f=1 45")
+	for want, landed := range map[error][]model.Span{nil: {{Min: 10, Max: 19}, {Min: 30, Max: 39}}, model.ErrTooLarge: {{Min: 10, Max: 19}, {Min: 20, Max: 39}}} {
+		task := model.RollupTask{Window: 10, Span: model.Span{Max: 49}, Inputs: n.Files, Landed: landed, Budget: model.Budget{Splittable: true}}
+		if _, err := n.Executor.Rollup(t.Context(), n, task); !errors.Is(err, want) {
+			t.Errorf("with %v landed: %v", landed, err)
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package executor
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -36,83 +36,19 @@ func (e *Executor) Match(ctx context.Context, objects model.Objects, files []mod
 	return model.Match{Rows: rows.Load(), Fields: onlyFields}, err
 }
 
-// Describe goes by the footer, a packed file's first row group, and a merge's versions.
-func (e *Executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
-	file, reader, err := e.describeFooter(ctx, objects, key, size)
-	if err != nil {
-		return file, err
-	}
-	switch summarises, err := reader.Summarises(ctx); {
-	case err != nil:
-		return file, err
-	case summarises:
-		return file, notPoints(key, errors.New("it is a rollup's"))
-	case reader.Table() == "":
-		return file, notPoints(key, errors.New("it does not name its table"))
-	case !e.IsMerge(file):
-		return file, nil
-	}
-	last, err := reader.LastVersion(ctx)
-	file.Index = max(file.Index, last)
-	return file, err
-}
-
-// IsMerge goes by the versions: a flush has none, or says as of which index it was made.
-func (*Executor) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
-
-// CommitsPromptly tells take-back that a flush is committed within txn.Timeout, or never.
-func (*Executor) CommitsPromptly() bool { return true }
-
-func (e *Executor) describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
-	id, err := model.KeyID(key)
-	if err != nil {
-		return model.File{}, nil, err
-	}
-	reader, flush, err := e.openUnlisted(ctx, objects, key, size)
-	if err != nil {
-		return model.File{}, nil, err
-	}
-	file := model.File{ID: id, Key: key, Table: reader.Table(), Rows: reader.Rows(), Bytes: uint64(size), Meta: []byte(parquetfile.Meta), AsOf: flush.Index}
-	if reader.Versioned() {
-		file.Index = 1
-	}
-	file.Span = reader.Spans()[0]
-	for _, span := range reader.Spans() {
-		file.Span = model.Span{Min: min(file.Span.Min, span.Min), Max: max(file.Span.Max, span.Max)}
-	}
-	return file, reader, nil
-}
-
 // DescribeObject goes by the footer alone.
 func (e *Executor) DescribeObject(ctx context.Context, objects model.Objects, key string, size int64) (model.Description, error) {
-	file, _, err := e.describeFooter(ctx, objects, key, size)
-	return model.Description{Span: file.Span, Rows: file.Rows, Meta: file.Meta}, err
-}
-
-// DescribeOrigin finds one in a flush whose writes named it.
-func (e *Executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (string, error) {
-	_, flush, err := e.openUnlisted(ctx, objects, file.Key, int64(file.Bytes))
-	return flush.Origin, err
-}
-
-// openUnlisted returns a refusal if the fault is the object's.
-func (e *Executor) openUnlisted(ctx context.Context, objects model.Objects, key string, size int64) (reader *parquetfile.Reader, flush parquetfile.Flush, err error) {
 	var unread error
-	reader, err = reading.OpenUnlisted(ctx, e.resources.Memory(model.FooterMemory), func(ctx context.Context, offset, length int64) (data []byte, err error) {
+	reader, err := reading.OpenUnlisted(ctx, e.resources.Memory(model.FooterMemory), func(ctx context.Context, offset, length int64) (data []byte, err error) {
 		data, unread = objects.GetRange(ctx, key, offset, length)
 		return data, unread
 	}, size)
-	if err == nil {
-		flush, err = reader.Flush()
-	} else if unread == nil {
-		unread = ctx.Err() // It may have waited for room.
+	if err != nil { // It is the object's fault only if that was read. The call may also have waited for room.
+		return model.Description{}, cmp.Or(unread, ctx.Err(), model.Refuse(model.Invalid, "%s is not a sound file of points: %v", key, err))
 	}
-	if err != nil && unread == nil {
-		return nil, flush, notPoints(key, err)
+	found := model.Description{Span: reader.Spans()[0], Rows: reader.Rows(), Meta: []byte(parquetfile.Meta)}
+	for _, span := range reader.Spans() {
+		found.Span = model.Span{Min: min(found.Span.Min, span.Min), Max: max(found.Span.Max, span.Max)}
 	}
-	return reader, flush, unread
-}
-
-func notPoints(key string, why error) error {
-	return model.Refuse(model.Invalid, "%s cannot be taken for a table's points: %v", key, why)
+	return found, nil
 }

@@ -1,7 +1,6 @@
 package parquetfile
 
 import (
-	"context"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -62,18 +61,4 @@ func (r *Reader) Flush() (f Flush, err error) {
 // Versioned reports whether the rows carry their own versions, as those of a rewrite do too.
 func (r *Reader) Versioned() bool {
 	return slices.ContainsFunc(r.columns, func(c column) bool { return c.Role == versionRole })
-}
-
-// LastVersion returns the highest that a row carries. It reads all but the cells.
-func (r *Reader) LastVersion(ctx context.Context) (last uint64, _ error) {
-	var vectors points.Vectors
-	for i := range r.groups {
-		if err := r.Group(i, Projection{NoCells: true}).Read(ctx, &vectors); err != nil {
-			return 0, err
-		}
-		for _, version := range vectors.Versions {
-			last = max(last, version)
-		}
-	}
-	return last, nil
 }

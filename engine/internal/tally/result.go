@@ -55,6 +55,12 @@ func (r *Result) Series(slot uint32) points.Series {
 	return series
 }
 
+// Window returns the start of a slot's.
+func (r *Result) Window(slot uint32) int64 {
+	_, start := r.tally.index.at(slot)
+	return start
+}
+
 // Fill gives the vectors the rows of some of the slots, which are in order.
 func (r *Result) Fill(v *points.Vectors, slots []uint32) {
 	v.Reset()

@@ -36,7 +36,9 @@ type rollupLane struct {
 	cursor               int64
 	resumes, owesBacklog bool
 	// cuts holds the instants at which a job must end, since one that went across was too large or failed.
-	cuts   []int64
+	cuts []int64
+	// apart holds gaps between due stretches that may have a row, so that no job goes across. See sparse.go.
+	apart  map[model.Span]bool
 	lesson lesson
 }
 
@@ -47,7 +49,9 @@ type lesson struct {
 	stripes int
 }
 
-func (r *rollupLane) blank() bool { return !r.resumes && len(r.cuts) == 0 && r.lesson == lesson{} }
+func (r *rollupLane) blank() bool {
+	return !r.resumes && len(r.cuts) == 0 && len(r.apart) == 0 && r.lesson == lesson{}
+}
 
 func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
 
@@ -109,25 +113,28 @@ func (r *rollupTurn) anyDue() bool {
 // walkFrom offers jobs for the due windows from an instant on, and says where it stopped if there was no
 // room for them all.
 func (r *rollupTurn) walkFrom(from int64) (stop int64, stopped bool) {
-	for due, dirty := range r.view.Jobs().Due(r.rollup, from, r.wall()) {
-		for {
+	for due, dirty := range r.dueRuns(from) {
+		for len(due) > 0 {
 			done, room := r.offerFirst(due, dirty)
 			if !room {
-				return due.Min, true
+				return due[0].Min, true
 			}
-			if done >= due.Max {
-				break
-			}
-			due.Min = done + 1
+			due = due.after(done)
 		}
 	}
 	return 0, false
 }
 
-// offerFirst offers the jobs for the first windows of a due span, and returns the end of those windows.
-func (r *rollupTurn) offerFirst(due model.Span, dirty model.Striping) (done int64, room bool) {
+// offerFirst offers the jobs for the first windows of a run, and returns the end of those windows.
+func (r *rollupTurn) offerFirst(due run, dirty model.Striping) (done int64, room bool) {
 	for {
-		free, series, found := r.freeStart(due, dirty)
+		if job := r.sparseJob(due, dirty); job != nil {
+			if !r.offer(job) {
+				return 0, false
+			}
+			continue
+		}
+		free, series, found := r.freeStart(due[0], dirty)
 		if !found {
 			return free.Max, true
 		}
