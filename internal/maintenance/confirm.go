@@ -44,6 +44,9 @@ func workOf(command []byte) (id []byte, work *logpb.JobsCommand) {
 // model.Unreachable, and another node may do better. If its executor cannot tell, it makes the merge itself,
 // through the log, and the reason is model.Conflict.
 func (w *Runner) Confirm(ctx context.Context, log Log, command []byte) error {
+	if w.deps.Replica.View() == nil {
+		return model.Refuse(model.Unreachable, "%s has yet to receive the cluster's state", w.deps.Node)
+	}
 	_, work := workOf(command)
 	end := work.GetEnd()
 	if end.GetResult() == nil {

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -65,5 +68,16 @@ func TestAWritersExecutorJudgesOnlyMergesOfItsOwnFormat(t *testing.T) {
 				c.equal("the merge has landed", len(c.files("raw")) == 1, merge.lands)
 			})
 		})
+	}
+}
+
+func TestAWriterWithNoStateLeavesAClaimToAnother(t *testing.T) {
+	runner := &Runner{deps: Deps{Replica: replica.New()}}
+	command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: &logpb.Job{Table: "raw"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := runner.Confirm(t.Context(), nil, command); model.ReasonOf(err) != model.Unreachable {
+		t.Errorf("got %v, want a refusal that sends it to another writer", err)
 	}
 }
