@@ -63,11 +63,11 @@ func (r row) of(role model.Role) share {
 var shares = map[model.Part]row{
 	model.IngestMemory:   {work, share{100, 250}, share{10, 100}, share{5, 100}},
 	model.QueryMemory:    {work, share{60, 200}, share{300, 600}, share{10, 150}},
-	model.RollupMemory:   {work, share{80, 170}, share{5, 100}, share{5, 100}},
+	model.RollupMemory:   {work, share{80, 300}, share{5, 100}, share{5, 100}},
 	model.RewriteMemory:  {work, share{50, 250}, share{5, 100}, share{550, 880}},
 	model.CheckMemory:    {work, share{50, 330}, share{0, 100}, share{0, 100}},
 	model.FooterMemory:   {step, share{10, 42}, share{20, 42}, share{10, 42}},
-	model.RowGroupMemory: {step, share{50, 170}, share{80, 170}, share{10, 100}},
+	model.RowGroupMemory: {step, share{50, 170}, share{80, 300}, share{10, 100}},
 	model.FoldMemory:     {spare, share{125, 250}, share{0, 250}, share{0, 250}},
 	model.CacheMemory:    {spare, share{0, 100}, share{0, 500}, share{0, 50}},
 

@@ -58,9 +58,9 @@ func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, ta
 	return out.finish()
 }
 
-// withMemory gives a task that names no memory as much as one should plan to use, less what it reads ahead.
+// withMemory gives a task that names no memory a third of the rollups' part.
 func (e *Executor) withMemory(task model.RollupTask) model.RollupTask {
-	task.Budget.Memory = cmp.Or(task.Budget.Memory, e.resources.Memory(model.RollupMemory).Size()*2/3)
+	task.Budget.Memory = cmp.Or(task.Budget.Memory, e.resources.Memory(model.RollupMemory).Size()/3)
 	return task
 }
 

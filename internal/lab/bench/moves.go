@@ -49,6 +49,8 @@ func (r *run) consensusWaits(ctx context.Context) func(*Row) {
 		}
 		row.add("consensus_wait_p999_ms", within(0.999))
 		row.add("consensus_wait_max_ms", within(1))
+		// A follower may stand for election after that long.
+		row.add("consensus_waits_over_40ms", all-(ticks[0.04]-before[0.04]))
 	}
 }
 

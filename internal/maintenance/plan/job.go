@@ -47,6 +47,8 @@ func (j *Job) Has(id model.ID) bool {
 type Place struct{ Table, Shard string }
 
 const (
+	// AmpleMemory holds the sums of a million series.
+	AmpleMemory = 128 << 20
 	// A call to the executor is given leastMemory, and expansion times the stored size of its inputs.
 	leastMemory = 512 << 10
 	expansion   = 16
@@ -60,8 +62,8 @@ const (
 // Pool is the memory, in bytes, that the running jobs of one kind may use together.
 type Pool int64
 
-// jobMemory is what one of them may use.
-func (p Pool) jobMemory() int64 { return max(int64(p)/4, leastMemory) }
+// jobMemory is what one of them may use: a quarter, or of a small pool up to half.
+func (p Pool) jobMemory() int64 { return max(int64(p)/4, min(int64(p)/2, AmpleMemory), leastMemory) }
 
 // MemoryFor returns what a call to the executor may use for inputs of a size.
 func (p Pool) MemoryFor(bytes uint64) int64 {
