@@ -63,6 +63,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 
 ## Overload
 
+- [One budget for cores and memory](budget.md)
 - [One way to the bucket](transfer.md)
 - [Load follows health](load-follows-health.md)
 - [Tables take turns at a compactor](merge-turns.md)

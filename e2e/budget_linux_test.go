@@ -1,0 +1,140 @@
+package e2e_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// smallMemory is the limit of the nodes that these tests overload.
+const smallMemory = 512 << 20
+
+func TestANodeIsSizedByItsFlagsOrItsEnvironment(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	for want, set := range map[string]func(*local.Node){
+		"keelson_memory_limit_bytes 8.053":   func(n *local.Node) { n.Flags = append(n.Flags, "--memory", "1 GiB") },
+		"keelson_memory_limit_bytes 1.610":   func(n *local.Node) { n.Env = append(n.Env, "KEELSON_MEMORY=2Gi") },
+		"keelson_memory_limit_bytes 5.24288": func(n *local.Node) { n.Env = append(n.Env, "GOMEMLIMIT=600MiB", "KEELSON_MEMORY=") },
+		"keelson_cores 2\n":                  func(n *local.Node) { n.Flags = append(n.Flags, "--cores", "2") },
+	} {
+		reader, err := c.NewNode(model.Reader)
+		c.check(err)
+		set(reader)
+		c.check(reader.Start())
+		c.eventually("its metrics have "+want, func(ctx context.Context) error {
+			_, metrics, err := c.get(ctx, reader.URL()+"/metrics")
+			if err == nil && !strings.Contains(metrics, want) {
+				err = fmt.Errorf("they are %s", metrics)
+			}
+			return err
+		})
+	}
+	for flag, want := range map[string]string{"--memory=8": "at least 256 MiB", "--memory=lots": "such as 8GiB", "--cores=-1": "negative"} {
+		if o := c.try("serve", "--role", "reader", "--listen", "127.0.0.1:0", "--data", t.TempDir(), "--bucket", c.Store.Location(), flag); o.code == 0 || !strings.Contains(o.err, want) {
+			t.Errorf("%s gives exit code %d: %s", flag, o.code, o.err)
+		}
+	}
+}
+
+func needSmallMemory(t *testing.T) {
+	need.Long(t)
+	if raceDetector() {
+		t.Skip("the race detector's own memory is far over the limit")
+	}
+}
+
+// mustHaveFitted fails if a container of smallMemory would have killed the node.
+func (c cluster) mustHaveFitted(node *local.Node) {
+	c.t.Helper()
+	process, err := procfs.NewProc(node.PID())
+	c.check(err)
+	status, err := process.NewStatus()
+	c.check(err)
+	if status.VmHWM > smallMemory {
+		c.t.Errorf("%s peaked at %d MiB", node.Name, status.VmHWM>>20)
+	}
+}
+
+// events returns 8 MB of texts that do not compress.
+func events(table string, part int) string {
+	var lines strings.Builder
+	for n := range 4000 {
+		fmt.Fprintf(&lines, `%s,turbine=t%d-%d text="`, table, part, n)
+		for range 77 {
+			lines.WriteString(rand.Text())
+		}
+		fmt.Fprintf(&lines, "\" %d\n", hoursAgo(3).UnixNano()+int64(n%10))
+	}
+	return lines.String()
+}
+
+func TestACompactorRunsAsManyMergesAsFitItsMemory(t *testing.T) {
+	needSmallMemory(t)
+	c, first := start(t, local.Config{Writers: 1}), map[string]model.ID{}
+	for _, table := range []string{"a", "b", "c", "d"} {
+		for part := range 15 {
+			c.eventually("a batch is saved", func(ctx context.Context) error { return c.postLines(ctx, c.leader(), events(table, part)) })
+		}
+		first[table] = c.files(table)[0].ID
+	}
+	compactor, err := c.NewNode(model.Compactor)
+	c.check(err)
+	compactor.Flags = append(compactor.Flags, "--memory", fmt.Sprint(smallMemory))
+	c.check(compactor.Start())
+	for table, id := range first {
+		c.eventually(table+" has had a merge", func(context.Context) error {
+			if slices.ContainsFunc(c.files(table), func(f model.File) bool { return f.ID == id }) {
+				return fmt.Errorf("file %s is still there", id)
+			}
+			return nil
+		})
+	}
+	c.mustHaveFitted(compactor)
+}
+
+func TestAWriterRefusesTheWritesAndQueriesThatDoNotFitItsMemory(t *testing.T) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", fmt.Sprint(smallMemory)}})
+	writer, lines := c.leader(), events("events", 0)
+	c.write("wind", readings(hoursAgo(20), 40_000))
+	c.shed = nil
+	var clients sync.WaitGroup
+	var served, refused [2]atomic.Int64
+	for i := range 200 {
+		path, contentType, body := "/api/v2/write", "text/plain", lines
+		if i%2 == 1 {
+			path, contentType, body = api.QueryServiceQueryProcedure, "application/json", `{"table": "wind", "field": "power", "every": "1s"}`
+		}
+		clients.Go(func() {
+			for range 3 {
+				switch status, answer, err := c.post(c.ctx(), writer.URL()+path, contentType, strings.NewReader(body)); status {
+				case http.StatusOK, http.StatusNoContent:
+					served[i%2].Add(1)
+				case http.StatusTooManyRequests:
+					refused[i%2].Add(1)
+				default:
+					t.Errorf("%s: %d %.200s: %v", path, status, answer, err)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	if served[0].Load() == 0 || served[1].Load() == 0 || refused[0].Load() == 0 {
+		t.Errorf("it saved %d writes and refused %d, and answered %d queries", served[0].Load(), refused[0].Load(), served[1].Load())
+	}
+	c.mustHaveFitted(writer)
+}

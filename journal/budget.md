@@ -1,0 +1,66 @@
+# One budget for cores and memory
+
+## The problem
+
+A review by a model found that no code read the machine's memory. A writer had 22 fixed budgets that added up to 10.5 GiB, in a pod
+that asked for 8, and five types counted them. A compactor under a limit of 512 MiB was killed before any merge landed, although one merge would have fitted.
+
+The engine had four pools of cores, each of at least two, so a writer of two cores ran up to eight heavy tasks, and a rewrite's reader asked no pool at all. Go's
+traces showed the consensus loop ready to run and left waiting for up to 87 ms. With 2 million series, 16 moves of the lead brought 4 elections that nobody asked for.
+
+## Memory
+
+| Option | Why it lost or won |
+|---|---|
+| Scale each fixed budget by the limit | Simple, and it cannot deadlock. But every part must then be small enough for all to be full at once, so a node of 1 GiB could not take one large request. Not built. |
+| One pool for all | A flood of queries takes what ingest needs, and jobs that hold the pool wait for each other's row groups. Not built. |
+| A kept share for each part, and a commons to borrow from | Built. It needs three rules, below. |
+
+- Work waits for memory only while it holds none. The steps of work that is under way (a long footer, a row group) have parts of their own, which always let one through. So nothing deadlocks, at the price of passing the room by one step.
+- The first task that waits for the commons stops all later borrowing. Otherwise a stream of small writes would keep a large check out for ever.
+- Connections may hold their memory for days, so nothing waits for them. What they hold comes off the commons.
+
+The catalog is counted twice over: 64 bytes a file, and the live heap less what is reserved. The heap alone will not do. Under load,
+tasks have reserved more than they yet use, so the difference shrinks and the room would grow just when it must not. The count alone misses `meta`, the writers' ids and an embedding database's own memory.
+
+With no limit the room is 6 GiB, which gives each part about what it had. Taking the whole machine was rejected: `keelson dev` and the tests run many nodes on one.
+
+Only the executor waits for the budget. The planner takes sizes from it, so the simulator sees no new wait and stays deterministic.
+
+| On a busy machine, one run each | Before | After |
+|---|---|---|
+| A compactor with four merges of 120 MiB, under 512 MiB | Killed | Peaks at 331 MiB, and all four tables are merged |
+| 100 queries of 172,800 rows at once, under 512 MiB | Not run | Peaks at 327 MiB; 10 are answered and 90 refused |
+
+**Wrong guesses.** Every rewrite first reserved a pile of at least 16 MiB, three times over. On a small node that made each of them large, and the rewrite of one point waited behind a backlog.
+A rollup first had a quarter of a pool that was a twelfth of the room, which is 7 MiB under a limit of 512 MiB. No window of 700,000 series was whole within a minute, in a run that also moved the lead six times.
+With 35 MiB, and no moves, they were 5 to 9 s late.
+
+## Cores
+
+Go has no priorities, so consensus can be served first only by finding a thread idle. The options were:
+
+| Option | Why it lost or won |
+|---|---|
+| Work gets the cores less one | A writer of two cores loses half of its capacity, and one sort of a merge's check stops ingest for seconds. Not built. |
+| Work runs on threads of low priority | A stop of the world would wait for a thread that any other process can starve. Not built. |
+| Work gets as many places as there are cores, and the runtime a few more threads | Built. The kernel soon runs a thread that has slept. |
+
+One writer on two pinned cores took 1.4 million points a second of 1.4 million series for 25 s, on a busy machine. Of about 5,000 ticks:
+
+| Threads | Ticks over 10 ms late | Over 20 ms | Cores used |
+|---|---|---|---|
+| 2 | 133 | 33 | 1.28 |
+| 4 | 18 | 2 | 1.25 |
+| 6 | 19 | 2 | 1.27 |
+| 14 | 12 | 0 | 1.34 |
+
+Twelve spare threads were built first. With three writers that shared four cores, a rollup of 900,000 fields then did not land in 110 s, since each leader in turn
+called its processor sick. With eight threads each, in place of sixteen, it landed in under 59 s. The machine was busier in the first runs, so the threads may not be all of the cause.
+
+Under a quota, spare threads let the process use its period up early, and the kernel then stops all of it. So work begins only while the whole process
+has used under 85% of the quota. With a real quota of two cores, five threads and the load above, 1 of 178 periods was throttled.
+
+**Refusing costs cores too.** At twice what fits, a writer that kept each body and then waited 0.7 s for a core spent its time on bodies that it went on to refuse.
+A write is now refused at once if the first in line has waited 0.35 s, and gzip is undone only on a core. The gain of either was not measured alone.
+The first benchmark sent all posts on one HTTP/2 connection. They then queued in the client, and a refusal took 10 s however the writer behaved.
