@@ -115,7 +115,12 @@ func (j jobFiles) Extent(table string) (model.Span, bool) {
 
 func (j jobFiles) Swap(add, remove []model.File) { j.s.catalog.Swap(add, remove) }
 
-func (j jobFiles) SpendAhead(id model.ID) { j.s.ids.use(id) }
+// SpendAhead may be given an id that two objects share, or that a commit has used since the sweep looked.
+func (j jobFiles) SpendAhead(id model.ID) {
+	if !j.s.ids.used(id) {
+		j.s.ids.use(id)
+	}
+}
 
 func (j jobFiles) Spent(id model.ID) bool { return j.s.ids.used(id) }
 
