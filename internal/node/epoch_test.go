@@ -136,23 +136,6 @@ func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 	restored.checkSaved()
 }
 
-// They see just what they would in an outage of the bucket: see journal/no-fix.md.
-func TestAStrongQuorumThatRunsOnThroughARestoreConfirmsNoCommit(t *testing.T) {
-	c := newSettledCluster(t)
-	backup := c.backUp()
-	restored := c.copyBucket() // It stands for the same bucket, from which they are cut off.
-	c.bucket.down.Store(true)
-	restored.restore(backup, 0)
-	var lost error
-	_, command := c.newChange()
-	for deadline := time.Now().Add(10 * time.Second); lost == nil && time.Now().Before(deadline); time.Sleep(timers.Retry) {
-		if _, err := c.nodes["w1"].Propose(c.Context(), command); err == nil {
-			lost = errors.New("the ended cluster has confirmed a commit")
-		}
-	}
-	known.Bug(t, lost)
-}
-
 func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c := newSettledCluster(t)
 	backup := c.backUp()

@@ -16,10 +16,15 @@ import (
 // Attempt sends a change to the node once, and checks the answer against the history.
 func (n *Node) Attempt(change *Change, done requests.Done) {
 	change.attempts++
-	sent := n.c.now
+	sent, confirmed := n.c.now, n.c.checkEpoch(n)
 	n.Submit(&peerpb.Op{Command: change.Command, Durability: uint32(change.Durability)}, func(at model.Position, err error) {
+		if n.c.restoredEpochRuns(n) {
+			done(at, err)
+			return
+		}
 		if n.c.checkAnswer(change, at, err); err == nil {
 			n.c.checkArchived(change, sent)
+			confirmed("change")
 		}
 		done(at, err)
 	})

@@ -28,10 +28,16 @@ func (c *Cluster) Chain() archive.Chain {
 // checkSegment sees each segment as the bucket takes it. It must continue the chain with what the history has.
 func (c *Cluster) checkSegment(from *Node, key string) {
 	h, chain := &c.history, c.Chain()
-	number, _ := layout.SegmentNumber(chain.Cluster, chain.Epoch, key)
+	number, ours := layout.SegmentNumber(chain.Cluster, chain.Epoch, key)
+	if !ours { // It is of the restored epoch.
+		return
+	}
 	if number <= h.archived.Number {
 		c.note(from.Name, "a segment is created on a freed key")
 		return
+	}
+	if h.archivedAt = c.now; h.fenced {
+		c.violate(Restored, "%s wrote segment %d behind the fence", from.Name, number)
 	}
 	s := must(chain.Read(context.Background(), number))
 	if s.After != h.archived {
@@ -87,10 +93,22 @@ func (c *Cluster) waits(change *Change, sent time.Duration) bool {
 	return change.Durability == model.Archived
 }
 
+// archivePromise is the check under which the archive's rules fall. They still hold once a restore has ended the others.
+func (c *Cluster) archivePromise() string {
+	if c.history.fenced {
+		return Restored
+	}
+	return Saved
+}
+
 // checkArchived sees each change as it is confirmed.
 func (c *Cluster) checkArchived(change *Change, sent time.Duration) {
-	if end := c.history.archived.Last.Index; c.waits(change, sent) && change.Applied.Index > end {
-		c.violate(Saved, "change %s was confirmed at %d, when the archive ended at %d", change.ID, change.Applied.Index, end)
+	if !c.waits(change, sent) {
+		return
+	}
+	c.history.waited = max(c.history.waited, change.Applied.Index)
+	if end := c.history.archived.Last.Index; change.Applied.Index > end {
+		c.violate(c.archivePromise(), "change %s was confirmed at %d, when the archive ended at %d", change.ID, change.Applied.Index, end)
 	}
 }
 
@@ -98,14 +116,14 @@ func (c *Cluster) checkArchived(change *Change, sent time.Duration) {
 func (c *Cluster) checkReplayable(from *Node, key string) {
 	h := &c.history
 	end := h.archived.Last.Index
-	if end == 0 || end > h.last() || h.fork.Index != 0 {
+	if end == 0 || end > h.last() || h.fork.Index != 0 || from.operates || c.restoredEpochRuns(from) {
 		return
 	}
 	if strings.HasPrefix(key, layout.LogPrefix) {
 		c.checkTrimmed(from, key)
 	}
 	if c.data.buriedAt[key] > end || slices.Contains(h.entries[end-1].view.Jobs().Checkpoint().GetKeys(), key) {
-		c.violate(Saved, "%s deleted %s, which a replay of the archive to its end at %d would need", from.Name, key, end)
+		c.violate(c.archivePromise(), "%s deleted %s, which a replay of the archive to its end at %d would need", from.Name, key, end)
 	}
 }
 

@@ -218,6 +218,10 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	}
 	var head layout.Head
 	switch reserved := d.reservedAt[key]; {
+	case from.operates:
+		if err == nil {
+			c.noteOperatorsPut(key)
+		}
 	case key == layout.HeadKey && json.Unmarshal(body, &head) == nil:
 		c.checkGate(from, head, err == nil)
 	case strings.HasPrefix(key, ledgerPrefix), strings.HasPrefix(key, witnessPrefix):

@@ -18,8 +18,11 @@ const (
 
 // ReadIndex starts a linearizable read, which must see all that is saved by now.
 func (n *Node) ReadIndex(done requests.Done) {
-	c, floor := n.c, n.c.history.last()
+	c, floor, confirmed := n.c, n.c.history.last(), n.c.checkEpoch(n)
 	n.Submit(&peerpb.Op{Read: true}, func(at model.Position, err error) {
+		if err == nil {
+			confirmed("read")
+		}
 		if err == nil && at.Index < floor {
 			c.violate(Reads, "%s confirmed a read at index %d, which began when %d was saved", n.Name, at.Index, floor)
 		}

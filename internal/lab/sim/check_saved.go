@@ -37,6 +37,14 @@ type history struct {
 	changes map[string]*Change
 	// archived is the end of the chain in the bucket.
 	archived archive.Cursor
+	// archivedAt is when it last grew, and waited is the last entry that was confirmed after a wait for it.
+	archivedAt time.Duration
+	waited     uint64
+	// stopped is the last entry after which the cluster is known to have stopped.
+	stopped uint64
+	// patience is that of the latest restore, and fenced is set once one has ended the chain.
+	patience time.Duration
+	fenced   bool
 }
 
 type saved struct {
@@ -120,6 +128,7 @@ func (c *Cluster) checkApplied(w *writer, applied model.Position) {
 func (c *Cluster) save(e state.Entry) {
 	h, at := &c.history, model.Position{Index: e.Index, Term: e.Term}
 	c.checkEvidence(e)
+	c.stoppedAt()
 
 	before, outcome := c.View(), h.state.Apply(e)
 	after := h.state.View()

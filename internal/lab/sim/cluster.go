@@ -23,8 +23,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// epoch is when every run begins.
-var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+// beginning is when every run begins.
+var beginning = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Config describes a cluster.
 type Config struct {
@@ -108,7 +108,7 @@ func (c *Cluster) Close() {
 // Now returns how long the cluster has run.
 func (c *Cluster) Now() time.Duration { return c.now }
 
-func (c *Cluster) trueTime() time.Time { return epoch.Add(c.now + c.leapt) }
+func (c *Cluster) trueTime() time.Time { return beginning.Add(c.now + c.leapt) }
 
 // Leap moves the clocks of all nodes and of the bucket, and no monotonic one.
 func (c *Cluster) Leap(d time.Duration) { c.leapt += d }
@@ -184,6 +184,7 @@ const (
 	Lead     = "P4 lead"
 	Reads    = "P5 reads"
 	Disks    = "P6 disks"
+	Restored = "restores"
 	Liveness = "liveness"
 	Panic    = "panic"
 )
@@ -209,7 +210,7 @@ func (c *Cluster) Err() error {
 }
 
 func (c *Cluster) violate(promise, format string, args ...any) {
-	if c.violation == nil && (!c.unchecked || promise == Panic) {
+	if c.violation == nil && (!c.unchecked || promise == Panic || promise == Restored && c.history.fenced) {
 		c.violation = &Violation{c.Seed, c.now, promise, fmt.Sprintf(format, args...)}
 	}
 }

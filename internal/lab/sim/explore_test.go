@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -40,14 +41,21 @@ var rarePaths = []string{
 	"412 to an old term's gate", "412 to an ended job's output",
 }
 
+var rareInRestores = []string{
+	"a restore is rehearsed", "a restore refuses a hole", "a segment is trimmed", "the archive resumes from a checkpoint",
+	"a restore ends the epoch", "a restore loses to the writers", "a restore has fenced this cluster, which confirms nothing from now on",
+	"a quorum that ran on confirms a change", "a quorum that ran on confirms a read", "a lost commit is named", "rollback",
+}
+
 var (
-	first    = flag.Uint64("from", 1, "the first seed")
-	seeds    = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
-	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
-	promise  = flag.String("promise", "", "count only the failures of this check")
-	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
-	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
-	messages = flag.Bool("messages", false, "trace every message too")
+	first     = flag.Uint64("from", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	failures  = flag.Int("failures", 20, "stop after this many seeds have failed")
+	promise   = flag.String("promise", "", "count only the failures of this check")
+	replay    = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
+	restoring = flag.Bool("restore", false, "replay the seed's restore")
+	enduring  = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
+	messages  = flag.Bool("messages", false, "trace every message too")
 )
 
 // sweep is what a range of seeds has come to.
@@ -73,8 +81,12 @@ func (s *sweep) add(r Result) (failed int) {
 	return len(s.violations)
 }
 
-// TestSeeds runs a range of seeds on every core.
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Explore, rarePaths, "") }
+
+func TestRestores(t *testing.T) { runSeeds(t, ExploreRestore, rareInRestores, " -restore") }
+
+// runSeeds runs a range of seeds on every core.
+func runSeeds(t *testing.T, explore func(uint64, io.Writer, bool) Result, rare []string, replayFlags string) {
 	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	s := &sweep{reached: map[string]int{}}
@@ -83,7 +95,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < *seeds; i = taken.Add(1) - 1 {
-				if (!*enduring || endures(*first+i)) && s.add(Explore(*first+i, nil, false)) >= *failures {
+				if (!*enduring || endures(*first+i)) && s.add(explore(*first+i, nil, false)) >= *failures {
 					return
 				}
 			}
@@ -97,14 +109,14 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("%d seeds from %d, %v simulated, %d failed; seeds that reached each path:\n%s", s.seeds, *first, s.ran.Round(time.Second), len(s.violations), &report)
 	if s.seeds >= defaultSeeds && !*enduring {
-		for _, path := range rarePaths {
+		for _, path := range rare {
 			if s.reached[path] == 0 {
 				t.Errorf("no seed reached %q", path)
 			}
 		}
 	}
 	for _, violation := range s.violations {
-		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestReplay -seed %d", violation, violation.Seed)
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestReplay -seed %d%s", violation, violation.Seed, replayFlags)
 	}
 }
 
@@ -112,7 +124,11 @@ func TestReplay(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("name a seed with -seed")
 	}
-	if err := Explore(*replay, os.Stdout, *messages).Err; err != nil {
+	explore := Explore
+	if *restoring {
+		explore = ExploreRestore
+	}
+	if err := explore(*replay, os.Stdout, *messages).Err; err != nil {
 		t.Fatal(err)
 	}
 }

@@ -22,6 +22,10 @@ func (s *scenario) offerLoad() {
 		return
 	}
 	s.After(time.Duration(s.dice.ExpFloat64()*float64(s.pace)), s.offerLoad)
+	s.request()
+}
+
+func (s *scenario) request() {
 	switch die := s.dice.IntN(100); {
 	case s.chance(s.large):
 		s.send(s.anyBulkChange(), maxAttempts)

@@ -74,6 +74,8 @@ type Node struct {
 	detain func(arrive func())
 	// hold, if set, is how long a writer's loop is held up once.
 	hold time.Duration
+	// operates is set on the machine of a restore, which is no member.
+	operates bool
 	// removing is set while an operator's request to remove it is open.
 	removing bool
 
@@ -217,6 +219,7 @@ func (n *Node) halt(how string, dark bool) {
 		p.conns[0].Close()
 	}
 	p.dead, n.dark, n.process, n.writer, n.learner = true, dark, nil, nil, nil
+	n.c.noteHalt()
 }
 
 // Terminate stops the process as SIGTERM does.

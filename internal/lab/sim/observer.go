@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -32,6 +33,8 @@ type writer struct {
 	change model.Position
 	campaign
 	grounds grounds
+	// metFence is set once it knows that a restore has ended its cluster.
+	metFence bool
 	// fetching is set from when it asks for a snapshot, for as long as it has a backlog.
 	fetching bool
 	// repeats holds the last long append to each peer.
@@ -102,6 +105,7 @@ func (o observer) Flushed(core *voter.Core) {
 	if o.dead || c.history.forked() {
 		return
 	}
+	w.metFence = core.Epoch.Standing() == epoch.Ended
 	term, leader := core.Leader()
 	if leader != 0 {
 		c.checkLeader(term, leader)

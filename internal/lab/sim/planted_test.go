@@ -33,7 +33,7 @@ type plant struct {
 
 // TestPlantedBugsAreCaught builds the simulator over patched sources, so no product code has a hook.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules) {
+	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules, restorePlants) {
 		t.Run(p.name, func(t *testing.T) {
 			patched := p.patch(t) // Even a plant that is skipped must still fit the code.
 			need.Long(t)
@@ -51,7 +51,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func (p plant) searchSeeds(t *testing.T, patched *patch.Patch) {
-	output := patched.Test("-run", "^TestSeeds$", ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
+	test := "^TestSeeds$"
+	if p.promise == Restored {
+		test = "^TestRestores$"
+	}
+	output := patched.Test("-run", test, ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
 	caught := regexp.MustCompile(`seed (\d+) breaks `+p.promise+`.*`).FindAllStringSubmatch(output, -1)
 	if caught == nil {
 		t.Fatalf("%s did not catch it:\n%s", p.promise, output)

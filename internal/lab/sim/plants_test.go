@@ -247,3 +247,39 @@ var missingRules = []plant{
 		{"cluster/voter/leading.go", "c.applied.Index < c.changes.last || ", ""},
 	}},
 }
+
+// restorePlants each take out one of the rules on which a restore rests. The seeds of TestRestores must catch them.
+var restorePlants = []plant{
+	{"a restore skips a hole", Restored, nil, []edit{
+		{"storage/archive/read.go", "case isLost(err):\n				err = fmt.Errorf(\"%w: %w\", ErrHole, err)", "case isLost(err):\nprevious = nil\ncontinue"},
+		{"recovery/history.go", "err == nil && segment.Start().Index > at", "false"},
+		{"recovery/history.go", "if err := s.Replay(e.Logged); err != nil {", "if err := s.Replay(e.Logged); false {"},
+		{"recovery/history.go", "if e.hash == 0 {", "if true {"},
+	}},
+	{"an answer before the archive has it is missing from a restore", Restored, nil, []edit{
+		{"cluster/voter/archive.go", "err != nil || !c.archives()", "true"},
+		{"lab/sim/check_archive.go", "change.Applied.Index > end {", "false {"}, // This would catch it first.
+	}},
+	{"an object that is deleted early is missing from a restore", Restored, nil, []edit{
+		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
+		{"lab/sim/check_archive.go", "if end == 0 || ", "if true || "}, // This would catch it first.
+	}},
+	{"borrowed trust is lent on", Restored, []string{"WritersThatRestartInTurnDuringARestoreVouchForNoEpoch"}, []edit{
+		{"cluster/voter/epoch.go", " && !p.pulse.GetEpochBorrowed()", ""},
+	}},
+	{"the absence of a fence is trusted", Restored, []string{"WritersThatSeeNoFenceAndCannotExtendTheArchiveConfirmNothing"}, []edit{
+		{"cluster/epoch/epoch.go", "m.timeline.before(f.Archived)", "m.timeline.active"},
+	}},
+	{"work ends a doubt", Restored, []string{"WritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket"}, []edit{
+		{"cluster/epoch/epoch.go", "worked.Awake > m.doubted && !f.Outvoted", "!worked.IsZero()"},
+	}},
+	{"a writer that has met the fence goes on", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
+		{"cluster/voter/epoch.go", "return errEpochEnded", "return nil"},
+	}},
+	{"lost commits are not named", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
+		{"node/unarchived.go", "replayAll(stored), restored.View()", "stored.State.View(), restored.View()"},
+	}},
+	{"a restore does not wait out its watch", Restored, nil, []edit{
+		{"recovery/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
+	}},
+}

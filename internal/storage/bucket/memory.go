@@ -33,6 +33,13 @@ func NewMemory(now func() time.Time) *Memory {
 	return &Memory{now: now}
 }
 
+// Clone returns a bucket of its own that holds the same objects.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{now: m.now, objects: *m.objects.Copy()}
+}
+
 // Get implements Store.
 func (m *Memory) Get(ctx context.Context, key string) ([]byte, string, error) {
 	object, err := m.find(ctx, key)
