@@ -141,12 +141,16 @@ func (f *Feed) sendEntries() error {
 	return f.conn.Send(batch)
 }
 
-// News answers a learner of a role. The label must have been read after its Ask arrived.
-func News(ask *peerpb.Ask, role model.Role, label model.Read, status roster.Status) *peerpb.News {
+// News answers a learner. The label must have been read after its Ask arrived.
+func News(ask *peerpb.Ask, learner roster.Member, label model.Read, status roster.Status) *peerpb.News {
+	census := status.Census[learner.Role]
+	if own := status.Fleet[learner.ID]; own.Live && own.Condition.Bucket == roster.Reading && census.Reading > 0 {
+		census.Reading-- // It would take an earlier report of its own for that of a peer which can read the bucket.
+	}
 	news := &peerpb.News{
 		Seq: ask.GetSeq(), Index: label.Index, IndexTerm: label.Term, Staleness: int64(label.Staleness),
 		Term: status.Term, Leader: status.Leader, Tolerance: int32(status.Tolerance),
-		ReadingBucket: status.Census[role].Reading, LackingBucket: status.Census[role].Lacking,
+		ReadingBucket: census.Reading, LackingBucket: census.Lacking,
 	}
 	for _, id := range slices.Sorted(maps.Keys(status.Near)) {
 		news.Writers = append(news.Writers, peerpb.NewReport(id, status.Near[id]))
