@@ -18,11 +18,7 @@ func (n *Node) Attempt(change *Change, done requests.Done) {
 	change.attempts++
 	sent, confirmed := n.c.now, n.c.checkEpoch(n)
 	n.Submit(&peerpb.Op{Command: change.Command, Durability: uint32(change.Durability)}, func(at model.Position, err error) {
-		if n.c.restoredEpochRuns(n) {
-			done(at, err)
-			return
-		}
-		if n.c.checkAnswer(change, at, err); err == nil {
+		if n.c.checkAnswer(change, at, err); err == nil && !n.c.ofRestoredEpoch(at) {
 			n.c.checkArchived(change, sent)
 			confirmed("change")
 		}

@@ -33,7 +33,7 @@ func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
 	return func(what string) {
 		h := &c.history
 		switch {
-		case c.restoredEpochRuns(n) || h.forked() || c.View().Level() < level.Five || stopped < c.View().Roster().Raised:
+		case h.forked() || c.View().Level() < level.Five || stopped < c.View().Roster().Raised:
 		case fenceMet:
 			c.violate(Restored, "%s confirmed a %s after it had met the fence", n.Name, what)
 		case stopped > 0 && h.archived.Last.Index <= stopped:
@@ -42,6 +42,11 @@ func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
 			c.Reached["a quorum that ran on confirms a "+what]++
 		}
 	}
+}
+
+// ofRestoredEpoch reports whether an answer comes from the cluster that a restore began, whose indexes are far higher.
+func (c *Cluster) ofRestoredEpoch(at model.Position) bool {
+	return c.history.fenced && at.Index > c.history.last()
 }
 
 // restoredEpochRuns reports whether a node has joined the cluster that a restore began, of which there is no history.

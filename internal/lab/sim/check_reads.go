@@ -20,7 +20,7 @@ const (
 func (n *Node) ReadIndex(done requests.Done) {
 	c, floor, confirmed := n.c, n.c.history.last(), n.c.checkEpoch(n)
 	n.Submit(&peerpb.Op{Read: true}, func(at model.Position, err error) {
-		if err == nil {
+		if err == nil && !c.ofRestoredEpoch(at) {
 			confirmed("read")
 		}
 		if err == nil && at.Index < floor {
