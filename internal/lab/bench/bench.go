@@ -39,7 +39,7 @@ type Options struct {
 	Pause    time.Duration `default:"1s" help:"Calm between trials." json:"-"`
 	Seed     uint64        `default:"1" help:"Seed of the traffic." json:"seed"`
 
-	Resource string `default:"cores" enum:"cores,memory" help:"What the overload exhausts." json:"resource"`
+	Resource string `default:"cores" enum:"cores,memory,store" help:"What the overload exhausts." json:"resource"`
 
 	Ladder []float64 `default:"2000,4000,8000,12000,16000,24000,32000,48000,64000,80000,100000" help:"Rates that the ladder climbs." json:"-"`
 	Fleet  []int     `default:"60,400,1000" help:"Numbers of readers that the fleet grows to." json:"-"`

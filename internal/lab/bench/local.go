@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
@@ -45,7 +48,7 @@ func (Local) Name() string { return "keelson" }
 func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
 	layers := fault.Layers{
 		Links:  setup.Realistic || f == Partition,
-		Bucket: setup.Realistic || f == ThrottleBucket || f == CutBucket,
+		Bucket: setup.Realistic || setup.StoreLimit > 0 || f == ThrottleBucket || f == CutBucket,
 		Disks:  setup.Realistic || f == StallDisk,
 	}
 	if layers.Disks && !fault.DiskFaults {
@@ -84,6 +87,9 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 		c.rig.Network.SetDelay(RealisticRoundTrip / 2)
 		c.rig.Bucket.SetLatency(realisticBucket)
 	}
+	if setup.StoreLimit > 0 {
+		c.limitUploads(setup.StoreLimit)
+	}
 	if setup.WriterCores > 0 {
 		c.unpin, err = pinWriters(&config, setup.WriterCores)
 	}
@@ -114,6 +120,20 @@ type localCluster struct {
 	unpin func() error
 
 	bucketWrites, bucketReads atomic.Int64
+	// uploads counts the requests that a limit on the bucket has judged.
+	uploads atomic.Int64
+}
+
+// limitUploads has the bucket refuse uploads of data past so many a second, as Amazon S3 does under one prefix.
+func (c *localCluster) limitUploads(perSecond int) {
+	limit := rate.NewLimiter(rate.Limit(perSecond), perSecond)
+	c.rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusServiceUnavailable, Match: func(r fault.Request) bool {
+		if r.Method != http.MethodPut || !strings.Contains(r.Key, "/data/") {
+			return false
+		}
+		c.uploads.Add(1)
+		return !limit.Allow()
+	}})
 }
 
 func (c *localCluster) countRequest(e fault.Exchange) {

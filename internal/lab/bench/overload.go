@@ -22,12 +22,17 @@ const (
 	rampStep   = 3 * time.Second
 	// recoveryTime is how long the cluster is watched once an overload has ended.
 	recoveryTime = 15 * time.Second
+	// On a store with a limit, posts go in turn to the tables that it could take in spreadTime. So no flush has two
+	// for one table, and each costs an upload.
+	spreadTime = 10
 )
 
 // scarce makes each resource the one that runs out first.
 var scarce = map[string]func(*Setup){
 	"cores":  func(s *Setup) { s.WriterCores = cmp.Or(s.WriterCores, 2) },
 	"memory": func(s *Setup) { s.WriterMemory = cmp.Or(s.WriterMemory, 512) },
+	// With no compactor, all that the store takes is for ingest.
+	"store": func(s *Setup) { s.StoreLimit, s.Compactors = cmp.Or(s.StoreLimit, 100), 0 },
 }
 
 // overload finds how many posts a second the leader can save, offers it twice that, and then half. No post is sent
@@ -44,11 +49,15 @@ func (r *run) overload(ctx context.Context) error {
 	defer gateways.close()
 	p := &poster{writer: gateways, feed: r.feedOf("overload")}
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
-	fits := p.findLimit(ctx)
+	fits := float64(r.StoreLimit)
+	if p.tables = spreadTime * r.StoreLimit; fits == 0 {
+		fits = p.findLimit(ctx)
+		machine.Sleep(ctx, recoveryTime)
+	}
 	r.tell("%.0f posts a second fit", fits)
-	machine.Sleep(ctx, recoveryTime)
 	calm := p.offer(ctx, fits/2, 2*rampStep).wait()
 	waits := r.consensusWaits(ctx)
+	before := r.uploads()
 	during := p.offer(ctx, 2*fits, r.Duration)
 	after := p.offer(ctx, fits/2, recoveryTime).wait()
 	during.wait()
@@ -60,6 +69,10 @@ func (r *run) overload(ctx context.Context) error {
 	row.count("refused", int64(during.latencies(refused).count()))
 	row.latency("refused", during.latencies(refused))
 	row.trouble("failed", int64(during.latencies(failed).count()))
+	if r.StoreLimit > 0 { // Each post after the overload is taken to need one request, so all the others count here.
+		extra := r.uploads() - before - int64(after.latencies(saved).count())
+		row.add("requests_per_saved", float64(extra)/float64(max(1, during.latencies(saved).count())))
+	}
 	row.ms("normal_again", after.lastWorseThan(2*calm.latencies(saved).worst()))
 	waits(&row)
 	_, lastTerm, err := r.leader(ctx)
@@ -72,6 +85,14 @@ func (r *run) overload(ctx context.Context) error {
 	}
 	r.publish(row)
 	return p.check(ctx, r)
+}
+
+// uploads returns how many a store with a limit has been sent.
+func (r *run) uploads() int64 {
+	if local, ok := r.cluster.(*localCluster); ok {
+		return local.uploads.Load()
+	}
+	return 0
 }
 
 type outcome int
@@ -87,8 +108,9 @@ const (
 type poster struct {
 	writer *keelsonNode
 	feed   turbines.Feed
-	sent   int
-	offers []*offer
+	// tables is zero if all posts go to the feed's own.
+	tables, sent int
+	offers       []*offer
 }
 
 // offer is the posts of one stretch at one rate.
@@ -123,21 +145,29 @@ func (p *poster) offer(ctx context.Context, rate float64, length time.Duration) 
 	p.offers = append(p.offers, o)
 	for i := range o.posts {
 		post := turbines.Post{Gateway: p.sent % p.feed.Gateways, Second: p.sent / p.feed.Gateways, Due: int64(p.sent)}
-		a := &o.posts[i]
+		a, feed := &o.posts[i], p.feedOf(p.sent)
 		p.sent, a.due = p.sent+1, time.Duration(float64(i)/rate*float64(time.Second))
 		machine.Sleep(ctx, time.Until(o.began.Add(a.due)))
 		o.pending.Go(func() {
-			a.outcome = p.send(ctx, post)
+			a.outcome = p.send(ctx, feed, post)
 			a.answered = time.Since(o.began)
 		})
 	}
 	return o
 }
 
-func (p *poster) send(ctx context.Context, post turbines.Post) outcome {
+func (p *poster) feedOf(post int) turbines.Feed {
+	feed := p.feed
+	if p.tables > 0 {
+		feed.Table = fmt.Sprint(feed.Table, "_", post%p.tables)
+	}
+	return feed
+}
+
+func (p *poster) send(ctx context.Context, feed turbines.Feed, post turbines.Post) outcome {
 	ctx, cancel := context.WithTimeout(ctx, postPatience)
 	defer cancel()
-	err := p.writer.Write(ctx, p.feed.AppendPost(make([]byte, 0, postBytes(p.feed)), post))
+	err := p.writer.Write(ctx, feed.AppendPost(make([]byte, 0, postBytes(feed)), post))
 	if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusTooManyRequests {
 		return refused
 	} else if err != nil {
@@ -155,13 +185,18 @@ func (p *poster) check(ctx context.Context, r *run) error {
 	}
 	lines := uint64(turbines.PointsPerPost / len(p.feed.Fields))
 	return r.callAny(ctx, r.readers, func(ctx context.Context, reader *keelsonNode) error {
-		got, err := reader.Total(ctx, p.feed.Table, p.feed.Fields[0], model.AllTime(), r.Patience)
-		if err == nil {
-			r.verdicts.expect(least*lines <= got.count && got.count <= most*lines, func() string {
-				return fmt.Sprintf("%d lines were confirmed, %d were not refused, and %d are there", least*lines, most*lines, got.count)
-			})
+		var count uint64
+		for table := range max(p.tables, 1) {
+			got, err := reader.Total(ctx, p.feedOf(table).Table, p.feed.Fields[0], model.AllTime(), r.Patience)
+			if err != nil {
+				return err
+			}
+			count += got.count
 		}
-		return err
+		r.verdicts.expect(least*lines <= count && count <= most*lines, func() string {
+			return fmt.Sprintf("%d lines were confirmed, %d were not refused, and %d are there", least*lines, most*lines, count)
+		})
+		return nil
 	})
 }
 
