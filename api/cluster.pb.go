@@ -851,6 +851,8 @@ type GetStatusResponse struct {
 	BucketError string `protobuf:"bytes,24,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`
 	// "reads", "writes" or "reads and writes", while the store throttles those of the answering node.
 	BucketThrottles string `protobuf:"bytes,45,opt,name=bucket_throttles,json=bucketThrottles,proto3" json:"bucket_throttles,omitempty"`
+	// The limit of the store that bucket_error points to, if any: "room" or "versions".
+	BucketLimit string `protobuf:"bytes,46,opt,name=bucket_limit,json=bucketLimit,proto3" json:"bucket_limit,omitempty"`
 	// The readers and compactors that fell silent in the last day, and that none has replaced.
 	Lost []*LostMember `protobuf:"bytes,25,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The time of the state in the newest checkpoint; absent if there is none.
@@ -1074,6 +1076,13 @@ func (x *GetStatusResponse) GetBucketError() string {
 func (x *GetStatusResponse) GetBucketThrottles() string {
 	if x != nil {
 		return x.BucketThrottles
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetBucketLimit() string {
+	if x != nil {
+		return x.BucketLimit
 	}
 	return ""
 }
@@ -1608,7 +1617,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\x80\t\n" +
+	"\x10GetStatusRequest\"\xa3\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1637,7 +1646,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\aarchive\x18( \x01(\v2\x13.keelson.v1.ArchiveR\aarchive\x12=\n" +
 	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTime\x12!\n" +
 	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12)\n" +
-	"\x10bucket_throttles\x18- \x01(\tR\x0fbucketThrottles\x12*\n" +
+	"\x10bucket_throttles\x18- \x01(\tR\x0fbucketThrottles\x12!\n" +
+	"\fbucket_limit\x18. \x01(\tR\vbucketLimit\x12*\n" +
 	"\x04lost\x18\x19 \x03(\v2\x16.keelson.v1.LostMemberR\x04lost\x12C\n" +
 	"\x0fcheckpoint_time\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTimeB\x14\n" +
 	"\x12_failure_tolerance\"f\n" +

@@ -65,6 +65,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 
 - [One budget for cores and memory](budget.md)
 - [One way to the bucket](transfer.md)
+- [A full bucket, and a store that caps versions](store-limits.md)
 - [Load follows health](load-follows-health.md)
 - [Tables take turns at a compactor](merge-turns.md)
 - [Trust in the epoch as a lease](epoch.md)

@@ -63,7 +63,7 @@ type BucketFault struct {
 	// Match is nil to affect every request. Calls to it are serialized.
 	Match  func(Request) bool
 	Effect Effect
-	// Status is 403, 409 or 503, for Reject.
+	// Status is 403, 409, 500, 503 or 507, for Reject.
 	Status int
 }
 
@@ -261,9 +261,11 @@ func describe(node string, r *http.Request) Request {
 }
 
 var errorCodes = map[int]string{
-	http.StatusForbidden:          "AccessDenied",
-	http.StatusConflict:           "ConditionalRequestConflict",
-	http.StatusServiceUnavailable: "SlowDown",
+	http.StatusForbidden:           "AccessDenied",
+	http.StatusConflict:            "ConditionalRequestConflict",
+	http.StatusInternalServerError: "InternalError",
+	http.StatusServiceUnavailable:  "SlowDown",
+	http.StatusInsufficientStorage: "QuotaExceeded",
 }
 
 func reject(w http.ResponseWriter, status int) {

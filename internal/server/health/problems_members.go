@@ -66,6 +66,15 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 	}
 }
 
+// bucketOutages says what stops when no writer can use the bucket, by the limit that the store has reached.
+var bucketOutages = map[string]string{
+	"": "The bucket is down, or refuses every writer. No point can be written, and maintenance waits.",
+	roomLimit: "The bucket is full. No point can be written, and retention cannot free room, since it must write before it deletes. " +
+		"Raise the quota, or delete old files by hand.",
+	versionsLimit: "The bucket takes new objects, but no rewrite of the cluster's own records, as when a store caps the versions of a key. " +
+		"Maintenance waits, and a bare majority would save nothing. Delete the old versions under _keelson/, or turn versioning off.",
+}
+
 // inBucket finds the nodes that cannot use the bucket, and reports whether that is every live voter.
 // Only the answering node knows the words of its error.
 func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (down bool) {
@@ -75,7 +84,7 @@ func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (
 		own = " " + status.Name + " gets: " + status.BucketError
 	}
 	if down = len(live) > 0 && !slices.ContainsFunc(live, takesPoints); down {
-		p.add(bucketDown, "The bucket is down, or refuses every writer. No point can be written, and maintenance waits.%s", own)
+		p.add(bucketDown, "%s%s", bucketOutages[status.BucketLimit], own)
 		return true
 	}
 	p.inThrottling(status, live)

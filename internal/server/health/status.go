@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,7 +37,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 	if m.traffic != nil {
 		status.BucketThrottles = m.traffic.Throttling()
 		if err := m.traffic.Failure(); err != nil {
-			status.BucketError = jobs.Brief(err.Error())
+			status.BucketError, status.BucketLimit = jobs.Brief(err.Error()), limitIn(err)
 		}
 	}
 	if view != nil {
@@ -135,4 +137,17 @@ func termsOf(recorded []roster.Term, gaps []*logpb.Gap) []*api.Term {
 		}
 	}
 	return terms
+}
+
+// The limits that a store may have reached.
+const roomLimit, versionsLimit = "room", "versions"
+
+func limitIn(failure error) string {
+	switch {
+	case errors.Is(failure, bucket.ErrFull):
+		return roomLimit
+	case errors.Is(failure, bucket.ErrRewrites):
+		return versionsLimit
+	}
+	return ""
 }

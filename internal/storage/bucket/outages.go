@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -32,6 +33,11 @@ type class struct {
 	trial bool
 }
 
+// rewrites reports whether the calls write the same few keys again and again.
+func (c class) rewrites() bool {
+	return c.operation == putObject && slices.Contains([]string{"head", "writers", ledgerArea}, c.area)
+}
+
 func classOf(operation, key string) class {
 	own, isOwn := strings.CutPrefix(key, ownPrefix)
 	if !isOwn {
@@ -59,6 +65,8 @@ type outages struct {
 
 	mu      sync.Mutex
 	byClass map[class]outage
+	// created is when the store last took a write of a new key.
+	created time.Time
 }
 
 func newOutages(logger *slog.Logger) *outages {
@@ -70,6 +78,9 @@ func (t *outages) note(c class, began, now time.Time, err error) {
 	defer t.mu.Unlock()
 	o := t.byClass[c]
 	if err == nil {
+		if c.operation == putObject && !c.trial && !c.rewrites() {
+			t.created = now
+		}
 		if c.area == dataArea { // A trial's folder may be denied while the tables' are not, and a real call says more.
 			delete(t.byClass, class{c.operation, dataArea, true})
 		}
@@ -98,13 +109,19 @@ func (t *outages) failure(now time.Time) error {
 	}
 	var first error
 	var failing []string
+	onlyRewrites := true
 	for _, c := range slices.SortedFunc(maps.Keys(t.byClass), writesFirst) {
 		if o := t.byClass[c]; o.lasts(now) {
 			first, failing = cmp.Or(first, o.err), append(failing, c.operation+" of "+c.area)
+			onlyRewrites = onlyRewrites && c.rewrites() && t.created.Sub(o.began) >= lasting
 		}
 	}
 	if first == nil {
 		return nil
+	}
+	// A denial by prefix, or throttling, may be confined to those keys too, and says so itself.
+	if first = classify(first); onlyRewrites && !errors.Is(first, ErrDenied) && !errors.Is(first, ErrThrottled) {
+		first = fmt.Errorf("%w: %w", ErrRewrites, first)
 	}
 	return fmt.Errorf("%w (at each %s)", first, strings.Join(slices.Compact(failing), ", "))
 }

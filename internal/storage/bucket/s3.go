@@ -166,13 +166,16 @@ var errBadRequest = errors.New("bad request")
 // answers 404 too, and must not be taken for an absent object.
 var (
 	outcomeByCode = map[string]error{
-		"NoSuchKey":                  ErrNotFound,
-		"ConditionalRequestConflict": ErrConflict,
-		"OperationAborted":           ErrConflict,
-		"MissingContentMD5":          errors.ErrUnsupported,
-		"InvalidRequest":             errors.ErrUnsupported,
-		"InvalidArgument":            errors.ErrUnsupported,
-		"SlowDown":                   ErrThrottled,
+		"NoSuchKey":                      ErrNotFound,
+		"ConditionalRequestConflict":     ErrConflict,
+		"OperationAborted":               ErrConflict,
+		"MissingContentMD5":              errors.ErrUnsupported,
+		"InvalidRequest":                 errors.ErrUnsupported,
+		"InvalidArgument":                errors.ErrUnsupported,
+		"QuotaExceeded":                  ErrFull,
+		"XMinioAdminBucketQuotaExceeded": ErrFull,
+		"XMinioStorageFull":              ErrFull,
+		"SlowDown":                       ErrThrottled,
 	}
 	outcomeByStatus = map[int]error{
 		http.StatusBadRequest:                   errBadRequest,
@@ -181,6 +184,7 @@ var (
 		http.StatusRequestedRangeNotSatisfiable: ErrRange,
 		http.StatusTooManyRequests:              ErrThrottled,
 		http.StatusServiceUnavailable:           ErrThrottled,
+		http.StatusInsufficientStorage:          ErrFull,
 		http.StatusNotImplemented:               errors.ErrUnsupported,
 	}
 )

@@ -29,6 +29,14 @@ func IsRefusal(err error) bool {
 // that a request answered with a 5xx had no effect.
 var ErrThrottled = errors.New("bucket is throttling")
 
+// These two are limits of the store that only its operator can lift.
+var (
+	// ErrFull says that it has no room, or that the bucket has reached its quota.
+	ErrFull = errors.New("the bucket is full")
+	// ErrRewrites says that it stores new objects, and fails only those that Keelson writes again and again.
+	ErrRewrites = errors.New("the store refuses only rewrites")
+)
+
 // UndeletedError is that of a batch delete which has removed every key but some.
 type UndeletedError struct {
 	Keys []string

@@ -1,0 +1,25 @@
+# A full bucket, and a store that caps versions
+
+A tester (a model) found two limits of real stores that stop a cluster for good. Neither is cured. `status` now names each, and the runbook's way out is tested on real processes.
+
+## A bucket at its quota
+
+Such a bucket refuses every PUT and allows deletes. The operator shortens a retention, and nothing is deleted, since three writes come first.
+
+| Write | Why it cannot be left out |
+|---|---|
+| The gate before the expiry | It is how a leader learns that its log is not the latest. A cluster that a restore has ended, or whose disks were all rolled back, would expire by a policy that no longer holds, and then delete live files. |
+| The gate before the collection | Alone it might go, since a tombstone's key is never live again in the same history. After a restore it can be. |
+| The archive of the intent to delete | The archive must end in a state whose objects all exist. Otherwise a restore would list files that are gone. |
+
+Reading the head in place of swapping it was weighed. A read proves nothing about the moment after it, and does not record the intent for a successor, so it is no fence.
+A ballast object that a leader deletes to make room was weighed too. Ingest from every writer would take that room first, unless it were stopped for as long as the delete grace, and a store may count its quota only now and then.
+That is a second mode of operation for a rare fault, where raising the quota or deleting a few old files by hand does the same.
+
+## A cap on the versions of a key
+
+The witnesses, the ledger and the head are fixed keys, because the fence and the ledger rest on `If-Match` of one key. S3 cannot tie a write of one key to another, so moving to a new key needs a sealed hand-over that every release and every restore would have to follow.
+The witnesses alone could move, but the head reaches the cap too, only later. A node could delete old versions, but the bucket's policy denies that to every node on purpose: those versions are the way back from a mistake.
+The check at the start cannot find a cap of 10,000 without writing as often.
+
+The store's error is often a bare 500, so the cause is inferred: rewrites of those keys have failed for 3 s, while a write of a new key has succeeded since. `status` used to say that no point could be written, which was false.
