@@ -49,4 +49,13 @@ Three checks were not in the prototype:
 
 ## Figures
 
-On a busy machine, a restore of 10 million files and 100,000 later changes took 4.7 s without its watch, from a bucket in memory that adds 30 ms to a request and carries 80 MB a second on each.
+Three runs at 06d5039, on an idle machine of 32 cores. [Performance](../docs/performance.md#restores) has the method. The figure for 79c5c2f is from an earlier trial, and was not taken again.
+
+| | Target | 79c5c2f | Now |
+|---|---|---|---|
+| Every point of 10,000 tables is back, after the restore began | With the writers | Not after two minutes of `take-back` | 47.2, 47.2 and 47.4 s, of which 45 are the watch |
+| Every rollup is whole, after that | 30 s | Needs a vouch | 8.9, 10.1 and 10.7 s |
+| 10 million files, without the watch | 15 s | Lists the whole bucket | 4.6, 4.5 and 4.3 s |
+
+Nothing was tuned to meet them. The load and the replay run during the watch, so they add nothing to the outage until they take longer than it.
+The time for the rollups includes asking for each of the 10,000 in turn.

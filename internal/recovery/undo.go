@@ -21,7 +21,9 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 		return nil, err
 	}
 	s, err := r.history.load(ctx, route.epoch, route.first-1, r.past.latest)
-	if errors.Is(err, snapshot.ErrNone) {
+	if errors.Is(err, snapshot.ErrNone) && route.first < slices.Min(undo) {
+		return nil, fmt.Errorf("a restore since index %d went back or undid a command there, so this undo must begin there too, and %w", route.first, tooOld("that"))
+	} else if errors.Is(err, snapshot.ErrNone) {
 		return nil, tooOld(fmt.Sprint("index ", route.first))
 	}
 	if err == nil {

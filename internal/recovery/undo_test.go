@@ -226,3 +226,18 @@ func TestAnUndoNamesTheCommandsThatDependOnIt(t *testing.T) {
 		})
 	}
 }
+
+// Only the backup has the state on which the delete was repeated, so that must be restored again.
+func TestAnUndoOfADeleteThatWasRepeatedOnAnOldBackupNeedsThatBackup(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	backup, again := r.backUp(t), from(r.backUp(t))
+	mistake := r.erase(t, "wind", firstHour)
+	r.checkpoint(t)
+	r = r.restore(t, from(backup))
+	if _, err := r.plan(t, undoing(mistake)); err == nil || !strings.Contains(err.Error(), "restore a backup") {
+		t.Errorf("got %v", err)
+	}
+	again.Undo = []uint64{mistake}
+	r.restore(t, again).shows(t, 1)
+}

@@ -264,7 +264,7 @@ func (o *operator) restoreFrom(from, way, undo int, failing int64) error {
 	o.node.stop()
 	backup := o.backups[from]
 	switch {
-	case o.level < level.Five, way == toAnIndex && (o.grace != longGrace || from == 0): // The first is from before any checkpoint.
+	case o.level < level.Five, way == toAnIndex && o.grace != longGrace:
 		way = toABackup
 	case way == fromRolledBackDisks && backup.read().State.View().Roster().Epoch != o.cluster.replica.Roster().Epoch:
 		way = fromASurvivor

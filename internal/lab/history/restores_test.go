@@ -92,7 +92,7 @@ func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choi
 
 // live draws and takes every step. No draw depends on what the cluster has done, so a seed gives the same steps.
 func (o *operator) live() error {
-	steps := []func() error{o.setPolicies, o.backUp}
+	steps := []func() error{o.awaitCheckpoint, o.setPolicies, o.backUp}
 	for restores := 1 + o.rand.IntN(3); restores > 0; restores-- {
 		for range 4 + o.rand.IntN(12) {
 			steps = append(steps, oneOf(o.rand, o.write, o.write, o.write, o.write, o.write, o.pause, o.pause, o.pause, o.erase, o.erase, o.backUp, o.backfill, o.retire, o.abandon))
@@ -118,8 +118,8 @@ var restorePlants = []plant{
 	{"a replay stops before the end", "has|report", []edit{{recoveryCode + "history.go", "after, min(through, end.Last.Index), h.Runtime.Now()", "after, min(through, end.Last.Index-3), h.Runtime.Now()"}}},
 	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "source.go", "backup.Stale && request.To == 0", "false"}}},
 	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || !r.continues(view, last):", "case lags:"}}},
-	{"an undone delete is repeated later", "has", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
-	{"an undo forgets an earlier one", "has", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
+	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
+	{"an undo forgets an earlier one", "should have", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
 	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "history.go", "case err != nil && !isGone(err):", "case false:"}}},
 	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "begin.go", "if r.DoubtsAll {", "if true {"}}},
@@ -136,7 +136,7 @@ func TestPlantedRestoreBugsAreFound(t *testing.T) {
 			if i > 0 && !*everyPlant {
 				t.Skip("run with -plants")
 			}
-			output := patched.Test("-run", "^TestManyRestores$", ".", "-restore-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)
+			output := patched.Test("-run", "^TestMany(Restores|Undos)$", ".", "-restore-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)
 			found := regexp.MustCompile(`seed \d+: .*`).FindString(output)
 			if found == "" {
 				t.Fatalf("it was not found:\n%s", output)

@@ -25,7 +25,7 @@ func TestManyUndos(t *testing.T) {
 }
 
 func (o *operator) liveWithUndos() error {
-	steps := []func() error{o.setPolicies, o.backUp}
+	steps := []func() error{o.awaitCheckpoint, o.setPolicies, o.backUp}
 	work := func(most int) {
 		for range o.rand.IntN(most) {
 			steps = append(steps, oneOf(o.rand, o.write, o.write, o.write, o.write, o.pause, o.pause, o.erase, o.backUp))
