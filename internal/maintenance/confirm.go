@@ -24,6 +24,9 @@ import (
 func (w *Runner) Unconfirmed(command []byte) bool {
 	id, work := workOf(command)
 	view := w.deps.Replica.View()
+	if view == nil {
+		return true // Confirm refuses it.
+	}
 	if len(id) == len(model.ID{}) && view.Answered(model.ID(id)) {
 		return false
 	}

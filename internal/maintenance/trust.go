@@ -46,6 +46,9 @@ func (w *Runner) checkClaim(view *state.View, claim *logpb.Job) error {
 func (w *Runner) NoteUnchecked(ctx context.Context, log Log, command []byte) {
 	_, work := workOf(command)
 	view := w.deps.Replica.View()
+	if view == nil {
+		return
+	}
 	claim := work.GetClaim()
 	if end := work.GetEnd(); end != nil {
 		claim = view.Jobs().Job(end.Id)
