@@ -1,5 +1,5 @@
 # Alert rules for Keelson. They expect all nodes of one cluster to be scraped under one job.
-# `keelson status` explains whatever fires.
+# `keelson status` explains whatever fires, and each alert names its page of the manual.
 #
 # Facts about the cluster are taken from the nodes that are current, so that one stale reader raises
 # KeelsonNodeStale and nothing else. When no node is current, as with no leader, all of them count.
@@ -17,6 +17,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No Keelson node is being scraped, so no other alert can fire.
+          runbook: docs/operating/deploy.md
 
       - alert: KeelsonNoLeader
         expr: max by (job) (keelson_has_leader) == 0
@@ -24,6 +25,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No writer leads. Changes and maintenance are refused.
+          runbook: docs/operating/no-leader.md
 
       - alert: KeelsonNoLedger
         expr: max by (job) (keelson_problems{kind="no_ledger"} and on (job, instance) instance:keelson_witness) > 0
@@ -31,6 +33,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The writers need the bucket, as a bare majority or after restarts, and it fails them. Changes are refused.
+          runbook: docs/operating/bucket-down.md
 
       - alert: KeelsonBucketDown
         expr: max by (job) (keelson_problems{kind="bucket_down"} and on (job, instance) instance:keelson_witness) > 0
@@ -38,6 +41,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The bucket is down, or refuses every writer. No point can be written.
+          runbook: docs/operating/bucket-down.md
 
       - alert: KeelsonArchiveBehind
         expr: |
@@ -47,6 +51,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No writer can archive the log. No point is confirmed, and recent commits are only on the writers' disks.
+          runbook: docs/operating/bucket-down.md
 
       - alert: KeelsonUploadsFail
         expr: (keelson_uploads_fail == 1) and (keelson_ready == 1) unless on (job) (keelson_problems{kind="bucket_down"} > 0)
@@ -54,6 +59,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The bucket fails the uploads of {{ $labels.instance }}, and so the points that are sent to it."
+          runbook: docs/operating/bucket-down.md
 
       - alert: KeelsonMaintenanceStuck
         expr: max by (job) (keelson_problems{kind="maintenance_stuck"} and on (job, instance) (keelson_is_leader == 1)) > 0
@@ -61,6 +67,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: All maintenance waits, or no checkpoint is being written.
+          runbook: docs/operating/lost-control-object.md
 
       - alert: KeelsonReadersLost
         expr: max by (job) (keelson_problems{kind="readers_lost"} and on (job, instance) (keelson_is_leader == 1)) > 0
@@ -68,6 +75,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Half of the readers or more are dead, cut off or far behind.
+          runbook: docs/operating/members.md
 
       - alert: KeelsonMaintenanceLate
         expr: |
@@ -79,12 +87,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The {{ $labels.kind }} of {{ $labels.table }} is {{ $value | humanizeDuration }} late.
+          runbook: docs/operating/late-maintenance.md
 
       - alert: KeelsonHalted
         expr: max by (job) (keelson_problems{kind="halted"} and on (job, instance) instance:keelson_witness) > 0
         labels: {severity: page}
         annotations:
           summary: The cluster's log lacks changes that were saved. It refuses all changes until it is restored.
+          runbook: docs/operating/restore.md
 
       - alert: KeelsonNoWriterToSpare
         expr: (keelson_failure_tolerance < 1) and (keelson_is_leader == 1) and (keelson_voters > 2)
@@ -92,6 +102,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: One more writer failure loses the majority. A bare majority also needs the bucket for each save.
+          runbook: docs/operating/replace-a-writer.md
 
       - alert: KeelsonWriterDown
         expr: sum by (job) (keelson_problems{kind=~"writer_down|writer_stalled"} and on (job, instance) (keelson_is_leader == 1)) > 0
@@ -99,6 +110,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Voters that are down or stalled: {{ $value }}."
+          runbook: docs/operating/replace-a-writer.md
 
       - alert: KeelsonWriterSick
         expr: keelson_writer_strain >= 1
@@ -106,6 +118,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is too strained to lead: {{ $labels.source }}."
+          runbook: docs/operating/lead-moves.md
 
       - alert: KeelsonElectionsRepeat
         # Not delta: the term leaps after a restore, and after all writers have restarted.
@@ -113,6 +126,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The term changed over 10 times in 15 minutes.
+          runbook: docs/operating/lead-moves.md
 
       - alert: KeelsonNodeStale
         expr: (keelson_staleness_seconds > 30) and on (job) (keelson_is_leader == 1)
@@ -120,6 +134,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is cut off from a cluster that has a leader."
+          runbook: docs/operating/members.md
 
       - alert: KeelsonMergesBehind
         expr: max by (job) (keelson_problems{kind="merges_behind"} and on (job, instance) instance:keelson_witness) > 0
@@ -127,6 +142,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Small files come faster than the compactors merge them. Add compactors.
+          runbook: docs/operating/sizing.md
 
       - alert: KeelsonNeedsAttention
         expr: |
@@ -138,6 +154,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Something needs a person: {{ $labels.kind }}."
+          runbook: docs/operating/README.md
 
       - alert: KeelsonClockWrong
         expr: keelson_problems{kind="clock_wrong"} > 0
@@ -145,6 +162,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a minute from that of most writers."
+          runbook: docs/operating/clocks.md
 
       - alert: KeelsonBucketThrottles
         expr: max by (job) (keelson_problems{kind="bucket_throttled"}) > 0
@@ -152,6 +170,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The bucket throttles, so work waits and some writes may be refused."
+          runbook: docs/operating/bucket-throttles.md
 
       - alert: KeelsonMemoryShort
         expr: keelson_problems{kind="memory_short"} > 0
@@ -159,12 +178,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The catalog leaves {{ $labels.instance }} too little memory for its work."
+          runbook: docs/operating/sizing.md
 
       - alert: KeelsonFencedWrites
         expr: increase(keelson_fenced_writes_total[1h]) > 0
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.instance }} kept working after its term had ended. The fence stopped it."
+          runbook: docs/operating/lead-moves.md
 
       - alert: KeelsonUpgradeUnfinished
         expr: max by (job) (keelson_problems{kind="upgrade_unfinished"} and on (job, instance) (keelson_is_leader == 1)) > 0
@@ -172,6 +193,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Every voter has run a newer build for a day. Finish the upgrade, or roll it back.
+          runbook: docs/operating/upgrade.md
 
       - alert: KeelsonCredentials
         expr: sum by (job) (keelson_problems{kind="credentials"} > bool 0) > 0
@@ -179,3 +201,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Nodes with a certificate or a token in use that expires within 14 days, or files that cannot be reloaded: {{ $value }}."
+          runbook: docs/operating/credentials.md

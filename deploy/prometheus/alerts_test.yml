@@ -36,13 +36,13 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {job: k, severity: page}
-            exp_annotations: {summary: No writer leads. Changes and maintenance are refused.}
+            exp_annotations: {summary: No writer leads. Changes and maintenance are refused., runbook: docs/operating/no-leader.md}
       - {alertname: KeelsonMaintenanceLate, eval_time: 6m}
       - alertname: KeelsonMaintenanceLate
         eval_time: 12m
         exp_alerts:
           - exp_labels: {job: k, kind: rollup, table: wind, severity: page}
-            exp_annotations: {summary: The rollup of wind is 12m 0s late.}
+            exp_annotations: {summary: The rollup of wind is 12m 0s late., runbook: docs/operating/late-maintenance.md}
       - {alertname: KeelsonNodeStale, eval_time: 12m}
 
   - name: a dead bucket pages within a minute, and a restore's leap of the term is no storm
@@ -138,4 +138,4 @@ tests:
         eval_time: 24h30m
         exp_alerts:
           - exp_labels: {job: k, severity: ticket}
-            exp_annotations: {summary: "Every voter has run a newer build for a day. Finish the upgrade, or roll it back."}
+            exp_annotations: {summary: "Every voter has run a newer build for a day. Finish the upgrade, or roll it back.", runbook: docs/operating/upgrade.md}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -128,4 +129,28 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 			t.Errorf("%s: got %q (%v), want %q", c.name, got, err, c.want)
 		}
 	}
+}
+
+// A write looks at its table's policy as it arrives, and is committed after its upload.
+func TestAForeignFileThatOvertakesATablesFirstWriteIsNotSavedBesideIt(t *testing.T) {
+	log := solo{replica: replica.New()}
+	log.replica.Restore(statetest.Genesis())
+	s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: sizes{}})
+	s.SetExecutor(guard.Executor(bySuffix{}, slog.New(slog.DiscardHandler)))
+	arrived, err := s.Propose(t.Context(), statetest.Tick(level.Newest, time.Now(), 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	adding := func(suffix string, asOf uint64) model.Change {
+		id := model.NewID()
+		return model.Change{ID: model.NewID(), AsOf: asOf, Add: []model.File{{ID: id, Key: id.String() + suffix, Table: "wind"}}}
+	}
+	if _, err := s.Ingest(t.Context(), adding(".csv", 0)); err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if _, err := s.Commit(t.Context(), adding(".own", arrived.Index)); err == nil {
+		wrong = errors.New("the table has points that cannot be queried")
+	}
+	known.Bug(t, wrong)
 }
