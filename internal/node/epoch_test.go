@@ -516,7 +516,6 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 // A move is recorded only after an election and a further write of the witness, and changes wait for that.
 func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	const delay = 2 * time.Second
 	c := newSettledCluster(t)
 	c.stopAll()
