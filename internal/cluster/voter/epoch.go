@@ -121,6 +121,8 @@ func (c *Core) checkOrder(command []byte) error {
 	switch status := c.Epoch.Status(); {
 	case status.Place != epoch.Arrived && (status.Sighted || c.archives()), !state.IsOrder(command):
 		return nil
+	case !c.quorums.Quorum(c.live): // No sight of the bucket would help.
+		return requests.ErrNoMajority
 	case status.Place == epoch.Arrived:
 		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", c.Self.Name)
 	}

@@ -135,6 +135,7 @@ func TestALongLackOfAMajorityIsNotBlamedOnTheBucket(t *testing.T) {
 		followers[1].Crash()
 		s.Run(timers.RestoreWatch)
 		equal[error](t, "the refusal", s.Commit(leader).Wait().Err, requests.ErrNoMajority)
+		equal[error](t, "that of an order", s.Send(leader, s.NewPriority(leader, 2)).Wait().Err, requests.ErrNoMajority)
 	})
 }
 
