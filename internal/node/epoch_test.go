@@ -138,6 +138,27 @@ func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 
 func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c := newSettledCluster(t)
+	c.startInMidRestore(func() {
+		for name, n := range c.nodes {
+			_, command := c.newChange()
+			if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) {
+				c.Errorf("a commit through %s got %v", name, err)
+			}
+			if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
+				c.Errorf("a read through %s got %v", name, err)
+			}
+			c.awaitWaiting(name, "a restore has ended this cluster")
+		}
+	})
+}
+
+func TestWithNoArchiveWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
+	c := newSettledClusterAt(t, level.Four)
+	c.startInMidRestore(c.checkNoCommit)
+}
+
+// startInMidRestore starts the old writers when a restore has done all but its last step, and takes that step after the check.
+func (c *cluster) startInMidRestore(check func()) {
 	backup := c.backUp()
 	c.stopAll()
 	claim, _, err := c.bucket.Get(c.Context(), layout.ClaimKey)
@@ -147,7 +168,7 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c.must(err)
 	c.put(layout.ClaimKey, claim) // A restore writes it last.
 	c.startWriters(threeWriters...)
-	c.checkNoCommit()
+	check()
 	c.put(layout.ClaimKey, restored)
 	c.awaitRestored()
 	c.checkSaved()
