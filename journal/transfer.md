@@ -42,10 +42,14 @@ No rule that looks at the share alone can serve both, so the limiter has to try,
 The starving was first blamed on noise in small samples, which was wrong: that costs 2% a sample, where the step up is 14%. Evenly spaced requests fall into step with the store's token bucket,
 and take each token as it comes. A node with a low rate arrives at random, and finds none.
 
-The cost is highest at low rates. Three nodes that share 40 writes a second send 1.26 requests for each. A store that refuses 10%, 25% or 50% by chance is used at about 98%, 94% and 85% of the unhindered rate.
+The cost is highest at low rates. Three nodes that shared 40 writes a second sent 1.26 requests for each, before the last change below, which can only have raised that. A store that refuses 10%, 25% or 50% by chance is used at about 98%, 94% and 85% of the unhindered rate.
 
 Two more guesses failed once the engine drove the limiter. The first let the limit grow faster with each sample that had no refusal. A store's allowance for bursts hides the refusals for seconds,
 so the limit reached twice the store's, and writes that were admitted by it took 6 s. The second cut the limit to what had lately been sent. A sample that held the pause between two flushes then cut it from 83 to 14.
+
+On real processes, five writers on a store that takes 140 writes a second still saved only 91% to 99% of the writes. Damping the cuts of small samples did not help, and was taken out again.
+The cause lay between two thresholds: a limit was set at about 20% of refusals, but yielded to 6%. So the first nodes to set one gave way to those that had not, down to 10 writes a second.
+A low rate now rises steeply enough to yield only to a share that makes the others set limits too. That alone gave 99.7% to 100%, at 1.14 requests for each that is needed.
 
 ### The flush
 

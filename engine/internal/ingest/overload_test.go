@@ -177,8 +177,11 @@ func TestFlushesGrowRarerOnlyOnAStoreThatThrottles(t *testing.T) {
 	for limit, flushes := range map[rate.Limit][2]int{rate.Inf: {2 * seconds, 2*seconds + 5}, 20: {seconds * 8 / 10, seconds + 5}} {
 		synctest.Test(t, func(t *testing.T) {
 			n, _ := onStore(t, 30*time.Millisecond, limit)
-			got := offer(n, 10, seconds, func(int) string { return linesOfTables("m", tables) })
-			if made := len(n.Files) / tables; got.saved.Load() < 10*seconds*98/100 || got.wrong.Load() > 0 || made < flushes[0] || made > flushes[1] {
+			sameTables := func(int) string { return linesOfTables("m", tables) }
+			offer(n, 10, 10, sameTables) // The writer has yet to learn the limit.
+			before := len(n.Files)
+			got := offer(n, 10, seconds, sameTables)
+			if made := (len(n.Files) - before) / tables; got.saved.Load() < 10*seconds*98/100 || got.wrong.Load() > 0 || made < flushes[0] || made > flushes[1] {
 				t.Errorf("at %v uploads a second, %d writes were saved in %d flushes, and %d failed", limit, got.saved.Load(), made, got.wrong.Load())
 			}
 		})

@@ -89,6 +89,9 @@ func (q *flushQueue) fits(now time.Time, added int) bool {
 	ahead := len(q.tables) + min(unsent, added)
 	before, _ := q.uploader.objects.UploadWait(ahead)
 	after, _ := q.uploader.objects.UploadWait(ahead + added)
+	if len(q.tables) == 0 && before <= throttledPause { // It would have to wait out the pause anyway.
+		return true
+	}
 	return before <= shortWait || now.Sub(q.oldest)+after <= longestWait
 }
 

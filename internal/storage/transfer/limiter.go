@@ -16,6 +16,9 @@ const (
 	// is lifted once the store has been calm for so long.
 	gain, step = 0.01, 0.22
 	calm       = 8 * time.Second
+	// A low rate rises by lowStep divided by itself, up to mostLowStep. So it yields only to a share that makes the other
+	// nodes set limits too. Otherwise the first to set one would give way to all that had not.
+	lowStep, mostLowStep = 45, 3
 	// minRate is in requests a second. Those of one burst may go at once.
 	minRate = 3
 	burst   = 200 * time.Millisecond
@@ -161,7 +164,7 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 		l.rate = 0
 		return
 	}
-	taken, raise := min(l.rate, sent*(1-s.share())), gain*l.rate+step*math.Sqrt(l.rate)
+	taken, raise := min(l.rate, sent*(1-s.share())), gain*l.rate+max(step*math.Sqrt(l.rate), min(lowStep/l.rate, mostLowStep))
 	if s.refused > 0 || taken > l.taken {
 		l.taken += (taken - l.taken) / 4
 	}

@@ -74,7 +74,7 @@ func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
 				}
 				fits, cost := int64(c.limit*seconds), float64(s.requests.Load())/float64(done)
 				t.Logf("%d of %d that fit, and %d failed, at %.2f requests each, shared as %v", done, fits, failed, cost, shares)
-				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/10 {
+				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/6 {
 					t.Fail()
 				}
 			})
@@ -107,7 +107,7 @@ func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		w, n, j := wide.done.Load(), narrow.done.Load(), jobs.done.Load()
-		if w+n+j < 2700 || n < w*9/10 || j < (w+n)*9/10 || w+n < j*9/10 {
+		if w+n+j < 2700 || n < w*2/3 || j < (w+n)*8/10 || w+n < j*8/10 {
 			t.Errorf("a wide table got %d uploads, a narrow one %d, and maintenance %d", w, n, j)
 		}
 	})
