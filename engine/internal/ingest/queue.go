@@ -13,8 +13,8 @@ const (
 	flushBytes = 16 << 20
 	// A store that throttles lengthens a pause up to throttledPause, so that the next flush finds the queue empty.
 	throttledPause = 2 * time.Second
-	// startUp is about how long a flush takes to reserve its place and encode its files.
-	startUp = 100 * time.Millisecond
+	// startUp is how long a flush is expected at the uploader. It first reserves its place, which may fail.
+	startUp = time.Second
 	// A write is refused if its tables would keep the oldest write of its flush waiting for over longestWait, which
 	// leaves time for the commit before Telegraf gives up. One that has under shortWait of other work ahead never is.
 	longestWait, shortWait = 3 * time.Second, 500 * time.Millisecond
@@ -37,6 +37,8 @@ type flushQueue struct {
 	// oldest is when the first of the writes came. The last flush began at started, with so many tables.
 	oldest, started time.Time
 	startedTables   int
+	// flushesBefore is how many had reached the uploader by then.
+	flushesBefore int64
 }
 
 func newFlushQueue(f *flusher) *flushQueue {
@@ -83,7 +85,7 @@ func (q *flushQueue) fits(now time.Time, added int) bool {
 	}
 	// Flushes share the node's queue, so the files that have yet to enter it hold a write up by no more than it has itself.
 	unsent := int(q.uploader.unsent.Load())
-	if now.Sub(q.started) < startUp {
+	if now.Sub(q.started) < startUp && q.uploader.flushes.Load() == q.flushesBefore {
 		unsent = max(unsent, q.startedTables)
 	}
 	ahead := len(q.tables) + min(unsent, added)
@@ -114,6 +116,7 @@ func (q *flushQueue) startAndPause() {
 
 // start needs the lock.
 func (q *flushQueue) start() {
+	q.flushesBefore = q.uploader.flushes.Load()
 	go q.flush(q.writes)
 	q.writes, q.bytes, q.started, q.startedTables = nil, 0, time.Now(), len(q.tables)
 	clear(q.tables)

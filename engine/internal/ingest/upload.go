@@ -70,6 +70,8 @@ type uploader struct {
 	rounds  rounds
 	// unsent counts the files that have been encoded, and have yet to enter that queue.
 	unsent atomic.Int64
+	// flushes counts those that have got this far.
+	flushes atomic.Int64
 }
 
 // sent is the end of one file's upload.
@@ -86,6 +88,7 @@ func (u *uploader) sendAll(ctx context.Context, objects []tableObject, uploads m
 	defer giveUp()
 	p := newProgress(objects, uploads, writes)
 	u.unsent.Add(int64(len(objects)))
+	u.flushes.Add(1)
 	ended, underWay, parallel := make(chan sent), 0, u.rounds.parallel(len(objects))
 	for len(objects) > 0 || underWay > 0 {
 		for ; len(objects) > 0 && underWay < parallel; objects = objects[1:] {
