@@ -38,23 +38,27 @@ func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
 	if v.settings.ArchiveCommits || change.Durability != model.DefaultDurability {
 		return v.settings.ArchiveCommits || change.Durability == model.Archived
 	}
-	return change.AsOf != 0 || owns != nil && v.touches(change, owns)
+	return change.AsOf != 0 || owns != nil && (slices.ContainsFunc(change.Add, owns) || len(change.Remove) > 0 && v.removes(change, owns))
 }
 
-// touches reports whether a change adds or removes a file of some kind.
-func (v *View) touches(change model.Change, kind func(model.File) bool) bool {
-	return slices.ContainsFunc(change.Add, kind) || slices.ContainsFunc(change.Remove, func(named model.File) bool {
-		if live, ok := v.catalog.Lookup(named.Table, named.ID, named.Span); ok {
-			return kind(live)
+// removes reports whether a change removes a file of some kind. Its frame is large enough to make a request's stack
+// grow, so most commits must not call it.
+func (v *View) removes(change model.Change, kind func(model.File) bool) bool {
+	for _, named := range change.Remove {
+		live, found := v.catalog.Lookup(named.Table, named.ID, named.Span)
+		// If it is not found, this is a retry or the view lags. A removal has no key to tell its kind, so the change's
+		// additions stand for it, or else its table.
+		if found && kind(live) || !found && len(change.Add) == 0 && v.mayHold(named.Table, kind) {
+			return true
 		}
-		// This is a retry, or the view lags. A removal has no key to tell its kind, so the rest of the change stands for
-		// it, or else its table. Where nothing tells, to wait is the safe choice.
-		if len(change.Add) > 0 {
-			return false
-		}
-		for other := range v.Files(model.Selection{Table: named.Table, Span: model.AllTime()}) {
-			return kind(other)
-		}
-		return true
-	})
+	}
+	return false
+}
+
+// mayHold judges a table by its first file. With none it reports true, since to wait is the safe choice.
+func (v *View) mayHold(table string, kind func(model.File) bool) bool {
+	for first := range v.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		return kind(first)
+	}
+	return true
 }
