@@ -26,6 +26,7 @@ Each cause was a comparison of unlike things. The figures are totals over all se
 | Raft's check for a majority allowed for the round trip that was last measured. | While a majority is heard and has yet to answer, it allows for the longest. | A term in 3 seeds of 24 |
 | A leader's rehearsal waited behind its backlog, and a follower's did not. | The rule that a queued call has not stalled now covers rehearsals and uploads. | A handover, in `TestABacklogAfterASharedFaultMovesNothing` |
 | A leader's rehearsal was cut off after half a second, and a follower's was not. | [The cut is deleted](bugs/throttled-leader-loses-a-match-by-chance.md). | One match lost in 8,000 |
+| A trial's repeats waited for the node's budget, which a leader's own work had spent. | They no longer wait for it. | On a bucket that throttles 70% for all, a handover in 21 runs of 523, against none of 317 |
 
 ## Elections among slow disks
 
