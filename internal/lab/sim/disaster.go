@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,7 +18,7 @@ import (
 // restored at random instants. A disaster then strikes, and an operator restores beside whatever is left, which stirs
 // meanwhile. In the end all is healed, and every writer must join the restored cluster.
 func ExploreRestore(seed uint64, trace io.Writer, traceMessages bool) Result {
-	s := newScenario(seed, trace, traceMessages)
+	s := newScenario(seed, 0, trace, traceMessages)
 	defer s.Close()
 	s.large, s.faults = 0, nil
 	for range 2 + s.dice.IntN(5) {
@@ -137,6 +138,13 @@ func (d *disaster) strike() {
 		func(n *Node) { d.Isolate(n) },
 		func(n *Node) { n.BucketDown = true },
 		func(n *Node) { n.BucketDown = true },
+	}
+	if writers := d.writers(); d.chance(0.15) { // A bare majority hears itself, and can save nothing.
+		d.onAll(func(n *Node) { n.BucketDown = true })
+		for _, n := range writers[roster.Majority(len(writers)):] {
+			n.Crash()
+		}
+		return
 	}
 	common, mixed := pick(d.Cluster, fates...), d.chance(0.6)
 	for _, n := range d.writers() {

@@ -48,14 +48,14 @@ var rareInRestores = []string{
 }
 
 var (
-	first     = flag.Uint64("from", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
-	failures  = flag.Int("failures", 20, "stop after this many seeds have failed")
-	promise   = flag.String("promise", "", "count only the failures of this check")
-	replay    = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
-	restoring = flag.Bool("restore", false, "replay the seed's restore")
-	enduring  = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
-	messages  = flag.Bool("messages", false, "trace every message too")
+	first    = flag.Uint64("from", 1, "the first seed")
+	seeds    = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
+	promise  = flag.String("promise", "", "count only the failures of this check")
+	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
+	replayed = flag.String("range", "seeds", "the kind of run that TestReplay prints")
+	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
+	messages = flag.Bool("messages", false, "trace every message too")
 )
 
 // sweep is what a range of seeds has come to.
@@ -81,12 +81,15 @@ func (s *sweep) add(r Result) (failed int) {
 	return len(s.violations)
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, Explore, rarePaths, "") }
+// ranges are the kinds of run, by the name that TestReplay knows them under.
+var ranges = map[string]func(uint64, io.Writer, bool) Result{"seeds": Explore, "level4": ExploreLevelFour, "restores": ExploreRestore}
 
-func TestRestores(t *testing.T) { runSeeds(t, ExploreRestore, rareInRestores, " -restore") }
+func TestSeeds(t *testing.T)     { runSeeds(t, "seeds", rarePaths) }
+func TestLevelFour(t *testing.T) { runSeeds(t, "level4", nil) }
+func TestRestores(t *testing.T)  { runSeeds(t, "restores", rareInRestores) }
 
 // runSeeds runs a range of seeds on every core.
-func runSeeds(t *testing.T, explore func(uint64, io.Writer, bool) Result, rare []string, replayFlags string) {
+func runSeeds(t *testing.T, name string, rare []string) {
 	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	s := &sweep{reached: map[string]int{}}
@@ -95,7 +98,7 @@ func runSeeds(t *testing.T, explore func(uint64, io.Writer, bool) Result, rare [
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < *seeds; i = taken.Add(1) - 1 {
-				if (!*enduring || endures(*first+i)) && s.add(explore(*first+i, nil, false)) >= *failures {
+				if (!*enduring || endures(*first+i)) && s.add(ranges[name](*first+i, nil, false)) >= *failures {
 					return
 				}
 			}
@@ -116,7 +119,7 @@ func runSeeds(t *testing.T, explore func(uint64, io.Writer, bool) Result, rare [
 		}
 	}
 	for _, violation := range s.violations {
-		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestReplay -seed %d%s", violation, violation.Seed, replayFlags)
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestReplay -range %s -seed %d", violation, name, violation.Seed)
 	}
 }
 
@@ -124,11 +127,10 @@ func TestReplay(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("name a seed with -seed")
 	}
-	explore := Explore
-	if *restoring {
-		explore = ExploreRestore
+	if ranges[*replayed] == nil {
+		t.Fatalf("-range is one of %v", slices.Sorted(maps.Keys(ranges)))
 	}
-	if err := explore(*replay, os.Stdout, *messages).Err; err != nil {
+	if err := ranges[*replayed](*replay, os.Stdout, *messages).Err; err != nil {
 		t.Fatal(err)
 	}
 }
