@@ -35,3 +35,31 @@ Level 4 differs only in what counts as proof. The node keeps three atomic fields
 - The first wiring held every step of a job while the epoch was in doubt, as the old code did. No cluster ever started: the chain begins from a checkpoint, which is a job, and the doubt ends only once the chain has begun.
   The old hold was there for moves alone, so a pulse now says whether its sender could still go back to another bucket.
 - A writer in doubt used to refuse at once. With the archive, every start has a doubt of one call after the election, so requests now wait for it, for up to 1.5 s.
+- Two slow first saves remain: [after a standstill](bugs/standstill-delays-the-first-save.md), and after a move (12.8 s at 2 s a call, on a busy machine). Each is a chain of calls that must come in order.
+  Ids are [still kept after an outage](bugs/ids-are-kept-after-an-outage.md): a segment's date comes from the bucket's clock, which is no second source.
+
+## Restores in the simulator
+
+The simulator had never restored. To follow two histories at once would have doubled its checks, so it does two cheaper things. It restores a copy of the bucket, which takes no simulated time and can be done at any instant.
+And it runs the real restore beside the writers, after whose fence only the promises about restores are checked. The rule on trust needs no restore at all, so every seed checks it: once all writers were down,
+or nothing was saved for 45 s, nothing may be confirmed until a later entry is archived.
+
+| Planted bug | The first seed that caught it |
+|---|---|
+| A restore skips a hole | 1 |
+| An answer comes before the archive has it | 1 |
+| An object is deleted before that is archived | 23 |
+| Borrowed trust is lent on | 249, before the seeds idled a bare majority on purpose |
+| The absence of a fence is trusted | 2 |
+| Work ends a doubt | 1 |
+| A writer that has met the fence goes on | 24 |
+| Lost commits are not named | 6 |
+| A restore does not wait out its watch | 1 |
+
+A segment that is trusted by its index needs every disk rolled back past the witnesses, which a script does and no seed.
+
+The first 300 seeds found two bugs outside restores: [an id that was spent twice](bugs/sweep-spends-an-id-twice.md), and a sole compactor that gave way to its own earlier report.
+
+## Naming what is lost
+
+A writer's log has the lost commits, but a long outage trims it. So the list comes from comparing two states, the writer's own and the restored one. That loads both, so it is skipped when the log shows no change after the archive's end.
