@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -139,11 +140,12 @@ func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
 var faultsOfStoring = map[string]option{"fail": on("create data", failWith(errLost)), "hang": on("create data", hang)}
 
 // The leader can store anything but the job's own keys, which no follower may write.
-func TestAFaultOfStoringInOneFolderIsNamedAndEndedByATransfer(t *testing.T) {
+func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		_, nodes := c.newWriters(faultsOfStoring["fail"], spared, spared)
 		time.Sleep(time.Minute)
+		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
 		c.equal("the job is named", strings.Contains(nodes[0].whyBehind(), `a rollup of "raw"`), true)
 		nodes[0].stop()
 		nodes[1].lead()

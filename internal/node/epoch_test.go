@@ -535,9 +535,8 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 }
 
 // A move is recorded only after an election and a further write of the witness, and changes wait for that.
-func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
-	need.Long(t)
-	const delay = 2 * time.Second
+// moveToASlowBucket returns the time until the first save, which must not be over ten calls.
+func moveToASlowBucket(t *testing.T, delay time.Duration) time.Duration {
 	c := newSettledCluster(t)
 	c.stopAll()
 	moved := c.copyBucket()
@@ -545,11 +544,23 @@ func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
 	began := time.Now()
 	moved.startWriters(threeWriters...)
 	moved.save("w1")
-	var late error
-	switch took := time.Since(began); {
-	case took > 10*delay:
+	took := time.Since(began)
+	if took > 10*delay {
 		t.Errorf("no change was saved for %v, which is over ten calls", took)
-	case took > 10*time.Second:
+	}
+	return took
+}
+
+// At this speed the first save is not always late, so only the ceiling is held.
+func TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls(t *testing.T) {
+	need.Long(t)
+	moveToASlowBucket(t, 1500*time.Millisecond)
+}
+
+func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
+	need.Long(t)
+	var late error
+	if took := moveToASlowBucket(t, 2*time.Second); took > 10*time.Second {
 		late = errors.New("no change was saved for " + took.String())
 	}
 	known.Bug(t, late)

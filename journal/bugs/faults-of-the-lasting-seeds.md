@@ -27,7 +27,7 @@ without its speed work. A change shifts all later draws, so a failing seed canno
 ## What is left
 
 Before the last three rows, 4 of 1,500 fresh seeds failed. Two are the first two of those rows, and one was a stray transfer of the search's own. In the fourth, a leader's disk stalled, and its successor's bucket
-had just turned slow and its executor knew no file. Each gave way in its time, and the times added up to 11.8 s. A successor's executor cannot be judged before it has work, so the promises state that bound: `TestASecondFaultyLeaderAddsOneHandover`.
+had just turned slow and its executor knew no file. Each gave way in its time, and the times added up to 11.8 s. A successor's executor cannot be judged before it has work, so that is a known issue: `TestARollupIsNotLateBehindTwoFaultyLeaders`.
 With those rows, the 1,500 lasting seeds from 720,000,000 are clean, in the only full sweep that was made.
 
 ## What did not reproduce
@@ -59,7 +59,7 @@ The third needs 3.1 s for its first rollup, with syncs of 0.4 s. Two cuts were w
 
 A second sweep, of the 1,500 lasting seeds from 910,000,000 at 5a8cfa5, had one failure: a rollup took 10.1 s. A bare majority had a bucket that took nearly half a second a call, and its leader could not read.
 Aimed at, that case takes 7.5 to 11.5 s, and up to 15.5 s if the leader's writes are denied. Each commit is then a write of the ledger, so even a sound rollup takes over 3 s.
-The failure and its record, the two trials, the election, the seals and the second attempt are over twenty calls in series, and no single one is a large part. [Wider rounds](throttling-hides-a-denial.md) have since cut the denied case to 10 to 13 s. The promises state that bound: `TestAFaultyLeaderOnASlowBucketCostsTwentyCalls`.
+The failure and its record, the two trials, the election, the seals and the second attempt are over twenty calls in series, and no single one is a large part. [Wider rounds](throttling-hides-a-denial.md) have since cut the denied case to 10 to 13 s. That is a known issue: `TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket`.
 
 ## Later sweeps
 

@@ -11,6 +11,6 @@
 **Cost.** A voter that is cut off from most writers no longer shields a candidate's log, which may cost that candidate a term.
 
 **Still open.** The same sweep showed the report itself. A writer counts its waits while its process runs, so that one which wakes blames nobody for its own absence. If all writers get a twentieth of the CPU, in pauses of 0.3 s,
-the 2 s in which a leader that saves nothing gives way become 11 to 14. With pauses of 0.12 s they are 6. To count the pauses would let a busy machine end terms for no other fault, so that was not tried: `TestAStarvedLeaderThatSavesNothingGivesWayInTwiceTheTime`.
+the 2 s in which a leader that saves nothing gives way become 11 to 14. With pauses of 0.12 s they are 6. To count the pauses would let a busy machine end terms for no other fault, so that was not tried: `TestAStarvedLeaderThatSavesNothingGivesWayInTime`.
 
 **Test.** `TestFollowersThatCannotElectHearALeaderThatWakes`.

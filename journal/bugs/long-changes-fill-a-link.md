@@ -14,7 +14,7 @@ A leader of an earlier release withholds nothing, and a follower of one does not
 
 **Cost.** A long change through a follower may wait for one more round trip.
 
-**Left.** One change is always admitted, since nothing measures a link before it is used. One that alone needs over 10 s to reach the followers holds up the log for that long (`TestOneVeryLongChangeHoldsUpOthersOnlyWhileItCrosses`).
+**Left.** One change is always admitted, since nothing measures a link before it is used. One that alone needs over 10 s to reach the followers holds up the log for that long (`TestOneVeryLongChangeHoldsUpNoOther`).
 The log is ordered, so nothing passes an entry that is on its way. These were weighed, and none was built:
 
 | Way | Why not |

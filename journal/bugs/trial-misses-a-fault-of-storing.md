@@ -1,6 +1,6 @@
 # A leader leads on though only its own uploads are not stored
 
-**Found** by a developer (a model), in the journal and then in fake time. It is fixed for uploads of over 1 MiB, and the rest is a bound in the promises. It loses no data, `status` names the job, and `keelson transfer` ends it.
+**Found** by a developer (a model), in the journal and then in fake time. It is fixed for uploads of over 1 MiB, and the rest is a known issue. It loses no data, `status` names the job, and `keelson transfer` ends it.
 
 **How it shows.** The leader's uploads fail after their condition is checked, or only above 1 MiB. It matches every trial, and the window never lands.
 
@@ -23,4 +23,4 @@ Until a follower stores an object beside the job's key, or leads, a fault of the
 **What was built.** The faults that strike one node go by its route or by length: a proxy's limit, or a link that drops full packets. So a trial now stores the zeros of a long output under the
 node's own scratch prefix, which the check of P3, `take-back` and `status` already leave alone. What is left is a fault of one node, in one folder, after the condition, and we know of no store that has it.
 
-**Tests.** `TestALeaderWhoseLongUploadsAloneFailGivesWay`. `TestAFaultOfStoringInOneFolderIsNamedAndEndedByATransfer` holds the bound, and `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead.
+**Tests.** `TestALeaderWhoseLongUploadsAloneFailGivesWay`. `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay` is expected to fail, and `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead.

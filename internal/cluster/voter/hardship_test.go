@@ -116,18 +116,6 @@ func TestLongChangesTakeTurnsOnALinkThatAllShare(t *testing.T) {
 	atMost(t, "the long changes that were due, against those saved", 3, longSaved)
 }
 
-// Nothing measures a link before it is used, so one change is always admitted.
-func TestOneVeryLongChangeHoldsUpOthersOnlyWhileItCrosses(t *testing.T) {
-	const seconds = 12
-	s, leader, _ := start(t, writers(3))
-	long, term := s.NewLargeChange(20_000), leader.Status().Term
-	s.Share(s.Nodes, s.Nodes, len(long.Command)*2/seconds)
-	s.Send(leader, long)
-	s.Run(promptly)
-	atMost(t, "time with no other change saved", outage(s, 250*ms, time.Minute, leader), (seconds+2)*time.Second)
-	equal(t, "the term", leader.Status().Term, term)
-}
-
 func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {
 	for name, burden := range map[string]func(*sim.Node){
 		"a slow bucket": func(n *sim.Node) { n.BucketLatency = 600 * ms },
@@ -196,22 +184,16 @@ func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
 	equal(t, "refusals", refusals, 0)
 }
 
-// The voter's last pulse still calls its disk dead when its vote arrives. A candidate's patience is drawn at random, and in
-// some seeds it ends before the stall does. Those show nothing, but at least a third must get as far as the first term.
+// The voter's last pulse still calls its disk dead when its vote arrives.
 func TestAVoteAfterALongSyncOpensTheTermInOneAppend(t *testing.T) {
-	const seeds = 6
 	for stall := 2500 * ms; stall < 2550*ms; stall += 10 * ms {
 		t.Run(stall.String(), func(t *testing.T) {
 			t.Parallel()
-			won := 0
-			for seed := range uint64(seeds) {
+			for seed := range need.Seeds(6) {
 				terms, entries := electBesideAStall(t, seed, stall)
-				if terms == 1 {
-					won++
-					equal(t, "its first append has more than the empty entry", entries > 1, true)
-				}
+				equal(t, "new terms", terms, 1)
+				equal(t, "its first append has more than the empty entry", entries > 1, true)
 			}
-			equal(t, "enough candidates have won their first term", won >= seeds/3, true)
 		})
 	}
 }

@@ -10,6 +10,50 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
+// Nothing measures a link before it is used, so one change is always admitted.
+func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
+	const seconds = 12
+	s, leader, _ := start(t, writers(3))
+	long, term := s.NewLargeChange(20_000), leader.Status().Term
+	s.Share(s.Nodes, s.Nodes, len(long.Command)*2/seconds)
+	s.Send(leader, long)
+	s.Run(promptly)
+	took := outage(s, 250*ms, time.Minute, leader)
+	atMost(t, "time with no other change saved", took, (seconds+2)*time.Second)
+	equal(t, "the term", leader.Status().Term, term)
+	var late error
+	if took > promised {
+		late = fmt.Errorf("no other change was saved for %v", took)
+	}
+	known.Bug(t, late)
+}
+
+// After the handover a change may wait for two calls to the ledger. That is late in about one seed of four.
+func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
+	t.Parallel()
+	var worst time.Duration
+	for seed := range uint64(16) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, followers := s.Writers()
+		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+		leader.Terminate()
+		var replies []*sim.Reply
+		for range 40 {
+			replies = append(replies, s.Commit(followers[0]), s.Commit(followers[1]))
+			s.Run(ms)
+		}
+		for _, reply := range replies {
+			reply.Succeeds(38 * ms) // Two calls of up to 15 ms, the sync and the hops.
+			worst = max(worst, reply.Took)
+		}
+	}
+	var late error
+	if worst > promptly {
+		late = fmt.Errorf("a change took %v, and not %v", worst, promptly)
+	}
+	known.Bug(t, late)
+}
+
 // The look at the bucket may begin only once the standstill has ended, and changes are refused until it is answered.
 func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
 	s, leader, f := start(t, writers(3))
@@ -20,7 +64,7 @@ func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
 	leader.Start()
 	var late error
 	took := outage(s, 100*ms, time.Minute, leader, f[1])
-	atMost(t, "time with no change saved, against twelve calls", took, 12*leader.BucketLatency)
+	atMost(t, "time with no change saved, against ten calls", took, 10*leader.BucketLatency)
 	if took > promised {
 		late = fmt.Errorf("no change was saved for %v", took)
 	}

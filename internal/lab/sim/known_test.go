@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+// These scripts miss the 10 s of P4. Each also has a ceiling, so that its bug cannot grow unseen.
+
+// handoverWithin is the time in which a leader that cannot maintain gives way.
+const handoverWithin = 5 * time.Second
+
+// overdue returns an error if the longest of some gaps breaks the promise.
+func overdue(what string, gaps ...time.Duration) error {
+	if worst := slices.Max(gaps); worst > leadWithin {
+		return fmt.Errorf("%s for %v", what, worst)
+	}
+	return nil
+}
+
+// failTwoLeaders returns how long a rollup was due. The second fault begins too late for the ranking to see, so each
+// leader gives way in its own time.
+func (s *Script) failTwoLeaders(chores *scenario, sync time.Duration) time.Duration {
+	chores.onAll(func(n *Node) { n.Sync = sync })
+	chores.keepBusy(nil, 5*time.Second)
+	first := s.Leader()
+	first.StallDisk(true)
+	var strike func()
+	strike = func() {
+		if second := s.Leader(); second != nil && second != first {
+			second.OwnsNothing, second.BucketLatency = true, 600*time.Millisecond
+		} else {
+			s.After(clientPause, strike)
+		}
+	}
+	strike()
+	gap := chores.keepBusy([]*Node{first}, 20*time.Second).rollupGap
+	s.demandWithin("a rollup was due", gap, leadWithin+handoverWithin)
+	return gap
+}
+
+func TestASecondFaultyLeaderAddsOneHandover(t *testing.T) {
+	need.Long(t)
+	inSeeds(t, 18, func(s *Script, chores *scenario) { s.failTwoLeaders(chores, 400*time.Millisecond) })
+}
+
+// With syncs of 400 ms only about one seed in twenty is late, so these are a little slower.
+func TestARollupIsNotLateBehindTwoFaultyLeaders(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := range uint64(4) {
+		s := Start(t, Config{Writers: 5, Seed: seed})
+		gaps = append(gaps, s.failTwoLeaders(s.withPolicies(), 550*time.Millisecond))
+	}
+	known.Bug(t, overdue("a rollup was due", gaps...))
+}
+
+// Each commit of a bare majority is a call to the bucket. With the trials and the takeover, twenty are in series.
+func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
+	need.Long(t)
+	const call = 500 * time.Millisecond
+	var slow, throttled []time.Duration
+	for seed := range uint64(5) {
+		slow = append(slow, rollupGapBehind(t, seed, func(n *Node) { n.BucketLatency = call }, denySums))
+		throttled = append(throttled, rollupGapBehind(t, seed, throttleAndSlow, denySums))
+	}
+	if slices.Max(slow) > handoverWithin+20*call {
+		t.Errorf("on a slow bucket, rollups were due for %v", slow)
+	}
+	// A call of half that time takes as long with its second attempts. Those delay single runs by chance.
+	if slices.Sort(throttled); throttled[len(throttled)/2] > handoverWithin+20*call {
+		t.Errorf("on a bucket that throttles too, rollups were due for %v", throttled)
+	}
+	known.Bug(t, overdue("on a slow bucket, a rollup was due", slow...))
+	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
+}
+
+// A writer's waits run only while its process does, so here each takes several times as long.
+func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
+	need.Long(t)
+	s := Start(t, Config{Writers: 3})
+	chores := s.withPolicies()
+	chores.onAll(func(n *Node) { chores.alternate(300*time.Millisecond, 15*time.Millisecond, n.Pause, n.Resume) })
+	s.Run(5 * time.Second)
+	s.Await("a writer leads", leadWithin, func() bool { return s.Leader() != nil })
+	leader := s.Leader()
+	leader.dropsData = true
+	gap := chores.keepBusy([]*Node{leader}, 30*time.Second).saveGap
+	s.demandWithin("nothing was saved", gap, 2*leadWithin)
+	known.Bug(t, overdue("nothing was saved", gap))
+}
