@@ -534,7 +534,6 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 	}
 }
 
-// A move is recorded only after an election and a further write of the witness, and changes wait for that.
 // moveToASlowBucket returns the time until the first save, which must not be over ten calls.
 func moveToASlowBucket(t *testing.T, delay time.Duration) time.Duration {
 	c := newSettledCluster(t)
@@ -557,6 +556,7 @@ func TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls(t *testing.T) {
 	moveToASlowBucket(t, 1500*time.Millisecond)
 }
 
+// A move is recorded only after an election and a further write of the witness, and changes wait for that.
 func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
 	need.Long(t)
 	var late error

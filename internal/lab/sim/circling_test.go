@@ -38,10 +38,10 @@ func (s *Script) demandTerms(after uint64, most int) {
 
 // bearOnset lets pauses of up to 350 ms begin, and returns the last term. The first cannot be told from a freeze. Each
 // that costs a term at least doubles the wait, which begins at 40 ms.
-func (s *Script) bearOnset(chores *scenario) uint64 {
+func (s *Script) bearOnset(chores *scenario, onset time.Duration) uint64 {
 	s.t.Helper()
 	term := s.LastTerm().Term
-	chores.keepBusy(nil, 12*time.Second)
+	chores.keepBusy(nil, onset)
 	s.demandTerms(term, 3)
 	return s.LastTerm().Term
 }
@@ -54,7 +54,7 @@ func TestThreeFaultsCostThreeLeadersWhileMaintenanceFillsTheCores(t *testing.T) 
 				chores.onAll(func(n *Node) {
 					n.Computing, n.Slices, n.Crowding = 800*time.Millisecond, 350*time.Millisecond, crowding
 				})
-				term := s.bearOnset(chores)
+				term := s.bearOnset(chores, 12*time.Second)
 				for range 3 {
 					s.Leader().Crash()
 					chores.keepBusy(nil, 12*time.Second)
@@ -95,7 +95,7 @@ func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
 			}
 			s.After(s.around(100*time.Millisecond), wait)
 		})
-		term := s.bearOnset(chores)
+		term := s.bearOnset(chores, 2*time.Second)
 		chores.keepBusy(nil, time.Minute)
 		s.demandTerms(term, 0)
 	})
