@@ -38,7 +38,7 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 		if err := r.redoStretch(ctx, redo, s, report.Source.Index); err != nil {
 			return nil, err
 		}
-		if err := r.redoRestore(s, *report, route.undo); err != nil {
+		if err := r.redoRestore(redo, s, *report, route.undo); err != nil {
 			return nil, err
 		}
 	}
@@ -113,15 +113,16 @@ func (r *Restore) redoStretch(ctx context.Context, redo *state.Redo, s *state.St
 }
 
 // redoRestore takes a state that is being redone through an earlier restore, to where that epoch's log begins.
-func (r *Restore) redoRestore(s *state.State, report Report, undo []uint64) error {
+func (r *Restore) redoRestore(redo *state.Redo, s *state.State, report Report, undo []uint64) error {
 	before := report.Deletes
 	report.Deletes = slices.Clone(before)
 	for i, d := range before {
 		if slices.Contains(undo, d.Index) && !d.Earlier {
 			report.Deletes[i].NotApplied, r.Redone = undoneByOperator, append(r.Redone, d.Index)
+			redo.Diverge(append([]string{d.Table}, d.Below...)...)
 		}
 	}
-	if err := report.begin(s, 0); err != nil {
+	if err := cmp.Or(checkMade(redo, report), report.begin(s, 0)); err != nil {
 		return fmt.Errorf("the restore that began epoch %d cannot be made again: %w", report.Start.Epoch, err)
 	}
 	for i, d := range report.Deletes {
@@ -136,4 +137,17 @@ func (r *Restore) redoRestore(s *state.State, report Report, undo []uint64) erro
 		s.Apply(state.Entry{Index: report.SeedIndex, Term: report.Start.Term})
 	}
 	return nil
+}
+
+// checkMade is for the rows that a restore has taken with no delete that reaches their rollups.
+func checkMade(redo *state.Redo, report Report) (err error) {
+	for _, d := range report.Deletes {
+		if d.Drop && !d.Earlier && d.NotApplied == "" {
+			err = cmp.Or(err, redo.CheckMade(d.Table))
+		}
+	}
+	for _, file := range report.Missing {
+		err = cmp.Or(err, redo.CheckMade(file.Table))
+	}
+	return err
 }

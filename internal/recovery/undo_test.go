@@ -66,6 +66,49 @@ func TestAnUndoBringsBackAWindowWhoseRawRowsAreGone(t *testing.T) {
 	}
 }
 
+// Each history does what is right only because the window has landed.
+func TestAnUndoLeavesOtherTablesAsTheyWere(t *testing.T) {
+	for name, history := range map[string]func(r ruin, raw model.File){
+		"the raw table is retired": func(r ruin, _ model.File) {
+			r.clearRollups(t)
+			r.drop(t, "wind")
+		},
+		"a delete names the rollup": func(r ruin, raw model.File) {
+			r.expire(t, raw)
+			r.erase(t, "hours", model.Span{Min: hour, Max: 2*hour - 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRuin(t)
+			r.Commit([]model.File{r.upload(t, "other", at(1))}, nil)
+			r.checkpoint(t)
+			mistake := r.erase(t, "other", firstHour)
+			raw := r.save(t, model.Span{Min: 1, Max: hour + 1})
+			sums := r.rollUp(t, "hours", model.Span{Max: 2*hour - 1})
+			history(r, raw)
+			r = r.restore(t, undoing(mistake))
+			if _, live := r.State.View().Catalog().Lookup("hours", sums.ID, sums.Span); !live || r.pending("other") != 0 {
+				t.Errorf("the windows are there: %v, and %d deletes are pending on the other table", live, r.pending("other"))
+			}
+		})
+	}
+}
+
+func TestAnUndoRefusesToLoseWindowsByADropThatARestoreRepeated(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	mistake := r.erase(t, "wind", at(1<<50))
+	r.rollUp(t, "hours", firstHour)
+	before := r.State.Position().Index
+	r.clearRollups(t)
+	r.drop(t, "wind")
+	r = r.restore(t, recovery.Request{To: before})
+	if _, err := r.plan(t, undoing(mistake)); err == nil || !strings.Contains(err.Error(), `rollup "hours" would lose`) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnUndoReachesThroughEarlierRestores(t *testing.T) {
 	r, mistake := mistaken(t)
 	for _, time := range []int64{5, 6} {
@@ -203,6 +246,11 @@ func TestAnUndoNamesTheCommandsThatDependOnIt(t *testing.T) {
 			r.retain(t, "hours", 48*hour)
 			mistake := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
 			return mistake, r.reopen(t)
+		},
+		"the clearing of a rollup that has landed since": func(r ruin, _ model.File) (uint64, uint64) {
+			mistake := r.erase(t, "wind", at(1<<50))
+			r.rollUp(t, "hours", firstHour)
+			return mistake, r.clearRollups(t)
 		},
 		"the same retention again": func(r ruin, _ model.File) (uint64, uint64) {
 			return r.retain(t, "wind", hour), r.retain(t, "wind", hour)

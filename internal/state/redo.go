@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,11 +18,15 @@ import (
 // maxNamedConflicts bounds the conflicts that an error spells out.
 const maxNamedConflicts = 20
 
+// everyTable is the table of an order that names none, such as the confirming of the clock.
+const everyTable = ""
+
 // Redo makes the history in which some commands were never given.
 //
 // To leave those out of a replay is not enough, since later merges, expiries and rollups have written their effect
-// into files. So a redo starts from the state just before the first of them, and applies only what clients saved. The
-// ordinary rules judge that, and the result is an ordinary history in which maintenance was slow. Its work is all due again.
+// into files. So a redo starts from the state just before the first of them. To the tables that they touch it applies only
+// what clients saved. The ordinary rules judge that, and the result is an ordinary history in which the maintenance of
+// those tables was slow. Its work is all due again. The other tables end as they were.
 //
 // The result is exact, or else Err names each later command that cannot stand without the undone ones.
 type Redo struct {
@@ -28,7 +34,15 @@ type Redo struct {
 	undo   map[uint64]bool
 	undone []uint64
 	// erasers are the undone deletes and drops.
-	erasers   []eraser
+	erasers []eraser
+	// diverged holds the tables whose maintenance is left out.
+	diverged map[string]bool
+	// rollups holds the rollup jobs that are open in the log's history, by id. unmade holds, by table, the windows that
+	// have landed only there.
+	rollups map[string]*logpb.Job
+	unmade  map[string]spans.Timeline
+	// cleared holds the conflict of each rollup that was cleared with such windows. A later order may end it.
+	cleared   map[string]Conflict
 	conflicts []Conflict
 	misuse    error
 }
@@ -62,11 +76,12 @@ func (e *ConflictError) Error() string {
 
 // BeginRedo takes over a state from before the commands at some indexes. Give the Redo every later entry, in order.
 func (s *State) BeginRedo(undo []uint64) *Redo {
-	r := &Redo{s: s, undo: map[uint64]bool{}}
+	r := &Redo{s: s, undo: map[uint64]bool{}, diverged: map[string]bool{}, rollups: map[string]*logpb.Job{}, unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}}
 	for _, index := range undo {
 		r.undo[index] = true
 	}
-	s.jobs.EndAll(s.env())
+	r.noteRollups(s.jobs.Open())
+	s.jobs.EndWhere(s.env(), r.skips)
 	return r
 }
 
@@ -75,8 +90,10 @@ func (r *Redo) Undone() []uint64 { return r.undone }
 
 // Err returns a *ConflictError, or says that an index to undo is not that of an order or of a change of files.
 func (r *Redo) Err() error {
-	if r.misuse == nil && len(r.conflicts) > 0 {
-		return &ConflictError{r.conflicts}
+	if r.misuse == nil && len(r.conflicts)+len(r.cleared) > 0 {
+		conflicts := slices.AppendSeq(slices.Clone(r.conflicts), maps.Values(r.cleared))
+		slices.SortFunc(conflicts, func(a, b Conflict) int { return cmp.Compare(a.Index, b.Index) })
+		return &ConflictError{conflicts}
 	}
 	return r.misuse
 }
@@ -99,8 +116,11 @@ func (r *Redo) Apply(e Logged) {
 		r.order(e, order)
 	case r.undo[e.Index]:
 		r.misuse = errors.Join(r.misuse, fmt.Errorf("no order or change of files that can be undone was saved at index %d", e.Index))
-	case e.Verdict == Applied && (cmd.GetJobs() == nil && cmd.GetMark() == nil || cmd.GetJobs().GetNote() != nil):
-		r.s.Apply(e.Entry) // The time, the members, the level and the writers' notes owe nothing to any order.
+	case e.Verdict != Applied, cmd.GetMark() != nil:
+	case cmd.GetJobs() != nil:
+		r.maintain(e, cmd.GetJobs())
+	default:
+		r.s.Apply(e.Entry) // The time, the members and the level owe nothing to any order.
 	}
 }
 
@@ -111,6 +131,13 @@ func isAboutMaintenance(order *logpb.Order) bool {
 }
 
 func (r *Redo) order(e Logged, order *logpb.Order) {
+	names := []string{order.Table}
+	if into := order.GetSet().GetInto(); into != "" {
+		names = append(names, into)
+	}
+	if r.undo[e.Index] || len(names) > 1 && r.diverged[names[0]] != r.diverged[names[1]] {
+		r.Diverge(names...)
+	}
 	if r.undo[e.Index] {
 		if r.undone = append(r.undone, e.Index); order.GetDelete() != nil || order.GetDrop() != nil {
 			r.erasers = append(r.erasers, eraser{e.Index, *tables.OvertakerOf(order)})
@@ -120,7 +147,10 @@ func (r *Redo) order(e Logged, order *logpb.Order) {
 	var err error
 	if reopened := order.GetReopen(); reopened != nil { // A node checks this before it proposes the order.
 		err = r.s.jobs.CheckReload(order.Table, spans.Of(reopened), jobs.Clock(r.s.clock))
+	} else if order.GetLost() != nil {
+		err = r.CheckMade(order.Table)
 	}
+	r.followCleared(e, order)
 	before, _ := r.s.jobs.OrderCount()
 	if err == nil {
 		err = r.apply(e)
@@ -136,6 +166,9 @@ func (r *Redo) change(e Logged, change model.Change) {
 	switch {
 	case r.undo[e.Index]:
 		r.undone = append(r.undone, e.Index)
+		for _, file := range slices.Concat(change.Add, change.Remove) {
+			r.Diverge(file.Table)
+		}
 	case e.Verdict == Verdict(model.Conflict):
 		err = r.checkNotOvertaken(change)
 	case e.Verdict == Applied:

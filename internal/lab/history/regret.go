@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
@@ -59,17 +60,18 @@ func (p *player) setGrace(w words) error {
 	return p.awaitCheckpoint()
 }
 
-// regret makes a mistake of which the model is never told, plays some more steps, and undoes the mistake. Nothing is
-// looked at in between. An undo may be refused by name, which ends the history.
+// regret makes a mistake of which the model is never told, plays some more steps, and undoes the mistake. In between it
+// looks only at the tables that the mistake cannot reach, which the undo must leave as they are. An undo may be refused by name, which ends the history.
 func (p *player) regret(w words) error {
 	steps := strings.Split(strings.Join(w, " "), " ; ")
 	innocent, before := p.model.Clone(), p.cluster.replica.Position().Index
+	links, reached := p.rollupLinks(), map[string]bool{}
 	_ = p.playUnseen(steps[0])
 	p.model = innocent
 	var mistakes []uint64
 	for order := range p.cluster.replica.View().Jobs().Orders() {
 		if order.Index > before {
-			mistakes = append(mistakes, order.Index)
+			mistakes, reached[order.Table] = append(mistakes, order.Index), true
 		}
 	}
 	if len(mistakes) == 0 {
@@ -80,6 +82,10 @@ func (p *player) regret(w words) error {
 	p.model.Blink(p.now())
 	for _, step := range steps[1:] {
 		objection = errors.Join(objection, p.playUnseen(step))
+		links = append(links, p.rollupLinks()...)
+		if err := p.observeBeyond(reached, links); err != nil {
+			return err
+		}
 		p.model.Blink(p.now())
 	}
 	_ = p.heal(nil)
@@ -101,6 +107,39 @@ func (p *player) regret(w words) error {
 		return fmt.Errorf("the redo took what the model cannot: %w", objection)
 	}
 	return errors.Join(p.observe(), p.order("ConfirmClock", fields{"time": p.instant(p.now())}))
+}
+
+// rollupLinks returns the source and the target of each of the cluster's rollups.
+func (p *player) rollupLinks() (links [][2]string) {
+	for _, table := range p.model.Tables() {
+		for tier := range p.cluster.replica.View().Jobs().RollupsOf(table) {
+			links = append(links, [2]string{table, tier.Into})
+		}
+	}
+	return links
+}
+
+// observeBeyond is observe for the tables that no links join to those which a mistake has reached.
+func (p *player) observeBeyond(reached map[string]bool, links [][2]string) error {
+	for known := 0; known < len(reached); {
+		known = len(reached)
+		for _, link := range links {
+			if reached[link[0]] || reached[link[1]] {
+				reached[link[0]], reached[link[1]] = true, true
+			}
+		}
+	}
+	synctest.Wait()
+	for _, table := range slices.DeleteFunc(p.model.Tables(), func(table string) bool { return reached[table] }) {
+		sight, err := p.look(table)
+		if err == nil {
+			err = p.model.Observe(table, sight, p.now())
+		}
+		if err != nil {
+			return fmt.Errorf("%s %w", table, err)
+		}
+	}
+	return nil
 }
 
 // playUnseen returns the model's objection to a step, if any.

@@ -74,7 +74,7 @@ func TestHistoriesThatLoseEveryDisk(t *testing.T) {
 // To leave out the order alone is not enough, since maintenance has written its effect into files.
 func TestAnUndoThatReplaysMaintenanceIsFound(t *testing.T) {
 	patched := patch.New(t)
-	patched.Replace(filepath.Join("..", "..", "state", "redo.go"), "(cmd.GetJobs() == nil && cmd.GetMark() == nil || cmd.GetJobs().GetNote() != nil)", "true")
+	patched.Replace(filepath.Join("..", "..", "state", "redo_jobs.go"), "!ofTable || r.diverged[job.Table] ||", "!ofTable ||")
 	need.Long(t)
 	output := patched.Test("-run", "^TestAnUndoGivesTheHistoryWithoutTheMistake$", ".", "-failures", "1", "-shrink=false")
 	if !regexp.MustCompile(`seed \d+: `).MatchString(output) {

@@ -88,7 +88,7 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 // freezes the windows, as the going of those rows did, unless that would lose points which they have yet to count.
 func (p *deletePlan) begin(r *Tier, span model.Span) error {
 	rowsBelow := p.checkNoneBelow(r, span)
-	if rowsBelow != nil && (!p.restoring || p.waits(r, span) && !p.sealsForOthers(r, span)) {
+	if rowsBelow != nil && (!p.restoring || p.Waits(r, span) && !p.sealsForOthers(r, span)) {
 		return rowsBelow
 	}
 	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
@@ -98,8 +98,8 @@ func (p *deletePlan) begin(r *Tier, span model.Span) error {
 	return nil
 }
 
-// waits reports whether a rollup has yet to count points in the windows that a span touches.
-func (v *View) waits(r *Tier, span model.Span) bool {
+// Waits reports whether a rollup has yet to count points in the windows that a span touches.
+func (v *View) Waits(r *Tier, span model.Span) bool {
 	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.dirty.Overlaps(r.align(span)) })
 }
 
@@ -119,7 +119,7 @@ func (p *deletePlan) sealsForOthers(r *Tier, span model.Span) bool {
 	for rest := range deleted.Gaps(model.AllTime(), 1) {
 		keepsRows = keepsRows || p.shown(p.files, r.Into, rest) != spans.Nowhere
 	}
-	return keepsRows && !slices.ContainsFunc(cuts, func(cut model.Span) bool { return p.waits(r, cut) }) && p.othersWait(r.Into, through, span)
+	return keepsRows && !slices.ContainsFunc(cuts, func(cut model.Span) bool { return p.Waits(r, cut) }) && p.othersWait(r.Into, through, span)
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.

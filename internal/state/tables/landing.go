@@ -103,9 +103,14 @@ func (s *State) changedFiles(add, remove []model.File, env jobs.Env) {
 }
 
 // EndAll closes every open job, with no result.
-func (s *State) EndAll(env jobs.Env) {
+func (s *State) EndAll(env jobs.Env) { s.EndWhere(env, func(*logpb.Job) bool { return true }) }
+
+// EndWhere closes some open jobs, with no result.
+func (s *State) EndWhere(env jobs.Env, ends func(*logpb.Job) bool) {
 	for _, job := range s.Open() {
-		_ = s.end(&logpb.JobEnd{Id: job.Id}, env) // only a result can be refused
+		if ends(job) {
+			_ = s.end(&logpb.JobEnd{Id: job.Id}, env) // only a result can be refused
+		}
 	}
 	s.mirror()
 }
