@@ -51,6 +51,10 @@ On real processes, five writers on a store that takes 140 writes a second still 
 The cause lay between two thresholds: a limit was set at about 20% of refusals, but yielded to 6%. So the first nodes to set one gave way to those that had not, down to 10 writes a second.
 A low rate now rises steeply enough to yield only to a share that makes the others set limits too. That alone gave 99.7% to 100%, at 1.14 requests for each that is needed.
 
+A tester (a model) then overloaded a store of 200 requests a second beside 40 rollups, and the cluster did not recover: 50 of 400 later writes failed or took over 5 s, and 106 jobs were said to show no sign of life.
+A job's wait for the limit had counted as a stall. That set the followers running trials, which no limit slows, at five times what the store took. Now that wait excuses a job, a node with a limit rests between trials,
+and a limit is doubled where it used to be lifted with a backlog behind it. Together they gave no such write and no such job. They were not measured apart. The rollups still need about 40 s to catch up with 24 s of overload.
+
 ### The flush
 
 A flush costs a file for each table, however many writes share it. So on a store that throttles, the pause lasts until the last flush has left the queue, and further points in a table that is being gathered are never refused.

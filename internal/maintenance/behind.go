@@ -25,6 +25,9 @@ const (
 func (l *leader) watch(ctx context.Context) {
 	var told string
 	for l.Runtime.Sleep(ctx, watchInterval) == nil {
+		if l.Bucket.HeldBack() {
+			l.progress.excuse()
+		}
 		view, holdups := l.Replica.View(), l.progress.holdups()
 		l.recordStalls(ctx, view, holdups)
 		if reason := l.whyBehind(view, holdups); reason != told {

@@ -121,6 +121,16 @@ func (s *step) allow(extra time.Duration) {
 	}
 }
 
+// excuse gives every job's step its time again, since it may be waiting in the node's own queue for the bucket.
+func (p *progress) excuse() {
+	deadline := p.runtime.Now().Add(stallAfter)
+	for s := range p.own {
+		if s.job != nil && s.deadline.Before(deadline) {
+			s.deadline = deadline
+		}
+	}
+}
+
 // fail marks the step as failing until it ends. A later call that succeeds does not clear that: a
 // gate that can read the head and not swap it would be healthy half of the time.
 func (s *step) fail(err error) {

@@ -38,6 +38,8 @@ const (
 	silentRun = 4
 	// slowFailure is the time for which a failure counts once.
 	slowFailure = 400 * time.Millisecond
+	// A trial's requests are not slowed down. So a node that slows all others for the store rests so long between any two.
+	slowedTrialRest = 5 * time.Second
 	// runSpacing keeps a fault of a moment from failing all of the leader's runs.
 	runSpacing = 40 * time.Millisecond
 
@@ -83,6 +85,8 @@ func undoneWork(view *state.View) (found []undone) {
 
 // trials is what a follower remembers, to bound the cost of its trials.
 type trials struct {
+	// ended is when the last one did.
+	ended time.Time
 	term  uint64
 	rests map[string]trialRest
 	// head is the last that was read.
@@ -109,6 +113,9 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		*t = trials{term: term, rests: map[string]trialRest{}}
 	}
 	began, work := runtime.Now(), undoneWork(view)
+	if w.deps.Bucket.Slowed() && began.Sub(t.ended) < slowedTrialRest {
+		return lead.Pass{}, nil
+	}
 	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*maxTrialRest })
 	if !gateIsOpen(t.head, view) {
 		work = slices.Insert(work, 0, undone{name: theGate})
@@ -127,6 +134,7 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 			continue
 		}
 		got, took := w.try(ctx, u)
+		t.ended = runtime.Now()
 		// Of many trials on a bucket that throttles all, one is bound to go well.
 		all := got.plus(rest.earlier)
 		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length, tally{succeeded: 3 * all.succeeded / 4, failed: 3 * all.failed / 4}}

@@ -12,10 +12,10 @@ const (
 	manyRefusals                  = 10
 	// It sets a limit once the store refuses more than the share bearable, beyond chance, and keeps it while that is not negligible.
 	bearable, negligible = 0.12, 0.02
-	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. The limit
-	// is lifted once the store has been calm for so long.
+	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. It is in
+	// doubt once the store has been calm for so long.
 	gain, step = 0.01, 0.22
-	calm       = 8 * time.Second
+	calm       = 5 * time.Second
 	// A low rate rises by lowStep divided by itself, up to mostLowStep. So it yields only to a share that makes the other
 	// nodes set limits too. Otherwise the first to set one would give way to all that had not.
 	lowStep, mostLowStep = 45, 3
@@ -51,6 +51,8 @@ type limiter struct {
 	causeRate    float64
 	// background sums the samples under a limit that proved futile.
 	background sample
+	// doubted is set while the limit may be needless.
+	doubted bool
 	// outage is set if the store refused all of the last sample.
 	outage bool
 	// refusing is when the store last refused enough to set the limit, or to keep it.
@@ -65,10 +67,10 @@ type sample struct {
 	answers, refused int
 }
 
-func (s sample) share() float64 { return float64(s.refused) / float64(s.answers) }
+func (s sample) share() float64 { return float64(s.refused) / float64(max(s.answers, 1)) }
 
 // chance returns how far its share may lie from the true one, p, by luck alone.
-func (s sample) chance(p float64) float64 { return 2 * math.Sqrt(p*(1-p)/float64(s.answers)) }
+func (s sample) chance(p float64) float64 { return 2 * math.Sqrt(p*(1-p)/float64(max(s.answers, 1))) }
 
 // resembles reports whether the two may have the same true share.
 func (s sample) resembles(other sample) bool {
@@ -78,7 +80,7 @@ func (s sample) resembles(other sample) bool {
 
 // limit returns the requests that may go in a second, or zero for any number.
 func (l *limiter) limit(now time.Time) float64 {
-	if now.Sub(l.refusing) > calm || now.Sub(l.since.began) > lifetime {
+	if now.Sub(l.refusing) > calm && now.Sub(l.sample.began) > longestSample { // Nothing is being sent.
 		l.rate = 0
 	}
 	return l.rate
@@ -139,12 +141,30 @@ func (l *limiter) judge(now time.Time, s sample) {
 	l.outage = s.refused == s.answers && s.answers > minRate
 	switch {
 	case l.outage || wasOutage: // An outage is the budget's business, and its end says nothing of the store's rate.
+	case l.rate > 0 && l.doubted:
+		l.test(now, s, sent)
 	case l.rate > 0:
 		l.adjust(now, s, sent)
 	case unbearable && (now.Sub(l.background.began) > lifetime || !s.resembles(l.background)):
 		// The first cut at most halves the rate, since an outage may be beginning.
 		l.rate, l.taken = max(sent*max(1-s.share(), 0.5), minRate), max(sent*(1-s.share()), minRate)
-		l.cause, l.causeRate, l.since, l.background = s, sent, sample{began: now}, sample{}
+		l.cause, l.causeRate, l.since, l.background, l.doubted = s, sent, sample{began: now}, sample{}, false
+	}
+}
+
+// test doubles a limit that is in doubt until it holds nothing back, or the store refuses a larger share. To lift it at
+// once would release a whole backlog.
+func (l *limiter) test(now time.Time, s sample, sent float64) {
+	switch {
+	case s.share() > l.since.share() && !s.resembles(l.since):
+		l.rate, l.since, l.doubted = max(min(l.rate, sent*(1-s.share())), minRate), sample{began: now}, false
+		l.taken = l.rate
+	case sent < l.rate/4:
+		l.rate = 0
+	case l.refusing.After(l.since.began):
+		l.rate, l.taken = 2*l.rate, 2*l.taken
+	default: // Nothing has been refused under this limit, so its cause has probably passed.
+		l.rate, l.taken = 4*l.rate, 4*l.taken
 	}
 }
 
@@ -158,11 +178,12 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	case unchanged && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
 		l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
 		return
-	case unchanged && tried >= futileTime, tried >= 2*settling && !l.refusing.After(l.since.began):
+	case unchanged && tried >= futileTime, tried > settling && !l.refusing.After(l.since.began):
 		// The limit may have been set by chance, or for a short outage. That is too little for a background, since a
 		// node that wrongly ignores refusals crowds the others out.
-		l.rate = 0
-		return
+		l.doubted = true
+	case now.Sub(l.refusing) > calm, tried > lifetime:
+		l.doubted = true
 	}
 	taken, raise := min(l.rate, sent*(1-s.share())), gain*l.rate+max(step*math.Sqrt(l.rate), min(lowStep/l.rate, mostLowStep))
 	if s.refused > 0 || taken > l.taken {

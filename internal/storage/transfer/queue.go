@@ -202,9 +202,9 @@ func (q *queue) nextOf(f *flow) (next *ticket, wait time.Duration) {
 }
 
 // starves returns how long a repeat must wait for the budget. The archive's writes are few, and every save waits for them.
-// A trial bounds its own requests, and a leader whose work has spent the budget would lose it to any follower.
+// A trial bounds its own failures, and a leader whose work has spent the budget would lose it to any follower.
 func (q *queue) starves(t *ticket) time.Duration {
-	if l := t.flow.lane; l.class == Archive && l.direction == writes || l.class == Trial {
+	if l := t.flow.lane; l.class == Archive && l.direction == writes || l.class == Trial && !t.isCopy {
 		return 0
 	}
 	return q.budget.wait(t.cost, t.flow.vain >= failingCost)

@@ -116,6 +116,22 @@ func (s Store) UploadWait(uploads int) (wait time.Duration, throttled bool) {
 	return wait, throttled
 }
 
+// HeldBack reports whether requests of the Store's class wait because the node has slowed down for the store.
+func (s Store) HeldBack() (held bool) {
+	s.view.inspect(func(q *queue, now time.Time) {
+		for d := range direction(directions) {
+			held = held || q.lanes[s.view.class][d].waiting > 0 && q.limiters[d].limit(now) > 0
+		}
+	})
+	return held
+}
+
+// Slowed reports whether the node limits its reads or its writes, because the store throttles.
+func (s Store) Slowed() (slowed bool) {
+	s.view.inspect(func(q *queue, now time.Time) { slowed = q.limiters[reads].limit(now)+q.limiters[writes].limit(now) > 0 })
+	return slowed
+}
+
 // Throttling says what the store has lately refused as too many, or "" if that holds nothing up.
 func (s Store) Throttling() string {
 	var refused []string

@@ -92,9 +92,9 @@ func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
 			return after(ctx, 30*time.Millisecond, nil)
 		}}).behind(plenty)
 		var wide, narrow, jobs tally
-		wide.press(t, 500, upload, queue.As(transfer.Ingest), "wide")
-		narrow.press(t, 10, upload, queue.As(transfer.Ingest), "narrow")
-		jobs.press(t, 10, upload, queue.As(transfer.Maintenance), "rollup")
+		wide.press(t, 200, upload, queue.As(transfer.Ingest), "wide")
+		narrow.press(t, 50, upload, queue.As(transfer.Ingest), "narrow")
+		jobs.press(t, 20, upload, queue.As(transfer.Maintenance), "rollup")
 		time.Sleep(5 * time.Second)
 		for _, c := range []*tally{&wide, &narrow, &jobs} {
 			c.done.Store(0)
