@@ -169,7 +169,7 @@ func (r *reader) awaitSilentBucket(ctx context.Context) error {
 func (r *reader) TestBucket() {
 	r.group.Go(func() {
 		_, err := r.cfg.Bucket.Within(learner.TestTimeout).GetRange(r.ctx, testedKey(r.cfg.Replica.View()), 0, 1)
-		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) || errors.Is(err, bucket.ErrThrottled) {
+		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
 			err = nil // The store answers this node as it would any other.
 		}
 		r.with(func(c *learner.Core) { c.BucketTested(err) })

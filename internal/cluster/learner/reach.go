@@ -10,9 +10,10 @@ import (
 const (
 	// TestTimeout is how long the World may wait for the answer to a test of the bucket.
 	TestTimeout = 3 * time.Second
-	// A learner lacks the bucket once all of its tests have failed for lackingAfter, and lackingTests at least.
+	// A learner lacks the bucket once all of its tests have failed for lackingAfter, and lackingTests at least,
+	// since one may have been lost.
 	lackingAfter = 3 * time.Second
-	lackingTests = 3
+	lackingTests = 2
 	// suspiciousPause follows a test while this node suspects the bucket, and witnessPause while only a peer does.
 	suspiciousPause = 500 * time.Millisecond
 	witnessPause    = 3 * time.Second
@@ -27,10 +28,10 @@ const (
 // reader makes none, until a read of its own fails: hundreds of idle readers must cost no requests.
 type reach struct {
 	suspected, testing bool
-	// tested is when the last test ended, and passed is set if it did pass.
-	tested time.Duration
-	passed bool
-	// failures counts the tests that have failed in a row, the first of them at failingSince.
+	// began and tested are when the last test began and ended, and passed is set if it did pass.
+	began, tested time.Duration
+	passed        bool
+	// failures counts the tests that have failed in a row, the first of which began at failingSince.
 	failures     int
 	failingSince time.Duration
 }
@@ -49,7 +50,7 @@ func (r *reach) due(now time.Duration, witness bool) bool {
 
 func (r *reach) record(now time.Duration, passed bool) {
 	if r.failures == 0 {
-		r.failingSince = now
+		r.failingSince = r.began
 	}
 	if r.testing, r.tested, r.passed, r.failures = false, now, passed, r.failures+1; passed {
 		r.failures = 0
@@ -81,7 +82,7 @@ func (c *Core) BucketTested(err error) {
 // testBucket has a compactor test all the time. They are few, and no caller tells them of a failure.
 func (c *Core) testBucket() {
 	if c.reach.due(c.awake, c.Self.Role == model.Compactor || c.peers().Lacking > 0) {
-		c.reach.testing, c.reach.suspected = true, false
+		c.reach.testing, c.reach.suspected, c.reach.began = true, false, c.awake
 		c.World.TestBucket()
 	}
 }

@@ -67,3 +67,20 @@ func TestACompactorWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
 	s.Nodes[3].BucketDown = true
 	s.Await("it is unready", 15*time.Second, func() bool { return unready(s.Nodes[3]) && !unready(s.Nodes[4]) })
 }
+
+func TestAReaderThatAloneIsThrottledOrGetsNoAnswerGivesWay(t *testing.T) {
+	for name, strike := range map[string]func(*sim.Node){
+		"throttled": func(n *sim.Node) { n.BucketThrottle = 1 },
+		"silent":    func(n *sim.Node) { n.BucketLatency = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := sim.Start(t, sim.Config{Writers: 3, Readers: 2})
+			s.Run(10 * time.Second)
+			strike(s.Nodes[3])
+			s.Nodes[3].SuspectBucket()
+			s.Await("it is unready", 10*time.Second, func() bool { return unready(s.Nodes[3]) })
+			s.Hold("it stays so", 30*time.Second, func() bool { return unready(s.Nodes[3]) && !unready(s.Nodes[4]) })
+		})
+	}
+}
