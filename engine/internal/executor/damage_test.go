@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -41,7 +42,10 @@ func TestReleasedFilesOpenWhole(t *testing.T) {
 func contents(n *fakeNode, span model.Span, only string) (cells []string, err error) {
 	request := reading.Request{Selection: reading.Selection{Span: span}, Files: []*model.File{&n.Files[0]}}
 	request.Field = only
+	var visiting sync.Mutex // Row groups are visited concurrently.
 	err = reading.NewReader(n.Budget, model.QueryWork, n, 0).Each(context.Background(), request, func(g *reading.Group) error {
+		visiting.Lock()
+		defer visiting.Unlock()
 		for _, c := range g.Columns {
 			for i := range c.Bits {
 				var value any = c.Bits[i]
