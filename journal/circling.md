@@ -39,7 +39,8 @@ With syncs of 1.1 to 2.5 s and a minority lost, no rollup had landed for 16 to 2
 In 40 seeds each failover now takes one ballot. The last correction alone cut the longest wait for a rollup from 40 s to 25. What is left is four commits in series, each of which waits for two syncs or, where a segment
 fills, more. The promises state that as a bound. Writers that rank each other differently can still split a vote, as they did in one seed of an earlier run.
 
-On links with a round trip of 1.2 s, followers also waited a whole one for a silent leader, and one failover in the tests took 10.1 s. They now wait half.
+On links with a round trip of 1.2 s, followers also waited a whole one for a silent leader, and one failover in the tests took 10.1 s. Half was not enough: another seed took 10.1 s too, and the worst of 120 fresh ones 10.0.
+They now wait a third, and the worst of those takes 9.6 s. The rest is three and a half round trips and up to three syncs in series.
 
 The changed order of events then showed an older race. Three writers that were cleared within a millisecond each ranked itself first, and two leapt while the third was winning. A writer now leaps no sooner than a ballot after it was cleared.
 

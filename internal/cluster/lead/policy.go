@@ -189,7 +189,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 		return p.lead(o, elapsed)
 	case o.Leader == 0:
 		return p.seekLead(o)
-	case p.gone(o.Now, max(p.trip, p.usualSync)/2, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
+	case p.gone(o.Now, max(p.trip, p.usualSync)/3, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
 	p.memory.explained = p.memory.explained || p.padding.bad(o.Now)
