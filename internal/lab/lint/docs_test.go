@@ -64,17 +64,18 @@ func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	}
 }
 
-func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
+func TestOnlyPagesForDevelopersNameTestsAndThoseExist(t *testing.T) {
 	var tests strings.Builder
 	for _, file := range files(t, "*_test.go") {
 		tests.WriteString(read(t, file))
 	}
 	for _, guide := range files(t, "*.md") {
-		if guide != "README.md" && guide != "docs/known-issues.md" && !strings.HasPrefix(guide, "docs/operating/") {
+		forDevelopers := guide == "docs/known-issues.md" || strings.HasPrefix(guide, "docs/internals/")
+		if guide != "README.md" && !strings.HasPrefix(guide, "docs/") {
 			continue
 		}
 		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(read(t, guide), -1) {
-			if !strings.Contains(tests.String(), "func "+name+"(") {
+			if !forDevelopers || !strings.Contains(tests.String(), "func "+name+"(") {
 				t.Errorf("%s names %s", guide, name)
 			}
 		}
