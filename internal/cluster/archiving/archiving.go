@@ -44,8 +44,8 @@ func (c Cursor) Through(log Log) uint64 {
 
 // Holds reports whether the chain has a saved entry, which the log need not have applied yet.
 func (c Cursor) Holds(log Log, saved model.Position) bool {
-	if saved.Term == c.Last.Term {
-		return saved.Index <= c.Last.Index
+	if saved.Index > c.Last.Index { // In an outage this is asked of thousands of entries at each tick.
+		return false
 	}
-	return saved.Index <= c.Through(log) && !log.Contradicts(saved)
+	return saved.Term == c.Last.Term || saved.Index <= c.Through(log) && !log.Contradicts(saved)
 }

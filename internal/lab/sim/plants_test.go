@@ -53,6 +53,12 @@ var basicPlants = []plant{
 	{"deleting before the intent is archived", Saved, []string{"NothingIsDeletedWhileTheArchiveLacksItsIntent"}, []edit{
 		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
 	}},
+	{"a follower that lags behind the finish answers before the archive", "", []string{"TheArchiveBeginsAtACheckpointOnceTheUpgradeIsFinished"}, []edit{
+		{"cluster/voter/requests.go", "if m.GetArchiving() {", "if false {"},
+	}},
+	{"going on after the fence", "", []string{"NoWriteIsConfirmedBehindTheFence"}, []edit{
+		{"node/archive.go", "	if s.Fence {", "	if false {"},
+	}},
 	{"trusting a segment by its index", "", []string{"DisksThatAreRolledBackDoNotTakeTheArchiveForTheirOwn"}, []edit{
 		{"cluster/voter/archive.go", "return l.contradicts(saved)", "return false"},
 		{"cluster/voter/archive.go", "if c.contradicts(end.Last) {", "if false {"},

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -38,6 +39,12 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 			return nil, err
 		}
 		view = s.node.Replica().View()
+	}
+	// No write is confirmed until the archive has begun, so the operator must hear at once if it cannot.
+	if raised := view.Roster().Raised; raised != 0 && s.node.Status().Self.Role == model.Writer {
+		if err := s.node.AwaitArchived(ctx, raised); err != nil {
+			return nil, fmt.Errorf("the cluster is at level %d, but its archive has not begun; `keelson status` says why: %w", view.Level(), err)
+		}
 	}
 	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised}), nil
 }
