@@ -37,9 +37,9 @@ type Schedule struct {
 	busy  bool
 	began time.Duration
 	// took is the time of the last attempt that was answered.
-	took    time.Duration
-	backoff time.Duration
-	retry   time.Duration
+	took time.Duration
+	// backoff is the pause after the attempt that failed last, which ended at failed.
+	backoff, failed time.Duration
 }
 
 // Due reports whether a writer that has something to add should make an attempt now.
@@ -56,7 +56,10 @@ func (s *Schedule) Due(now time.Duration, urgency Urgency, turn Turn) bool {
 			return false
 		}
 	}
-	return now >= s.retry
+	if urgency == Awaited {
+		return now >= s.failed+min(s.backoff, timers.ArchiveStandIn)
+	}
+	return now >= s.failed+s.backoff
 }
 
 // Begin notes that an attempt is under way.
@@ -69,8 +72,8 @@ func (s *Schedule) Answered(now time.Duration) {
 
 // Failed ends an attempt that has shown nothing.
 func (s *Schedule) Failed(now time.Duration) {
-	s.backoff = min(max(2*s.backoff, timers.Retry), timers.ArchiveStandIn)
-	s.busy, s.retry, s.standsIn = false, now+s.backoff, false
+	s.backoff = min(max(2*s.backoff, timers.Retry), timers.ArchiveIdle)
+	s.busy, s.failed, s.standsIn = false, now, false
 }
 
 // Grew notes a new segment, and whether this writer's attempt has made it.

@@ -12,7 +12,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
-// readAhead is the segments that are fetched at once.
+// readAhead is the most segments that are fetched at once. A reader starts with one, and gets one more for each that it
+// takes, since many stop at the first.
 const readAhead = 64
 
 var (
@@ -121,7 +122,9 @@ func (c Chain) ReadEach(ctx context.Context, numbers iter.Seq[uint64]) iter.Seq2
 				f.Wait()
 			}
 		}()
+		width := 1
 		yieldOldest := func() bool {
+			width = min(width+1, readAhead)
 			oldest := ahead[0]
 			ahead[0], ahead = nil, ahead[1:]
 			oldest.Wait()
@@ -130,7 +133,7 @@ func (c Chain) ReadEach(ctx context.Context, numbers iter.Seq[uint64]) iter.Seq2
 		for number := range numbers {
 			f := &fetch{Group: c.Runtime.NewGroup()}
 			f.Go(func() { f.segment, f.err = c.Read(ctx, number) })
-			if ahead = append(ahead, f); len(ahead) == readAhead && !yieldOldest() {
+			if ahead = append(ahead, f); len(ahead) == width && !yieldOldest() {
 				return
 			}
 		}
