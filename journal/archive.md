@@ -86,6 +86,8 @@ With the leader alone denied the archive, the longest gap between confirmed writ
 - Each trim fetched 64 segments ahead, though it mostly stops at the first, and every writer retried twice a second in an outage with nobody waiting. Together they broke the budget of requests
   that a test holds a throttled cluster to. A reader now widens as it goes, and with nobody waiting a writer pauses for up to 2 s.
 - `keelson upgrade finish` answered before the archive had begun. A testing model lost every disk in that moment, and needed the release before to restore. The finish now waits.
+- The first segment of a restored epoch was meant to begin with that epoch's log, for an undo across the restore. But only the founder has that: the others join by a snapshot, and often win the race for the segment.
+  A testing model's undo was refused for that with no fault at all. The segment now says when all that it lacks is from before the cluster formed.
 - In the prototype a follower waited its 0.5 s before every segment, so a leader that could not archive made every write slow. The follower that has written the last segment now goes on at once.
 - Trimming first ran in a task of its own. That one more task changed the simulator's random draws, and three scripts of the lead failed. On the unchanged code they failed in 7, 6 and 3 of 15 other seeds, so they had passed by luck.
   Trimming now follows a checkpoint, which is also the only time at which there is more to trim.

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
@@ -39,6 +41,9 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 			return nil, err
 		}
 		if err := r.redoRestore(redo, s, *report, route.undo); err != nil {
+			return nil, err
+		}
+		if err := r.skipFounding(ctx, s); err != nil {
 			return nil, err
 		}
 	}
@@ -137,6 +142,19 @@ func (r *Restore) redoRestore(redo *state.Redo, s *state.State, report Report, u
 		s.Apply(state.Entry{Index: report.SeedIndex, Term: report.Start.Term})
 	}
 	return nil
+}
+
+// skipFounding takes a state from where its epoch's log begins to where its archive does, if the cluster had not formed
+// by then. A writer that joined by a snapshot lacks those entries, and none of them is a client's or a job's.
+func (r *Restore) skipFounding(ctx context.Context, s *state.State) error {
+	first, err := r.watcher.traces.chain(r.cfg, s.View().Roster().Epoch).Read(ctx, 1)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, archive.ErrDamaged): // If it is needed, the redo names the hole.
+		return nil
+	case err == nil && first.Resume != nil && first.Resume.Unformed && first.Start().Index > s.Position().Index:
+		s.Apply(state.Entry{Index: first.Start().Index, Term: first.Start().Term})
+	}
+	return err
 }
 
 // checkMade is for the rows that a restore has taken with no delete that reaches their rollups.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -118,6 +119,23 @@ func TestAnUndoReachesThroughEarlierRestores(t *testing.T) {
 		r.checkpoint(t)
 	}
 	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3, 5, 6)
+}
+
+// The first segment of a restored epoch may be by a writer that joined it by a snapshot.
+func TestAnUndoPassesOnlyTheEntriesFromBeforeAClusterFormed(t *testing.T) {
+	for _, unformed := range []bool{true, false} {
+		r, mistake := mistaken(t)
+		r = r.restore(t, toTheEnd)
+		r.recorder.Drop()
+		r.recorder.Unformed = unformed
+		r.save(t, at(5))
+		r.checkpoint(t)
+		if unformed {
+			r.restore(t, undoing(mistake)).shows(t, 1, 2, 3, 5)
+		} else if _, err := r.plan(t, undoing(mistake)); !errors.Is(err, archive.ErrHole) {
+			t.Errorf("past entries that may be a client's: %v", err)
+		}
+	}
 }
 
 // Each is ahead of the archive. Only a commit there keeps an undo from being exact, now or after the restore.

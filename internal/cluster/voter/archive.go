@@ -22,9 +22,9 @@ const segmentBytes = 4 << 20
 // Extension is a segment that a writer is to offer.
 type Extension struct {
 	After archiving.Cursor
-	// Resumes is set if Start is not where After ends. Checkpoint is then the Key of an archive.Checkpoint.
-	Resumes    bool
-	Checkpoint string
+	// Resumes is set if Start is not where After ends. Checkpoint and Unformed are then those of an archive.Checkpoint.
+	Resumes, Unformed bool
+	Checkpoint        string
 	// Entries follow Start.
 	Start   model.Position
 	Entries []*raftpb.Entry
@@ -51,6 +51,8 @@ type archiver struct {
 	empty bool
 	// shown is where the last segment ends that this writer has seen in the bucket, whether or not it is of this history.
 	shown model.Position
+	// unformed is the index of the last snapshot that this writer has loaded from before the cluster formed.
+	unformed uint64
 	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
 	needsCheckpoint bool
 	failure         error
@@ -156,6 +158,7 @@ func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
 	// The chain must still never end before that checkpoint, or no replay could begin.
 	if end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.Raised {
 		if e := c.extensionFrom(end, base); base+uint64(len(e.Entries)) >= checkpoint.Index {
+			e.Unformed = base <= c.archive.unformed
 			return e, true
 		}
 	}

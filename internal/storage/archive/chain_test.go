@@ -88,6 +88,7 @@ func (r *rig) from(after uint64) (numbers []uint64, _ error) {
 func TestASegmentIsReadAsItWasWritten(t *testing.T) {
 	r := newRig(t, 0)
 	written := following(Cursor{}, 3)
+	written.Resume.Unformed = true
 	written.Hash, written.Orders = 7, []*logpb.Order{{Index: 12}}
 	written.Entries[0].Reconfigures, written.Entries[1].Verdict = true, state.Verdict(model.Conflict)
 	r.add(written)

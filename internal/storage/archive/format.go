@@ -54,7 +54,7 @@ func (s *Segment) encode(key string, created int64) ([]byte, error) {
 		Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
 	}
 	if r := s.Resume; r != nil {
-		stored.Resume = &archivepb.Checkpoint{Key: r.Key, Index: r.Position.Index, Term: r.Position.Term}
+		stored.Resume = &archivepb.Checkpoint{Key: r.Key, Index: r.Position.Index, Term: r.Position.Term, Unformed: r.Unformed}
 	}
 	entries := make([]archivepb.Entry, len(s.Entries))
 	for i, e := range s.Entries {
@@ -95,7 +95,7 @@ func decode(key string, object []byte) (*Segment, error) {
 		Fence: stored.GetFence(), Orders: stored.GetOrders(), Hash: stored.GetHash(), Entries: make([]Entry, len(stored.GetEntries())),
 	}
 	if r := stored.GetResume(); r != nil {
-		s.Resume = &Checkpoint{Key: r.GetKey(), Position: model.Position{Index: r.GetIndex(), Term: r.GetTerm()}}
+		s.Resume = &Checkpoint{Key: r.GetKey(), Position: model.Position{Index: r.GetIndex(), Term: r.GetTerm()}, Unformed: r.GetUnformed()}
 	}
 	for i, e := range stored.GetEntries() {
 		s.Entries[i].Entry = state.Entry{Index: s.Start().Index + 1 + uint64(i), Term: e.GetTerm(), Data: e.GetData(), Reconfigures: e.GetReconfigures()}

@@ -197,6 +197,7 @@ type Checkpoint struct {
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Unformed      bool                   `protobuf:"varint,4,opt,name=unformed,proto3" json:"unformed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *Checkpoint) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetUnformed() bool {
+	if x != nil {
+		return x.Unformed
+	}
+	return false
 }
 
 type Entry struct {
@@ -338,12 +346,13 @@ const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\x10R\acreated\"H\n" +
+	"\acreated\x18\x05 \x01(\x10R\acreated\"d\n" +
 	"\n" +
 	"Checkpoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"m\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bunformed\x18\x04 \x01(\bR\bunformed\"m\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\"\n" +

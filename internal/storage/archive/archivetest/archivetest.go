@@ -14,7 +14,11 @@ import (
 )
 
 // Recorder collects the entries that a state applies, until they are flushed.
-type Recorder struct{ pending []state.Entry }
+type Recorder struct {
+	// Unformed is that of the checkpoint with which a chain begins.
+	Unformed bool
+	pending  []state.Entry
+}
 
 // Note takes an entry that a state has applied. Below level 5 nothing is archived.
 func (r *Recorder) Note(e state.Entry, at level.Level) {
@@ -38,7 +42,7 @@ func (r *Recorder) Flush(ctx context.Context, store bucket.Store, view *state.Vi
 	case err != nil:
 		return err
 	case last == nil:
-		resume = &archive.Checkpoint{Position: model.Position{Index: r.pending[0].Index - 1, Term: r.pending[0].Term}}
+		resume = &archive.Checkpoint{Position: model.Position{Index: r.pending[0].Index - 1, Term: r.pending[0].Term}, Unformed: r.Unformed}
 	case last.Fence:
 		return errors.New("a restore has ended the chain")
 	default:
