@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -40,7 +41,8 @@ func DeletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
 		return out
 	}
-	if work.Checkpoint().GetIndex() < d.Index { // A restore learns of a delete only from a checkpoint.
+	// Level 4 has no archive, so there a restore learns of a delete only from a checkpoint.
+	if view.Level() < level.Five && work.Checkpoint().GetIndex() < d.Index {
 		out.State, out.WaitsFor = "pending", "a checkpoint, without which a restore would bring its rows back"
 		return out
 	}
