@@ -322,7 +322,12 @@ func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
 func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
 	for name, become := range map[string]func(*visitor){
 		"between requests": func(v *visitor) { v.admit()() },
-		"beside a watch":   func(v *visitor) { v.addStream(); v.admit() },
+		"beside a watch": func(v *visitor) {
+			for range stepsPerTurn {
+				v.addStream()
+				v.admit()
+			}
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, parsed := newLobby(budget.New(budget.Config{})), new(atomic.Int64)

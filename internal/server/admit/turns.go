@@ -11,6 +11,8 @@ const (
 	crowdedBytes = 8 << 20
 	// A stranger needs no turn for its first probeBytes.
 	probeBytes = 256
+	// A client over HTTP/2 takes two reads for each frame, and needs a turn only after stepsPerTurn reads and requests.
+	stepsPerTurn = 32
 	// longestTurn keeps a caller that does not take its answer from holding up the others.
 	longestTurn = 100 * time.Millisecond
 )
@@ -19,19 +21,15 @@ const (
 // counts those until they run. Thousands of connections that were all runnable would also starve consensus and the listener.
 type turns chan struct{}
 
-// await returns nil if the wait is called off. One that had to wait then goes behind all that can run, so that
-// requests are begun no faster than the cores get through them.
+// await returns nil if the wait is called off. The holder goes behind all that can run, even if it did not have to wait.
+// Others then find the turns taken and sleep, so requests are begun no faster than the cores get through them.
 func (t turns) await(off <-chan struct{}) (end func()) {
 	select {
 	case t <- struct{}{}:
-	default:
-		select {
-		case t <- struct{}{}:
-		case <-off:
-			return nil
-		}
-		runtime.Gosched()
+	case <-off:
+		return nil
 	}
+	runtime.Gosched()
 	leave := sync.OnceFunc(func() { <-t })
 	limit := time.AfterFunc(longestTurn, leave)
 	return func() {

@@ -45,6 +45,8 @@ type visitor struct {
 	streamsSince time.Time
 	// multiplexed is set once it has had one. Over HTTP/1, all that follows an admitted request is that request's body.
 	multiplexed bool
+	// steps counts its reads and streams since its last turn.
+	steps int
 	// unanswered is by how much it has sent more than it took, while an answer was waiting for it.
 	unanswered int64
 	writing    bool
@@ -106,7 +108,10 @@ func (v *visitor) Read(p []byte) (int, error) {
 		if v.received += int64(n); v.writing && v.multiplexed {
 			v.unanswered += int64(n)
 		}
-		needs = v.turns()
+		v.steps++
+		if needs = v.turns(); needs != nil {
+			v.steps = 0
+		}
 	})
 	if needs != nil && n > 0 && !v.takeTurn(needs) {
 		return 0, net.ErrClosed
@@ -125,6 +130,7 @@ func (v *visitor) Write(p []byte) (int, error) {
 func (v *visitor) turns() turns {
 	switch {
 	case v.hijacked, v.admitted > 0 && !v.multiplexed:
+	case v.regular() && v.multiplexed && v.steps < stepsPerTurn:
 	case v.regular():
 		return v.lobby.regularsTurns
 	case v.received > probeBytes && v.lobby.strangers.Held() > crowdedBytes:
@@ -166,7 +172,7 @@ func (v *visitor) addStream() {
 		if v.streams == 0 {
 			v.streamsSince = time.Now()
 		}
-		v.streams, v.multiplexed = v.streams+1, true
+		v.streams, v.steps, v.multiplexed = v.streams+1, v.steps+1, true
 	})
 }
 
