@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -27,6 +28,8 @@ const (
 	// The garbage collector needs garbagePercent on top of what is alive, and on a small heap is given garbageBytes.
 	garbagePercent = 20
 	garbageBytes   = 128 << 20
+	// Work under way adds as much garbage as it holds, up to workGarbageBytes.
+	workGarbageBytes = 640 << 20
 	// baseBytes is what a node holds that has no files and no work.
 	baseBytes = 32 << 20
 	// fileBytes is about what the catalog takes for a file that has no meta.
@@ -83,12 +86,17 @@ func (l Limits) Own() {
 	}
 }
 
+// working is what the ingest and the maintenance of the process's node held at the last look.
+var working atomic.Int64
+
 // tuneCollector keeps a large catalog from taking twice its size, as Go's default would let it. The catalog
-// has almost no pointers, so collecting more often costs little. It runs again after each collection.
+// has almost no pointers, so collecting more often costs little. Work has many, and during a collection no thread is
+// idle for consensus, so a busy node collects less often. The limit on memory still holds. It runs again after each collection.
 func tuneCollector(percent int) {
 	live, _ := liveHeap()
 	// Each change stops the world for a moment, so there are few steps.
-	if wanted := int(min(100, max(garbagePercent, 100*garbageBytes/(live+1)))) / 5 * 5; wanted != percent {
+	garbage := garbageBytes + min(working.Load(), workGarbageBytes)
+	if wanted := int(min(100, max(garbagePercent, 100*garbage/(live+1)))) / 10 * 10; wanted != percent {
 		percent = wanted
 		debug.SetGCPercent(percent)
 	}
@@ -122,9 +130,17 @@ func (b *Budget) Follow(ctx context.Context, files func() int) {
 			peak := b.takePeak()
 			unreserved, earlierPeak, seen = live-max(peak, earlierPeak), peak, cycle
 		}
+		working.Store(b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
 		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))
 		if !machine.Sleep(ctx, lookEvery) {
 			return
 		}
 	}
+}
+
+func (b *Budget) heldBy(parts ...model.Part) (bytes int64) {
+	for _, name := range parts {
+		bytes += b.Part(name).Held()
+	}
+	return bytes
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// The search for what fits begins at firstRate posts a second, and raises that by rampFactor at each rampStep.
-	firstRate  = 20
+	firstRate  = 50
 	rampFactor = 1.3
 	rampStep   = 3 * time.Second
 	// recoveryTime is how long the cluster is watched once an overload has ended.

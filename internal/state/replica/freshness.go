@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -19,11 +20,16 @@ type confirmation struct {
 
 // freshness turns confirmations into a bound on staleness.
 type freshness struct {
-	// asOf is the latest time that an applied confirmation vouches for, or zero.
+	// bound is nil until a confirmation has been applied.
+	bound   *bound
+	pending []confirmation
+}
+
+// bound is what an applied confirmation vouches for. It is safe for concurrent use.
+type bound struct {
 	asOf time.Time
 	// age is the greatest that asOf has been seen to have. It stands if the wall clock is then set back.
-	age     time.Duration
-	pending []confirmation
+	age atomic.Int64
 }
 
 // add keeps the oldest confirmations, which a node that is behind will reach first, and the newest.
@@ -33,19 +39,22 @@ func (f *freshness) add(c confirmation) {
 
 func (f *freshness) advance(applied uint64) {
 	f.pending = slices.DeleteFunc(f.pending, func(c confirmation) bool {
-		if c.index <= applied && c.asked.After(f.asOf) {
-			f.asOf, f.age = c.asked, 0
+		if c.index <= applied && !c.asked.IsZero() && (f.bound == nil || c.asked.After(f.bound.asOf)) {
+			f.bound = &bound{asOf: c.asked}
 		}
 		return c.index <= applied
 	})
 }
 
-func (f *freshness) staleness(now time.Time) time.Duration {
-	if f.asOf.IsZero() {
+func (b *bound) staleness(now time.Time) time.Duration {
+	if b == nil {
 		return model.UnknownStaleness
 	}
-	f.age = max(f.age, Elapsed(f.asOf, now))
-	return f.age
+	for age := int64(Elapsed(b.asOf, now)); ; {
+		if seen := b.age.Load(); seen >= age || b.age.CompareAndSwap(seen, age) {
+			return time.Duration(max(seen, age))
+		}
+	}
 }
 
 // Elapsed returns the time between two readings of time.Now, by whichever of its two clocks has moved

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -20,17 +21,31 @@ type Replica struct {
 	applying sync.Mutex
 	state    *state.State
 
-	mu      sync.Mutex
-	view    *state.View
-	changed chan struct{} // nil while nobody waits
+	// shown is all that a read needs. Reads take no lock, since consensus would wait in line behind thousands of them.
+	shown atomic.Pointer[shown]
+
+	mu   sync.Mutex
+	view *state.View
 	// lag also counts the confirmations that bound no staleness.
 	freshness, lag freshness
 	history        history
 	quiet          map[string]*Quiet
 }
 
+// shown is a view with the bounds that held when it was the newest.
+type shown struct {
+	view           *state.View
+	freshness, lag *bound
+	// changed is closed when there is a newer view.
+	changed chan struct{}
+}
+
 // New returns a replica that has no state until Restore.
-func New() *Replica { return &Replica{quiet: map[string]*Quiet{}} }
+func New() *Replica {
+	r := &Replica{quiet: map[string]*Quiet{}}
+	r.show(make(chan struct{}))
+	return r
+}
 
 // Restore replaces the state, which the caller must no longer use. Watches cannot reach back
 // before it.
@@ -99,18 +114,16 @@ func (r *Replica) publish(view *state.View) {
 	r.view = view
 	r.freshness.advance(view.Position().Index)
 	r.lag.advance(view.Position().Index)
-	if r.changed != nil {
-		close(r.changed)
-		r.changed = nil
-	}
+	close(r.show(make(chan struct{})).changed)
+}
+
+// show needs the lock, and returns what was shown before.
+func (r *Replica) show(changed chan struct{}) *shown {
+	return r.shown.Swap(&shown{r.view, r.freshness.bound, r.lag.bound, changed})
 }
 
 // View returns the newest view, or nil before Restore.
-func (r *Replica) View() *state.View {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.view
-}
+func (r *Replica) View() *state.View { return r.shown.Load().view }
 
 // Position returns the place of the newest view, or zero before Restore.
 func (r *Replica) Position() model.Position {
@@ -130,14 +143,7 @@ func (r *Replica) Roster() roster.Roster {
 
 // Changed returns a channel that is closed when there is a newer view. Take it before looking at
 // the present one.
-func (r *Replica) Changed() <-chan struct{} {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.changed == nil {
-		r.changed = make(chan struct{})
-	}
-	return r.changed
-}
+func (r *Replica) Changed() <-chan struct{} { return r.shown.Load().changed }
 
 // WaitApplied waits until there is a view at or past index.
 func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
@@ -173,22 +179,18 @@ func (r *Replica) confirm(c confirmation, bounds ...*freshness) {
 			f.advance(r.view.Position().Index)
 		}
 	}
+	r.show(r.shown.Load().changed)
 }
 
 // Lag bounds how far the state is behind its leader's at the time now.
-func (r *Replica) Lag(now time.Time) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lag.staleness(now)
-}
+func (r *Replica) Lag(now time.Time) time.Duration { return r.shown.Load().lag.staleness(now) }
 
 // Read returns the newest view and its label at the time now. The view is nil before Restore.
 func (r *Replica) Read(now time.Time) (*state.View, model.Read) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	label := model.Read{Staleness: r.freshness.staleness(now)}
-	if r.view != nil {
-		label.Position = r.view.Position()
+	s := r.shown.Load()
+	label := model.Read{Staleness: s.freshness.staleness(now)}
+	if s.view != nil {
+		label.Position = s.view.Position()
 	}
-	return r.view, label
+	return s.view, label
 }
