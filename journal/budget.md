@@ -5,7 +5,7 @@
 A review by a model found that no code read the machine's memory. A writer had 22 fixed budgets that added up to 10.5 GiB, in a pod
 that asked for 8, and five types counted them. A compactor under a limit of 512 MiB was killed before any merge landed, although one merge would have fitted.
 
-The engine had four pools of cores, each of at least two, so a writer of two cores ran up to eight heavy tasks, and a rewrite's reader asked no pool at all. Go's
+The engine had four pools of cores, each of at least two, so a writer of two cores ran up to eight heavy tasks. A rewrite's reader asked no pool at all. Go's
 traces showed the consensus loop ready to run and left waiting for up to 87 ms. With 2 million series, 16 moves of the lead brought 4 elections that nobody asked for.
 
 ## Memory
@@ -64,3 +64,55 @@ has used under 85% of the quota. With a real quota of two cores, five threads an
 **Refusing costs cores too.** At twice what fits, a writer that kept each body and then waited 0.7 s for a core spent its time on bodies that it went on to refuse.
 A write is now refused at once if the first in line has waited 0.35 s, and gzip is undone only on a core. The gain of either was not measured alone.
 The first benchmark sent all posts on one HTTP/2 connection. They then queued in the client, and a refusal took 10 s however the writer behaved.
+
+**The long waits fall in collections.** In traces of four ticks that were over 35 ms late, 165 of 197 ms lay in the collector's marking, and the loop was runnable for nearly all of them.
+The collector runs on every idle thread, so during a collection none is idle. More threads therefore do not help, and fewer collections do. One writer of two cores took 1.26 million points a second for 35 s on a quiet machine:
+
+| Threads | Garbage allowed | Ticks over 20 ms late | Cores used | Peak memory, MiB |
+|---|---|---|---|---|
+| 5 | 128 MiB | 4 | 1.84 | 1,823 |
+| 5 | 768 MiB | 0 and 2 | 1.72 and 1.79 | 2,212 and 2,264 |
+| 14 | 128 MiB | 9 | 1.89 | 1,766 |
+| 14 | 768 MiB | 4 and 6 | 1.78 and 1.82 | 2,278 and 2,099 |
+
+Each was run three times, and the runs that are missing did not end within 85 s. A node now allows as much more garbage as its work holds, up to 640 MiB.
+
+## Results
+
+These ran on a quiet machine, three times each and in turn with 79c5c2f. Three writers had two cores each. Other changes, such as the archive, lie between the two builds too.
+
+`keelson bench moves --realistic --feed C --writer-cores 2 --window 20s --trials 17 --pause 2500ms` ran twice side by side, before the change to the garbage:
+
+| | 79c5c2f | With the budget |
+|---|---|---|
+| Unasked elections | 3 in 68 moves. One further run did not end, at terms 21 and 23. | 2 in 102 moves; the target is 0 |
+| Points saved a second, of 1.96 million | 1.72 to 1.84 million | All |
+| p99 of a write; of a change | 5.0 to 13.9 s; 0.6 to 1.1 s | 0.9 to 1.0 s; 0.15 to 0.2 s |
+| The consensus loop's wait: p99.9; worst | Not measured | Under 40 ms; 80 to 250 ms |
+
+In neither build did a window land while the lead moved that often. A new leader needs longer than 2.5 s to sum one.
+
+`keelson bench overload --feed C` offered the leader twice what fitted, for 10 s:
+
+| | Cores: 79c5c2f | Cores: now | 512 MiB: 79c5c2f | 512 MiB: now |
+|---|---|---|---|---|
+| What fits, million points a second | 3.1 to 3.5 | 2.7 to 3.0 | 2.2 to 3.7 | 2.1 to 2.3 |
+| Saved, in percent of that | 88 to 97 | 90 to 102 | 92 to 152 | 83 to 113 |
+| Slowest refusal, ms | 135 to 170 | 718 to 731 | 136 to 285 | 29 to 100 |
+| Back to normal, s | 0 | 0 to 0.5 | 0 to 0.1 | Over 14 |
+| Peak memory, MiB | 434 to 439 | 546 to 587 | 435 to 779 | 205 to 489 |
+| Elections in three runs | 0 | 0 | 1 | 1 |
+
+So the old build did not collapse under ingest alone, and its peak was about a seventh higher. Its fixed buffer happened to suit two cores.
+Under 512 MiB, some posts were still refused or slow at half of the load. The likely cause was that checks of merges held the commons, and ingest kept only a tenth of the room. It now keeps a fifth.
+The closing count of all points ended within its 20 s in only one run of each resource, and was right there.
+
+## A flood from an admitted caller
+
+3,000 connections sent listings back to back to a leader of two cores. It lost its term in 2 of 6 runs of 79c5c2f, and in 4 of 6 with the turns. Traces showed three causes:
+
+- The consensus loop waited 194 ms for the replica's lock, in line behind the listings. Reads now take no lock, but watches still do.
+- As the flood began, over 700 goroutines were runnable. A connection must run to find that it has something to read, so no turn can come before that. Only polling the sockets outside of Go's scheduler would end this.
+- The rest fell in collections.
+
+A first version let a connection skip the scheduler's queue when a turn was free. On one core a turn was then always free, and the turns bounded nothing.

@@ -172,6 +172,13 @@ groups:
           summary: "The bucket throttles, so work waits and some writes may be refused."
           runbook: docs/operating/bucket-throttles.md
 
+      - alert: KeelsonOverloaded
+        expr: keelson_problems{kind="overloaded"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests for want of cores or memory."
+
       - alert: KeelsonMemoryShort
         expr: keelson_problems{kind="memory_short"} > 0
         for: 5m

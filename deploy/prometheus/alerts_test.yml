@@ -99,6 +99,7 @@ tests:
       - {series: 'keelson_problems{job="k", instance="w1", kind="job_parked"}', values: 2x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="merges_behind"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="memory_short"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="overloaded"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="bucket_throttled"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="credentials"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="readers_lost"}', values: 1x30}
@@ -112,6 +113,7 @@ tests:
           - {labels: '{alertname="KeelsonHalted"}', value: 1}
           - {labels: '{alertname="KeelsonMergesBehind"}', value: 1}
           - {labels: '{alertname="KeelsonMemoryShort"}', value: 1}
+          - {labels: '{alertname="KeelsonOverloaded"}', value: 1}
           - {labels: '{alertname="KeelsonBucketThrottles"}', value: 1}
           - {labels: '{alertname="KeelsonNoLedger"}', value: 1}
           - {labels: '{alertname="KeelsonMaintenanceStuck"}', value: 1}

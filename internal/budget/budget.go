@@ -60,6 +60,8 @@ type Budget struct {
 	waiters []*waiter
 	awaited bool
 	caches  []*cache
+
+	shortages shortages
 }
 
 // New returns a budget of which nothing is held.
@@ -69,6 +71,7 @@ func New(cfg Config) *Budget {
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
 	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
+	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), tables: map[string]int64{}}
 	}

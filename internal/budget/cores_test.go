@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,5 +97,31 @@ func TestTheProcessNeverUsesUpItsQuota(t *testing.T) {
 		}
 		cancel()
 		l.tasks.Wait()
+	})
+}
+
+func TestALastingShortageIsNamedAndABurstIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &load{Budget: New(Config{Heap: 1 << 30})}
+		go l.Follow(t.Context(), func() int { return 0 })
+		overload := func(length time.Duration) []string {
+			ctx, cancel := context.WithTimeout(t.Context(), length)
+			defer cancel()
+			l.run(ctx, model.QueryWork, 100, 20*time.Millisecond)
+			for ; ctx.Err() == nil; time.Sleep(lookEvery) {
+				l.Memory(model.IngestMemory).Empty().Grow(1 << 40)
+			}
+			l.tasks.Wait()
+			return l.Shortages()
+		}
+		if got := overload(2 * time.Second); len(got) > 0 {
+			t.Errorf("after a burst: %v", got)
+		}
+		if got := overload(6 * time.Second); !slices.Equal(got, []string{"cores for queries", "memory for ingest"}) {
+			t.Errorf("in an overload: %v", got)
+		}
+		if time.Sleep(14 * time.Second); len(l.Shortages()) > 0 {
+			t.Errorf("after it: %v", l.Shortages())
+		}
 	})
 }

@@ -3,7 +3,6 @@ package budget
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -54,12 +53,15 @@ func LimitsOf(cores int, memory int64) (Limits, error) {
 	if memory > 0 {
 		return l, nil
 	}
-	bytes, err := memlimit.FromCgroup()
-	if l.Shared = errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) || errors.Is(err, memlimit.ErrCgroupsNotSupported); l.Shared {
-		bytes, err = memlimit.FromSystem()
-	}
+	bytes, err := memlimit.FromSystem()
 	if err != nil {
-		return l, fmt.Errorf("cannot read this process's limit on memory, so set one: %w", err)
+		return l, fmt.Errorf("cannot tell how much memory this machine has, so set a limit: %w", err)
+	}
+	// A process that cannot see its container, as in a root without /proc, has no limit that it could keep to.
+	if contained, err := memlimit.FromCgroup(); err == nil && contained < bytes {
+		bytes = contained
+	} else {
+		l.Shared = true
 	}
 	if l.Memory = int64(min(bytes, math.MaxInt64)) / 100 * runtimePercent; inherited().Memory < l.Memory {
 		l.Memory, l.Shared = inherited().Memory, false
@@ -132,7 +134,7 @@ func (b *Budget) Follow(ctx context.Context, files func() int) {
 		}
 		working.Store(b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
 		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))
-		if !machine.Sleep(ctx, lookEvery) {
+		if b.noteShortages(time.Now()); !machine.Sleep(ctx, lookEvery) {
 			return
 		}
 	}

@@ -61,7 +61,7 @@ func (r row) of(role model.Role) share {
 // shares divides the room. In each role the commons must outweigh the most that the standing parts hold.
 // A reader and a compactor keep some for ingest because an embedding database may take writes on any node.
 var shares = map[model.Part]row{
-	model.IngestMemory:   {work, share{100, 250}, share{10, 100}, share{5, 100}},
+	model.IngestMemory:   {work, share{200, 250}, share{10, 100}, share{5, 100}},
 	model.QueryMemory:    {work, share{60, 200}, share{300, 600}, share{10, 150}},
 	model.RollupMemory:   {work, share{80, 300}, share{5, 100}, share{5, 100}},
 	model.RewriteMemory:  {work, share{50, 250}, share{5, 100}, share{550, 880}},

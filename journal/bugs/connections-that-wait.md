@@ -29,5 +29,7 @@ A flood of HTTP/2 streams still makes a new connection wait for up to 4 s.
 
 **Admitted callers** (`TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers`, `TestWhatIsQueuedBesideAWatchIsCounted`). At first they took no turns, so their flood could still cost a term, and a connection was not counted at all while it had an admitted request. They now have turns of their own, always, and what they queue beside an admitted request is counted.
 
+**Left** (`TestConnectionsThatAllSendAtOnceDoNotAllRunAtOnce`). The turns did not save the term: see [the budget](../budget.md#a-flood-from-an-admitted-caller).
+
 **Tests.** `TestUnfinishedHeadersOverHTTP1AreCharged`, `TestConnectionsThatWaitAreBoundedInEveryState`, `TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe`,
 `TestSomeOfACrowdAlwaysGetIn`, `TestStrangersInACrowdTakeTurnsToBeParsed`, `TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, nine kinds of flood took 160 to 620 MiB, and a reader and a restarted writer joined during each.

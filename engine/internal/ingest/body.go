@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -20,14 +21,23 @@ const (
 	maxBodyBytes = 32 << 20
 	// requestBytes is what a request is charged beyond its body, which bounds their number too.
 	requestBytes = 8 << 10
-	// memoryPerByte is for the text in a buffer that doubles, its points, and their sorted copy.
-	memoryPerByte = 4
+	// A byte of text takes bufferedPerByte in a buffer that doubles, and about parsedPerByte more as points and their
+	// sorted copy. A short line takes up to lineBytes, since it may begin a series.
+	bufferedPerByte, parsedPerByte = 2, 2
+	lineBytes                      = 200
 )
 
 var (
 	errTooLarge   = fmt.Errorf("the body is over %d MiB: split it into several requests", maxBodyBytes>>20)
+	errOverMemory = errors.New("the request is too large for this writer's memory: split it into several requests")
 	errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
 )
+
+// memoryFor returns what a piece of text takes until its write is answered.
+func memoryFor(text []byte) int64 {
+	lines := min(bytes.Count(text, []byte("\n")), bytes.Count(text, []byte("="))) // A blank one takes nothing.
+	return int64(len(text)*bufferedPerByte + max(len(text)*parsedPerByte, lines*lineBytes))
+}
 
 func charge(held model.Reservation, bytes int64) error {
 	if !held.Grow(bytes) {
@@ -37,6 +47,15 @@ func charge(held model.Reservation, bytes int64) error {
 }
 
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// unlessHopeless turns a want of memory into a request to split, if the write had come to hold more than one should
+// plan for. Its client would otherwise send it again for ever.
+func (in *Service) unlessHopeless(err error, held int64) error {
+	if errors.Is(err, errBufferFull) && held > in.memory.Size() {
+		return fmt.Errorf("%w (it needs over %d MiB)", errOverMemory, held>>20)
+	}
+	return err
+}
 
 // recycle keeps only a buffer of modest size that was well used. A request is charged for its text, so
 // small ones must not come to hold the buffers of large ones.
@@ -101,8 +120,10 @@ func (w chargedWriter) Write(p []byte) (int, error) {
 	if w.text.Len()+len(p) > maxBodyBytes {
 		return 0, errTooLarge
 	}
-	if err := charge(w.held, int64(len(p))*memoryPerByte); err != nil {
-		return 0, err
+	for piece := range slices.Chunk(p, 32<<10) {
+		if err := charge(w.held, memoryFor(piece)); err != nil {
+			return 0, err
+		}
 	}
 	return w.text.Write(p)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,7 +21,7 @@ func TestAWriteIsChargedForItsColumns(t *testing.T) {
 	}
 	const needs = 20*3 - freeColumns
 	for _, room := range []int64{needs - 1, needs} {
-		release := n.LeaveRoom(model.IngestMemory, requestBytes+int64(wide.Len())*memoryPerByte+room*columnBytes)
+		release := n.LeaveRoom(model.IngestMemory, requestBytes+memoryFor([]byte(wide.String()))+room*columnBytes)
 		if code := n.Post(wide.String()).Code; code != map[bool]int{false: http.StatusTooManyRequests, true: http.StatusNoContent}[room == needs] {
 			t.Errorf("with room for %d columns: %d", room, code)
 		}
@@ -32,7 +33,7 @@ func TestAWriteIsChargedForItsColumns(t *testing.T) {
 		}
 	}
 	const narrow = "m,t=a f=1 1"
-	n.LeaveRoom(model.IngestMemory, requestBytes+int64(len(narrow))*memoryPerByte)
+	n.LeaveRoom(model.IngestMemory, requestBytes+memoryFor([]byte(narrow)))
 	n.MustWrite(t, narrow) // It needs no room for its columns.
 }
 
@@ -71,4 +72,22 @@ func TestAWideFlushHasFewerFilesAndEndsAtItsDeadline(t *testing.T) {
 	if _, err := encode(late, map[string][]*points.Pile{"m": {point}}, 1, nil, 1, newFakeNode()); !errors.Is(err, context.Canceled) {
 		t.Errorf("past its deadline: %v", err)
 	}
+}
+
+func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
+	var wide strings.Builder
+	for table := range 20 {
+		for field := range 900 {
+			fmt.Fprintf(&wide, "m%d f%d=1 1\n", table, field)
+		}
+	}
+	n := newFakeNode()
+	n.Budget = budget.New(budget.Config{Heap: 8 << 20})
+	n.Ingest = New(n, n)
+	for name, body := range map[string]string{"long": strings.Repeat("m f=1 1\n", 1<<16), "wide": wide.String()} {
+		if reply := n.Post(body); reply.Code != http.StatusRequestEntityTooLarge || !strings.Contains(reply.Body.String(), "split") {
+			t.Errorf("%s: %d %s", name, reply.Code, reply.Body)
+		}
+	}
+	n.MustWrite(t, strings.Repeat("m f=1 1\n", 12_000)) // It is over its part's ceiling, and has the node to itself.
 }

@@ -62,7 +62,7 @@ func (d *dialect) failureOf(err error) failure {
 	switch reason := model.ReasonOf(err); {
 	case f.lines != nil && f.lines.Closed == f.lines.Refused:
 		f.status = d.closed
-	case errors.Is(err, errTooLarge), errors.Is(err, errTooManyColumns), errors.Is(err, errTooSparse):
+	case errors.Is(err, errTooLarge), errors.Is(err, errOverMemory), errors.Is(err, errTooManyColumns), errors.Is(err, errTooSparse):
 		f.status = http.StatusRequestEntityTooLarge
 	case f.lines != nil, reason == model.Invalid && !errors.Is(err, txn.ErrRefused):
 		f.status = http.StatusBadRequest

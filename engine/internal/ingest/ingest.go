@@ -85,7 +85,7 @@ func (in *Service) write(r *http.Request, o options) error {
 	text := bodyBuffers.Get().(*bytes.Buffer)
 	defer recycle(text)
 	if err := readBody(r, text, held, turn); err != nil {
-		return err
+		return in.unlessHopeless(err, held.Bytes())
 	}
 	return in.saveLines(r.Context(), newWrite(in.catalog.BeginWrite(r), requestBytes+text.Len()), turn, text.Bytes(), o)
 }
@@ -101,7 +101,7 @@ func (in *Service) saveLines(client context.Context, w write, turn *cores.Turn, 
 	for tried, current := -1, false; ; {
 		batch, err := in.parseStamped(client, turn, &parser, columns, text, read)
 		if err != nil {
-			return err
+			return in.unlessHopeless(err, memoryFor(text)+columns.held.Bytes())
 		}
 		switch again, err := followExport(batch, &parser, &o); {
 		case err != nil:

@@ -112,7 +112,7 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
-	// held grows with the answer. It is nil for a large query, which has reserved what any answer takes.
+	// held grows with the answer. It is nil for a query of ampleQueryBytes, which has reserved what any answer takes.
 	held model.Reservation
 }
 
@@ -157,6 +157,9 @@ func (s *Service) attempt(ctx context.Context, q question, answer answerer) (mod
 		l.memory, l.large = cmp.Or(s.large, max(size/5, min(size/2, ampleQueryBytes))), true
 		err = s.read(ctx, l, found, answer)
 	}
+	if errors.Is(err, model.ErrTooLarge) {
+		err = model.Refuse(model.Overloaded, "this node has too little memory free for the answer: ask for fewer rows, or give it more")
+	}
 	if err != nil {
 		return label, err
 	}
@@ -187,7 +190,7 @@ func (s *Service) read(ctx context.Context, l listed, found readable, answer ans
 		}
 	}
 	l.files = found.files
-	if !l.large {
+	if l.memory < ampleQueryBytes {
 		l.held = s.memory.Empty()
 		defer l.held.Release()
 	}

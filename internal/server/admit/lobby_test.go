@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -346,6 +348,36 @@ func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// counted is a connection that counts the reads of all.
+type counted struct {
+	from
+	reads *atomic.Int64
+}
+
+func (c *counted) Read(p []byte) (int, error) {
+	c.reads.Add(1)
+	return len(p), nil
+}
+
+// Each connection that has something to read runs before it takes a turn, and consensus waits behind them all.
+func TestConnectionsThatAllSendAtOnceDoNotAllRunAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, reads := newLobby(budget.New(budget.Config{})), new(atomic.Int64)
+		for range 100 {
+			v := l.enter(&counted{reads: reads})
+			v.admit()()
+			go func() { _, _ = v.Read(make([]byte, 100)) }() // It cannot fail.
+		}
+		synctest.Wait()
+		var wrong error
+		if reads.Load() == 100 {
+			wrong = errors.New("all were read at once")
+		}
+		known.Bug(t, wrong)
+		time.Sleep(100 * longestTurn)
+	})
 }
 
 // deaf is a connection whose client takes nothing.

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -42,6 +43,7 @@ const (
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
 	mergesBehind     = "merges_behind"
+	overloaded       = "overloaded"
 	memoryShort      = "memory_short"
 	halted           = "halted"
 	maintenanceStuck = "maintenance_stuck"
@@ -61,7 +63,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -76,6 +78,9 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	if view := m.node.Replica().View(); view != nil {
 		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
 		status.Problems = append(status.Problems, tableProblems(view.Jobs())...)
+	}
+	if short := m.node.Budget().Shortages(); len(short) > 0 {
+		(*problems)(&status.Problems).add(overloaded, "%s delays or refuses requests, for want of %s. Give it more, or add nodes.", status.Name, strings.Join(short, " and "))
 	}
 	if m.node.Budget().Cramped() {
 		(*problems)(&status.Problems).add(memoryShort, "The catalog leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
