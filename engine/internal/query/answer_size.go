@@ -11,9 +11,17 @@ const (
 	answerStep = 1 << 20
 )
 
+// beyond is what a query's reservation has grown by. As one reservation, a query that runs alone may pass its part's ceiling.
+type beyond struct {
+	model.Reservation
+	first int64
+}
+
+func (b beyond) Bytes() int64 { return b.Reservation.Bytes() - b.first }
+
 // answerSize counts an answer as it is built.
 type answerSize struct {
-	// held is nil if the query has reserved what any answer takes.
+	// held is nil if any answer has room.
 	held         model.Reservation
 	memory, text int64
 }

@@ -35,6 +35,8 @@ const (
 	smallQueryBytes = 3 << 20 // which holds 25,000 series
 	// A large one has a fifth of the queries' memory, and on a small node up to half, to reach ampleQueryBytes.
 	ampleQueryBytes = 192 << 20
+	// A node that can give a query roomyQueryBytes also has room for its answer, since few such queries run at once.
+	roomyQueryBytes = 64 << 20
 	queryAheadBytes = 32 << 20
 	// A file takes listedFileBytes in a query, and more for what it hides. One that has no reservation yet keeps only a few.
 	listedFileBytes    = 768
@@ -112,7 +114,7 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
-	// held grows with the answer. It is nil for a query of ampleQueryBytes, which has reserved what any answer takes.
+	// held grows with the answer. It is nil for a query of roomyQueryBytes or more.
 	held model.Reservation
 }
 
@@ -190,9 +192,8 @@ func (s *Service) read(ctx context.Context, l listed, found readable, answer ans
 		}
 	}
 	l.files = found.files
-	if l.memory < ampleQueryBytes {
-		l.held = s.memory.Empty()
-		defer l.held.Release()
+	if l.memory < roomyQueryBytes {
+		l.held = beyond{held, held.Bytes()}
 	}
 	err = answer(ctx, l)
 	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
