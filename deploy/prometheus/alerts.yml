@@ -178,6 +178,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses requests for want of cores or memory."
+          runbook: docs/operating/sizing.md
 
       - alert: KeelsonMemoryShort
         expr: keelson_problems{kind="memory_short"} > 0
