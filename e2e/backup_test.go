@@ -66,7 +66,7 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	c.check(err)
 	c.awaitGone([]model.File{later})
 	c.eventually("the erased file waits for the backup", func(context.Context) error { return c.try("backups", "--json").is(0, id, `"objects":"1"`) })
-	c.try("job", "deletes").expect(t, 0, "nightly.backup")
+	c.eventually("the delete waits only for the backup", func(context.Context) error { return c.try("job", "deletes").is(0, "nightly.backup") })
 	c.tryRestore("--from", backup, "--dry-run").expect(t, 0, "still saving changes", "turbine="+sold)
 
 	c.killWriters()

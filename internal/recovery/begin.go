@@ -3,7 +3,9 @@ package recovery
 import (
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -70,6 +72,11 @@ func (r *Restore) inheritHolds() {
 		if hold := order.GetHold(); hold != nil {
 			placed = append(placed, hold)
 		}
+	}
+	// The new epoch merges and deletes the files that both histories have. Without them it could not go forward again.
+	// A backup has a hold of its own for them.
+	if latest := r.past.latest; r.Newer != nil && r.Archived && !r.ofBackup && r.Level >= level.Five {
+		placed = append(placed, latest.Jobs().HoldForRestore(r.newID(), r.Ended.Index, jobs.Clock(latest.Clock())))
 	}
 	// A backup of the source's index is the source itself, unless that has been redone.
 	index := r.Source.Index

@@ -263,6 +263,28 @@ func TestARestoredCopyIsNotWholeBeyondItsArchive(t *testing.T) {
 
 func nothingListens(context.Context, string) (string, error) { return "", nil }
 
+func TestTheWayForwardIsHeldUntilTheSweepIsReleased(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	shared := r.save(t, at(1))
+	back := r.State.Position().Index
+	r.save(t, at(2))
+	r.checkpoint(t)
+	end := r.State.Position().Index
+	r = r.restore(t, recovery.Request{To: back})
+	r.Commit([]model.File{r.upload(t, "wind", at(1))}, []model.File{shared})
+	r.Pass(2 * time.Hour)
+	r = r.restore(t, recovery.Request{To: end})
+	if r.shows(t, 1, 2); len(r.report.Missing) > 0 {
+		t.Errorf("the restore has left out %v", r.report.Missing)
+	}
+	r.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+	r.Pass(time.Second)
+	for hold := range r.State.View().Jobs().Holds(jobs.Clock(r.State.Clock())) {
+		t.Errorf("the release has left %v", hold)
+	}
+}
+
 func TestARestoreGoesBackToAnIndexOrATimeAndForwardAgain(t *testing.T) {
 	for _, byTime := range []bool{false, true} {
 		r := newRuin(t)

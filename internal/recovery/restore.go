@@ -62,6 +62,8 @@ type Restore struct {
 	// source is the state that is restored. Apply changes it into the first of the new epoch.
 	source *state.State
 	past   past
+	// ofBackup is set if the source is a backup to go back to.
+	ofBackup bool
 }
 
 // Plan works out a restore, and then waits until the cluster has stood still for as long as the watch asks. So a request

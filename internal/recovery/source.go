@@ -62,7 +62,7 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) error {
 	}
 	r.past.latest, r.source = last.state.View(), last.state
 	if backup != nil {
-		r.source = backup.State
+		r.source, r.ofBackup = backup.State, true
 	} else if err := r.rebuild(ctx, request); err != nil {
 		return err
 	}
@@ -181,7 +181,8 @@ func (r *Restore) continues(view *state.View, last tip) bool {
 	if head.Epoch == view.Roster().Epoch && head.Index <= view.Position().Index && !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
 		return false
 	}
-	if !r.watcher.traces.hasOnlySeed() && !knowsCheckpoint(view, last.base) {
+	began := r.history.reports[last.base.Roster().Epoch] // It has been read if the base is the seed.
+	if isSeed := began != nil && began.SeedIndex == last.base.Position().Index; !isSeed && !r.watcher.traces.hasOnlySeed() && !knowsCheckpoint(view, last.base) {
 		return false
 	}
 	for order := range latest.Jobs().Orders() {

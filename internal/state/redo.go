@@ -37,10 +37,10 @@ type Redo struct {
 	erasers []eraser
 	// diverged holds the tables whose maintenance is left out.
 	diverged map[string]bool
-	// rollups holds the rollup jobs that are open in the log's history, by id. unmade holds, by table, the windows that
+	// open holds the jobs that are open in the log's history, by id. unmade holds, by table, the windows that
 	// have landed only there.
-	rollups map[string]*logpb.Job
-	unmade  map[string]spans.Timeline
+	open   map[string]*logpb.Job
+	unmade map[string]spans.Timeline
 	// cleared holds the conflict of each rollup that was cleared with such windows. A later order may end it.
 	cleared   map[string]Conflict
 	conflicts []Conflict
@@ -76,11 +76,11 @@ func (e *ConflictError) Error() string {
 
 // BeginRedo takes over a state from before the commands at some indexes. Give the Redo every later entry, in order.
 func (s *State) BeginRedo(undo []uint64) *Redo {
-	r := &Redo{s: s, undo: map[uint64]bool{}, diverged: map[string]bool{}, rollups: map[string]*logpb.Job{}, unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}}
+	r := &Redo{s: s, undo: map[uint64]bool{}, diverged: map[string]bool{}, open: map[string]*logpb.Job{}, unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}}
 	for _, index := range undo {
 		r.undo[index] = true
 	}
-	r.noteRollups(s.jobs.Open())
+	r.noteOpen(s.jobs.Open()...)
 	s.jobs.EndWhere(s.env(), r.skips)
 	return r
 }

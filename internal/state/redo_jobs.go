@@ -44,11 +44,11 @@ func (r *Redo) maintain(e Logged, command *logpb.JobsCommand) {
 	case *logpb.JobsCommand_Note_:
 		r.s.Apply(e.Entry)
 	case *logpb.JobsCommand_Claim:
-		if !r.skips(change.Claim) {
+		if r.noteOpen(change.Claim); !r.skips(change.Claim) {
 			r.s.Apply(e.Entry)
 		}
 	case *logpb.JobsCommand_Intent:
-		r.noteRollups(change.Intent.Jobs)
+		r.noteOpen(change.Intent.Jobs...)
 		if change.Intent.Jobs = slices.DeleteFunc(change.Intent.Jobs, r.skips); len(change.Intent.Jobs) > 0 {
 			r.s.Apply(Entry{Index: e.Index, Term: e.Term, Data: mustEncode(&logpb.Command{Kind: &logpb.Command_Jobs{Jobs: command}})})
 		}
@@ -59,28 +59,43 @@ func (r *Redo) maintain(e Logged, command *logpb.JobsCommand) {
 	}
 }
 
-func (r *Redo) noteRollups(intended []*logpb.Job) {
-	for _, job := range intended {
-		if job.Kind == jobs.Rollup {
-			r.rollups[string(job.Id)] = job
+func (r *Redo) noteOpen(opened ...*logpb.Job) {
+	for _, job := range opened {
+		r.open[string(job.Id)] = job
+	}
+}
+
+// end applies the ends of some jobs. That of a job which is not open changes nothing.
+func (r *Redo) end(e Logged, ends ...*logpb.JobEnd) {
+	for _, end := range ends {
+		if r.s.jobs.Job(end.Id) == nil {
+			r.miss(end)
+		}
+	}
+	r.s.Apply(e.Entry)
+	for _, end := range ends {
+		if r.s.jobs.Job(end.Id) != nil {
+			r.miss(end)
+		}
+		if !end.Unsealed {
+			delete(r.open, string(end.Id))
 		}
 	}
 }
 
-// end notes the windows that have landed in the log's history, and do not land in this one.
-func (r *Redo) end(e Logged, ends ...*logpb.JobEnd) {
-	wasOpen := make([]bool, len(ends))
-	for i, end := range ends {
-		wasOpen[i] = r.s.jobs.Job(end.Id) != nil
+// miss notes a result that does not land in this history. Later jobs of its table have read other files than it has.
+func (r *Redo) miss(end *logpb.JobEnd) {
+	job := r.open[string(end.Id)]
+	if job == nil || end.Result == nil {
+		return
 	}
-	r.s.Apply(e.Entry) // The end of a job that is not open changes nothing.
-	for i, end := range ends {
-		if job := r.rollups[string(end.Id)]; job != nil && end.Result != nil && (!wasOpen[i] || r.s.jobs.Job(end.Id) != nil) {
-			windows := r.unmade[job.Into]
-			windows.Add(spans.Of(job))
-			r.unmade[job.Into] = windows
-		}
-		delete(r.rollups, string(end.Id))
+	if !r.skips(job) {
+		r.Diverge(job.Table)
+	}
+	if job.Kind == jobs.Rollup {
+		windows := r.unmade[job.Into]
+		windows.Add(spans.Of(job))
+		r.unmade[job.Into] = windows
 	}
 }
 

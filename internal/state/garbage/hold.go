@@ -25,6 +25,10 @@ const (
 	MaxHoldNameBytes = 255
 	// idLead is how far an id that is accepted may be ahead of the clock.
 	idLead = 5 * time.Minute
+
+	givenUpBy   = "restore"
+	givenUpName = "what a restore gave up, until the sweep is released"
+	givenUpKeep = 365 * 24 * time.Hour
 )
 
 // A hold keeps the objects of one earlier state, such as a backup's, and no others.
@@ -202,6 +206,22 @@ func (s *State) endHold(i int, clock jobs.Clock) {
 	s.holds = slices.Clone(s.holds)
 	s.holds[i].Hold = proto.CloneOf(s.holds[i].Hold)
 	s.holds[i].Until = min(s.holds[i].Until, spans.Plus(clock.Now, 1))
+}
+
+// HoldForRestore returns the hold by which a restore that goes back keeps the objects of this state, which it gives up.
+func (v *Bin) HoldForRestore(id model.ID, index uint64, clock jobs.Clock) *logpb.Hold {
+	h := v.HoldOf(id, givenUpName, givenUpKeep, index, clock)
+	h.By, h.At, h.Until = givenUpBy, clock.Latest(), spans.Plus(clock.Latest(), h.Keep)
+	return h
+}
+
+// ReleaseGivenUp ends the holds of HoldForRestore.
+func (s *State) ReleaseGivenUp(clock jobs.Clock) {
+	for i, h := range s.holds {
+		if h.By == givenUpBy && h.Name == givenUpName {
+			s.endHold(i, clock)
+		}
+	}
 }
 
 // InheritHolds gives a restored state, which had the index, the holds of a later state of the history that the

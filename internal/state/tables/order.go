@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -56,6 +57,9 @@ func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
 	case *logpb.Order_HoldSweep:
 		if s.garbage.HoldSweep(action.HoldSweep); !action.HoldSweep {
 			s.endCheck(false, env)
+		}
+		if !action.HoldSweep && env.Level >= level.Five {
+			s.garbage.ReleaseGivenUp(env.Clock)
 		}
 	case *logpb.Order_TookBack:
 		s.endCheck(true, env)
