@@ -12,9 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -193,20 +196,45 @@ func TestABackupThatFailsHoldsNothingAndTouchesNoOtherFile(t *testing.T) {
 	}
 }
 
-func TestADeleteThatIsCalledRemovedIsInACheckpoint(t *testing.T) {
+func TestADeleteThatIsCalledRemovedIsInTheArchive(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
-	for _, turbine := range []string{"north", "east"} { // The first may meet a checkpoint that was due anyway.
+	claim, err := discovery.ReadClaim(c.ctx(), c.objects())
+	c.check(err)
+	chain := archive.Chain{Runtime: machine.System(), Store: c.objects(), Cluster: claim.ID, Epoch: claim.Epoch}
+	c.checkRemovedDeletes("the archive", func() uint64 {
+		last, err := chain.Last(c.ctx())
+		c.check(err)
+		if last == nil {
+			return 0
+		}
+		return last.Cursor.Last.Index
+	})
+}
+
+func TestAtLevelFourADeleteThatIsCalledRemovedIsInACheckpoint(t *testing.T) {
+	t.Parallel()
+	b := fromTheLastRelease(t)
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
+	c.switchTo(b.current, c.Nodes()...)
+	c.checkRemovedDeletes("the newest checkpoint", func() uint64 {
+		manifest, err := checkpoint.Newest(c.ctx(), c.objects(), checkpoint.AnyEpoch)
+		c.check(err)
+		return manifest.Position().Index
+	})
+}
+
+// checkRemovedDeletes demands that what a restore would read reaches each delete by the time that it is called removed.
+func (c cluster) checkRemovedDeletes(source string, reaches func() uint64) {
+	for _, turbine := range []string{"north", "east"} { // The first may meet a write that was due anyway.
 		c.write("wind", readings(hoursAgo(1), 20))
 		var answer struct {
 			Index uint64 `json:"index,string"`
 		}
 		said := c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+turbine, "--yes", "--wait", "--json")
 		c.check(json.NewDecoder(strings.NewReader(said)).Decode(&answer))
-		manifest, err := checkpoint.Newest(c.ctx(), c.objects(), checkpoint.AnyEpoch)
-		c.check(err)
-		if at := manifest.Position().Index; answer.Index == 0 || at < answer.Index {
-			t.Errorf("the newest checkpoint is of index %d, and the delete says %s", at, said)
+		if at := reaches(); answer.Index == 0 || at < answer.Index {
+			c.t.Errorf("%s reaches index %d, and the delete says %s", source, at, said)
 		}
 	}
 }
