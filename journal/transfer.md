@@ -62,6 +62,21 @@ A write that adds tables is refused at once if the estimate says that the flush 
 
 Uploads are now kept by table. When a write drops out, only the tables that it touched are uploaded again. Before, one client that left, or one failed file, cost every file of the flush, and a mark for each attempt.
 
+### Measured
+
+`keelson bench overload --resource store --duration 20s --files 1000` offers 200 writes a second, each to a table of its own, to a store that takes 100 uploads. The release and this build ran in turn, three times each, on 32 cores.
+
+| | The release | This build |
+|---|---|---|
+| Saved, of what fits | 7% to 9% | 101% to 104%, with the store's burst |
+| The rest | nearly all failed with an unknown outcome or a 503 | refused within 62 ms |
+| Requests for each write that was saved | 173 to 208 | 1.09 to 1.13 |
+| The slowest saved write | 2.1 s | 4.5 s |
+| Back to normal | within 1.2 s | within 4.4 s |
+
+What is left was seen on a busy machine, on stores whose one limit covers reads and writes. With five writers and rollups, a store of 150 requests a second got up to 1.38 requests for each that it took:
+a node's first burst of reads is sent before its limiter has a sample. Rollups also fell behind for the whole of an overload, since the queue is fair within a node, and only the leader reads for them.
+
 ### The window: telling a queue from a hang
 
 [An earlier note](bugs/a-backlog-fills-a-small-stores-queue.md) found no sound bound for a store that queues. The way out is that only answers move the window, so requests that hang cannot shrink it,

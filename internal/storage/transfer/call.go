@@ -15,6 +15,10 @@ import (
 // never is how long a call waits that only another task can wake.
 const never = time.Hour
 
+// slowedPatience is added to a call's own while the node has slowed down. The store is then known to work, and answers are
+// rare because requests are. A job that gave up would have to read everything again.
+const slowedPatience = 4 * time.Second
+
 // call is one use of a Store, with all the requests that it sends. One task runs it, and each request has another.
 type call struct {
 	view
@@ -127,6 +131,9 @@ func (c *call) queueUp(now time.Time) (wake time.Time, goesOn bool) {
 			wake = now.Add(stillAfter)
 		} else if t.cost > 0 && c.class != Control && !t.granted {
 			hopeless := c.attempts.hopeless(c.flow.lane.answered)
+			if c.class.isSpaced() && q.limiters[c.flow.lane.direction].pace(now) > 2*minRate { // At the floor, the store takes next to nothing.
+				hopeless = hopeless.Add(slowedPatience)
+			}
 			if wake = hopeless; !hopeless.After(now) {
 				wake, goesOn = now.Add(lastPause), !fresh && q.starves(t) == 0
 			}
