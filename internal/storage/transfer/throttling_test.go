@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
@@ -197,4 +198,27 @@ func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A rollup reads each file that ingest has made, and only the leader does that.
+func TestRollupsKeepUpWithIngestThatFillsTheStore(t *testing.T) {
+	const writers = 5
+	var behind error
+	synctest.Test(t, func(t *testing.T) {
+		s := limitedTo(rate.NewLimiter(150, 150))
+		var files, rolledUp tally
+		for i := range writers {
+			queue := s.behind(plenty)
+			if files.press(t, 16, upload, queue.As(transfer.Ingest), "table"); i == 0 {
+				rolledUp.press(t, 2, read, queue.As(transfer.Maintenance), "table")
+			}
+		}
+		time.Sleep(time.Minute)
+		if made, read := files.done.Load(), rolledUp.done.Load(); read < 60 {
+			t.Errorf("the leader has read only %d of %d files", read, made)
+		} else if read < made {
+			behind = fmt.Errorf("the leader has read %d of %d files", read, made)
+		}
+	})
+	known.Bug(t, behind)
 }
