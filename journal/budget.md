@@ -107,6 +107,21 @@ So the old build did not collapse under ingest alone, and its peak was about a s
 Under 512 MiB, some posts were still refused or slow at half of the load. The likely cause was that checks of merges held the commons, and ingest kept only a tenth of the room. It now keeps a fifth.
 The closing count of all points ended within its 20 s in only one run of each resource, and was right there.
 
+The final build was then run three times by itself, with 34 moves 2 s apart. It had 1 unasked election in 102 moves, so the target is still missed. In each run 20 to 26 ticks were
+over 40 ms late, and the worst was between 120 and 250 ms. Fewer collections did not remove that tail, and it was not traced on a quiet machine.
+
+Under 512 MiB it saved 98 to 137% of the 1.2 to 2.1 million points a second that the search found to fit, and peaked at 199 MiB. Charging 200 bytes a line
+had lowered what fits. In two runs of three, some post was still refused or slow 14 s after the overload, so the larger share was not the cure. The cause was not found.
+
+## What a tester found
+
+A tester (a model) overloaded small nodes, and found no loss. It did find four faults, which were fixed:
+
+- A body that a writer could never hold got 429 for ever. It now gets 413, which makes Telegraf split it.
+- Four times the text was too little for short lines of new series: one write of 30 MiB took a writer of 512 MiB to 576.
+- A large query's answer was not counted, which took a reader of 256 MiB to 307. Counting it on every small node made one of 512 MiB refuse a query that fitted, so it is counted only where a large query has under 64 MiB.
+- Status was green while a node refused most requests.
+
 ## A flood from an admitted caller
 
 3,000 connections sent listings back to back to a leader of two cores. It lost its term in 2 of 6 runs of 79c5c2f, and in 4 of 6 with the turns. Traces showed three causes:
