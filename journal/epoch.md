@@ -34,9 +34,26 @@ Level 4 differs only in what counts as proof. The node keeps three atomic fields
 
 - The first wiring held every step of a job while the epoch was in doubt, as the old code did. No cluster ever started: the chain begins from a checkpoint, which is a job, and the doubt ends only once the chain has begun.
   The old hold was there for moves alone, so a pulse now says whether its sender could still go back to another bucket.
-- A writer in doubt used to refuse at once. With the archive, every start has a doubt of one call after the election, so requests now wait for it, for up to 1.5 s.
+- A writer in doubt used to refuse at once. With the archive, every start has a doubt of one call after the election, so requests now wait for it.
 - Two slow first saves remain: [after a standstill](bugs/standstill-delays-the-first-save.md), and after a move (12.8 s at 2 s a call, on a busy machine). Each is a chain of calls that must come in order.
   Ids are [still kept after an outage](bugs/ids-are-kept-after-an-outage.md): a segment's date comes from the bucket's clock, which is no second source.
+
+## The first save after a restart
+
+The old sight of the bucket ran beside the election. A new entry in the archive can only follow it, and three fault tests missed the 10 s on a machine that was overloaded. The simulator showed that this was no mere noise.
+These are medians of seven seeds, in seconds of simulated time, with a bucket that takes 1 s a call.
+
+| Who restarts | 79c5c2f | The first wiring | Only answers wait, and the ledger's ETag is kept | And one read less to find the chain's end |
+|---|---|---|---|---|
+| All of three | 4.5 | 6.1 | 6.2 | 5.1 |
+| All of five | 4.9 | 5.8 | 5.9 | 4.7 |
+| Both of a bare majority | 9.5 | 8.8 | 6.1 | 5.9 |
+| One of a bare majority | 7.3 | 8.4 | 5.9 | 5.4 |
+| The same, after 44 s | 9.3 | 9.6 | 6.7 | 6.6 |
+| One of a bare majority, with no bucket of its own | 8.8 | 12.1 | 10.2 | 10.6 |
+
+The first wiring kept changes out of the log until the doubt had ended, so a bare majority paid two more writes of the ledger. Now they go with the term's first entry while the bucket seems to work.
+The price is that a change which meets a fence just then gets an unknown outcome, and not a refusal. The two changes in the third column were not measured apart. The last row is still slower than before: it pays for the segment, and gains little from the rest.
 
 ## Restores in the simulator
 

@@ -141,13 +141,16 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c.startInMidRestore(func() {
 		for name, n := range c.nodes {
 			_, command := c.newChange()
+			if _, err := n.Propose(c.Context(), command); err == nil {
+				c.Errorf("%s has confirmed a commit", name)
+			}
+			c.awaitWaiting(name, "a restore has ended this cluster")
 			if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) {
 				c.Errorf("a commit through %s got %v", name, err)
 			}
 			if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
 				c.Errorf("a read through %s got %v", name, err)
 			}
-			c.awaitWaiting(name, "a restore has ended this cluster")
 		}
 	})
 }

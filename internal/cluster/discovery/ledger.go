@@ -115,7 +115,7 @@ func ReadRecords(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 	group.Go(func() { ledger, ledgerErr = ReadLedger(ctx, store, cluster) })
 	witnesses, err := Witnesses(ctx, runtime, store, cluster, expected...)
 	group.Wait()
-	records.Ledger = ledger.Ledger
+	records.Ledger, records.LedgerETag = ledger.Ledger, ledger.ETag
 	for _, w := range witnesses {
 		records.Witnessed, records.Term = trust.Newest(records.Witnessed, w.Commit), max(records.Term, w.Term)
 		if !slices.Contains(records.Each, w.Commit) {

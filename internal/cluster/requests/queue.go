@@ -187,6 +187,9 @@ func (q *Queue) Conclude(key uint64, at model.Position, err error) {
 	}
 }
 
+// Awaits reports whether a request that was sent under a key has yet to be answered.
+func (q *Queue) Awaits(key uint64) bool { return q.sent[key] != nil }
+
 // Recall makes the sent requests wait again, ahead of the others, since no answer will come.
 func (q *Queue) Recall() {
 	q.waiting = append(q.takeSent(func(*Request) bool { return true }), q.waiting...)

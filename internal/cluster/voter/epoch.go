@@ -58,6 +58,7 @@ func (c *Core) reviewEpoch() {
 	if c.Epoch.Standing() == epoch.InDoubt {
 		c.archive.Hurry(c.applied.Index)
 	}
+	c.releaseDoubted()
 }
 
 // outvoted reports whether, of the writers for which in holds, one has some trouble and the rest are no majority.
@@ -99,9 +100,13 @@ func (c *Core) holdInDoubt() (held func(*requests.Request) bool) {
 	}
 	status := c.Epoch.Status()
 	holdsJobs := status.Standing == epoch.Ended || status.Place == epoch.Arrived || c.outvoted(c.live, mayGoBack)
+	holdsClients := holdsJobs || !c.doubtWillPass()
 	held = func(r *requests.Request) bool {
 		command := r.Op.GetCommand()
-		return isClients(command) || holdsJobs && state.MayListObjects(command)
+		if isClients(command) {
+			return holdsClients
+		}
+		return holdsJobs && state.MayListObjects(command)
 	}
 	c.requests.Serve(func(r *requests.Request) bool {
 		late := (c.awake-r.Since >= timers.NoLeader || status.Standing == epoch.Ended) && held(r)
@@ -111,6 +116,18 @@ func (c *Core) holdInDoubt() (held func(*requests.Request) bool) {
 		return late
 	})
 	return held
+}
+
+// doubtWillPass reports whether enough writers expect proof. Changes then go into the log with the entry that will be
+// that proof, and only their answers wait. To hold them back would cost a bare majority two more writes of the ledger.
+func (c *Core) doubtWillPass() bool {
+	return c.expectsProof() && !c.outvoted(c.live, func(p *peerpb.Pulse) bool { return doubts(p) && !p.GetExpectsProof() })
+}
+
+// expectsProof reports whether the bucket has answered in this run, and the archive can be written as far as is known.
+func (c *Core) expectsProof() bool {
+	writable := c.archive.failure == nil || c.Lead.BucketFails() // If its own way to the bucket fails, a peer archives.
+	return c.archives() && c.restart.Records() != nil && c.hasBucket() && writable
 }
 
 func isClients(command []byte) bool { return state.IsChange(command) || state.IsOrder(command) }
@@ -129,12 +146,38 @@ func (c *Core) checkOrder(command []byte) error {
 	return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", c.Self.Name)
 }
 
-// conclude answers the request that this leader has filed under an entry. It may have been taken before a doubt began.
+// doubted is the outcome of a client's command that this leader has applied and may not yet confirm.
+type doubted struct {
+	index   uint64
+	outcome state.Outcome
+}
+
+// conclude answers the request that this leader has filed under an entry, unless those that saved it doubt the epoch.
 func (c *Core) conclude(entry state.Entry, outcome state.Outcome) {
-	cause := c.epochRefusal(func(id uint64) bool { return c.evidence.Acknowledged(id) >= entry.Index })
-	if cause != nil && isClients(entry.Data) {
-		c.requests.Conclude(entry.Index, model.Position{}, errors.New("the outcome is unknown: "+cause.Error()))
+	if c.epochRefusal(func(id uint64) bool { return c.evidence.Acknowledged(id) >= entry.Index }) != nil && isClients(entry.Data) {
+		c.leading.doubted = append(c.leading.doubted, doubted{entry.Index, outcome})
 	} else {
 		c.requests.Conclude(entry.Index, outcome.Position, outcome.Err())
 	}
+}
+
+// releaseDoubted gives those answers once the doubt has ended, just as a retry would then get them. If no proof is to be
+// expected, it tells the clients that the outcome is unknown.
+func (c *Core) releaseDoubted() {
+	if c.leading == nil || len(c.leading.doubted) == 0 {
+		return
+	}
+	cause := cmp.Or(c.epochRefusal(c.mayAnswer), c.epochRefusal(c.live))
+	if cause != nil && c.Epoch.Standing() != epoch.Ended && c.doubtWillPass() {
+		c.leading.doubted = slices.DeleteFunc(c.leading.doubted, func(d doubted) bool { return !c.requests.Awaits(d.index) })
+		return
+	}
+	for _, d := range c.leading.doubted {
+		if cause == nil {
+			c.requests.Conclude(d.index, d.outcome.Position, d.outcome.Err())
+		} else {
+			c.requests.Conclude(d.index, model.Position{}, errors.New("the outcome is unknown: "+cause.Error()))
+		}
+	}
+	c.leading.doubted = nil
 }

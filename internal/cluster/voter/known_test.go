@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -54,19 +55,24 @@ func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 	known.Bug(t, late)
 }
 
-// The look at the bucket may begin only once the standstill has ended, and changes are refused until it is answered.
+// The first save waits for the records, two writes of the ledger, a segment, and a listing which shows that its key was never freed.
 func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
-	s, leader, f := start(t, writers(3))
-	all(s, func(n *sim.Node) { n.BucketLatency = 1500 * ms })
-	leader.Crash()
-	f[0].Crash()
-	s.Run(timers.Standstill + 4*time.Second)
-	leader.Start()
+	need.Long(t)
+	t.Parallel()
 	var late error
-	took := outage(s, 100*ms, time.Minute, leader, f[1])
-	atMost(t, "time with no change saved, against ten calls", took, 10*leader.BucketLatency)
-	if took > promised {
-		late = fmt.Errorf("no change was saved for %v", took)
+	for seed := range uint64(32) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, f := s.Writers()
+		all(s, func(n *sim.Node) { n.BucketLatency = 1500 * ms })
+		leader.Crash()
+		f[0].Crash()
+		s.Run(timers.Standstill + 4*time.Second)
+		leader.Start()
+		took := outage(s, 100*ms, time.Minute, leader, f[1])
+		atMost(t, "time with no change saved, against ten calls", took, 10*leader.BucketLatency)
+		if took > promised {
+			late = fmt.Errorf("no change was saved for %v", took)
+		}
 	}
 	known.Bug(t, late)
 }

@@ -34,6 +34,8 @@ type leading struct {
 	unappliedAt time.Duration
 	// reads holds the answers to reads until they have their evidence.
 	reads trust.Reads
+	// doubted holds the answers to changes until the epoch is no longer in doubt.
+	doubted []doubted
 	// admission shares the links among the writers' long changes.
 	admission requests.Admission
 

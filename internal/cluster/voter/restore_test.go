@@ -155,6 +155,19 @@ func TestOfARestoreAndWritersThatWakeAsItEndsOnlyOneGoesOn(t *testing.T) {
 	equal(t, "each has won", len(won), 2)
 }
 
+// The first changes go into the log with the entry that proves the epoch, and the first write of the ledger has its ETag.
+func TestABareMajorityThatRestartsOnASlowBucketSavesInTime(t *testing.T) {
+	for seed := range uint64(7) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, f := start(t, sim.Config{Writers: 3, Seed: seed})
+			all(s, func(n *sim.Node) { n.BucketLatency = time.Second; n.Crash() })
+			leader.Start()
+			f[0].Start()
+			atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, leader, f[0]), promised)
+		})
+	}
+}
+
 // The chain must resume from a checkpoint, which the writers have to make while they are in doubt.
 func TestWritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds(t *testing.T) {
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})

@@ -61,7 +61,9 @@ func (c *Core) LedgerRead(stands trust.Stored) {
 
 // RecordsRead takes each attempt to read the ledger and the witnesses, up to the first that succeeds.
 func (c *Core) RecordsRead(records trust.Records, err error) {
-	c.restart.Read(records, err)
+	if c.restart.Read(records, err); err == nil && records.LedgerETag != "" {
+		c.evidence.Saw(trust.Stored{Ledger: records.Ledger, ETag: records.LedgerETag})
+	}
 }
 
 // hear passes on a peer's answer, unless the voters that it names may be out of date.
