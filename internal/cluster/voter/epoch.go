@@ -130,6 +130,16 @@ func (c *Core) expectsProof() bool {
 	return c.archives() && c.restart.Records() != nil && c.hasBucket() && writable
 }
 
+// awaitsFirstProof reports whether this run has yet to confirm anything, and soon will. It is not ready until then, or
+// its first clients would wait. With no proof to expect, it serves what it can.
+func (c *Core) awaitsFirstProof() bool {
+	if c.epochRefusal(c.mayAnswer) == nil || !c.doubtWillPass() {
+		return false
+	}
+	_, label := c.Replica.Read(c.Clock.Now)
+	return label.Staleness == model.UnknownStaleness
+}
+
 func isClients(command []byte) bool { return state.IsChange(command) || state.IsOrder(command) }
 
 // checkOrder refuses an order that a restore could lose, though peers vouch for the epoch: they may be cut off from the
