@@ -13,7 +13,7 @@ answer "unknown" where it now refuses. To undo the first fix would lose confirme
 The calls cannot go side by side. A look that is sent before the first entry is saved may be answered just before a restore ends the epoch, and the restore has then seen nothing move.
 
 **With the archive.** The doubt now ends when the term's first entry is archived. That takes a write, and a listing which shows that trimming had not freed its key. At first the save took 13.7 s in the simulator.
-With [three calls taken out](../epoch.md#the-first-save-after-a-restart) it is within 10 s in eight seeds of twelve, and takes 11.9 s at worst. A segment with no entry, sent during the election, would also make a restore lose.
+With [three calls taken out](../epoch.md#the-first-save-after-a-restart) it is within 10 s in most seeds, and takes 11.2 s in the worst of 32. A segment with no entry, sent during the election, would also make a restore lose.
 But a minority that can save nothing would then write one every 40 s, and no restore could ever finish beside it.
 
 **Test.** `TestAMajorityThatReturnsToASlowBucketSavesInTime` is expected to fail.

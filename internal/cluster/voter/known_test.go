@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
@@ -73,6 +74,22 @@ func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
 		if took > promised {
 			late = fmt.Errorf("no change was saved for %v", took)
 		}
+	}
+	known.Bug(t, late)
+}
+
+// Only a new entry in the archive ends their doubt, and the chain can go on only from a new checkpoint.
+func TestWritersThatRestartAfterAnOutageThatTheLogDoesNotOutlastSaveInTime(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
+	setBucket(false, s.Nodes...)
+	confirmFor(s, leader, 5*time.Second)
+	all(s, func(n *sim.Node) { n.Crash(); n.BucketDown, n.BucketLatency = false, 1500*ms })
+	all(s, (*sim.Node).Start)
+	took := outage(s, 100*ms, time.Minute, s.Nodes...)
+	atMost(t, "time with no change saved, against twenty calls", took, 20*leader.BucketLatency)
+	var late error
+	if took > promised {
+		late = fmt.Errorf("no change was saved for %v", took)
 	}
 	known.Bug(t, late)
 }
