@@ -55,8 +55,9 @@ These are medians of seven seeds, in seconds of simulated time, with a bucket th
 The first wiring kept changes out of the log until the doubt had ended, so a bare majority paid two more writes of the ledger. Now they go with the term's first entry while the bucket seems to work.
 The price is that a change which meets a fence just then gets an unknown outcome, and not a refusal. The two changes in the third column were not measured apart. The last row is still slower than before: it pays for the segment, and gains little from the rest.
 
-One case is new, and open. If an outage has outlasted the log, the chain resumes only from a new checkpoint, so writers in doubt wait for that. On a slow bucket it is a dozen calls or more.
-A segment with no entry could end that doubt, but each writer would have to write its own, since no peer could tell when it was made. That was not built.
+Seed 127 of the simulator then showed a worse case. If an outage has outlasted the log, the chain resumes only from a new checkpoint, and writers in doubt waited for that: 22.4 s at 1.5 s a call, and over 30 s in that seed.
+What makes a restore lose is a new segment, and not what is in it. So such a writer now adds an empty one, once it has seen a new entry saved. That takes 12.8 s, and stays a known issue: no peer can tell when an empty segment was made,
+so each writer needs its own until two can lend their trust.
 
 ## Restores in the simulator
 

@@ -6,8 +6,8 @@
 // is a lease. A restore watches the bucket for timers.RestoreWatch before it fences the epoch, and gives up if anything
 // moves. A writer may therefore rely on the epoch for the shorter timers.Standstill after any of these:
 //
-//   - Proof. Something that it did after that moment is in the bucket, where a restore would see it. That is an entry in
-//     the archive. To see no fence is no proof, since a restore may be a moment from the end of its watch.
+//   - Proof. Something that it did after that moment is in the bucket, where a restore would see it. That is a new entry in
+//     the archive, or a segment of its own that followed one. To see no fence is no proof, since a restore may be a moment from the end of its watch.
 //   - Work. The cluster saved a new entry after that moment, while this writer and a quorum still had trust. This is what
 //     carries a running cluster through an outage of the bucket. It fails only if an operator restores beside a cluster that
 //     runs and can be reached by nobody.
@@ -20,6 +20,7 @@
 package epoch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -186,6 +187,18 @@ func (m *Machine) Saw(look Instant) {
 		m.proven = later(m.proven, look)
 	}
 }
+
+// Unproven returns the newest moment after which an entry was saved, if this writer is in doubt and has no proof. Otherwise it returns zero.
+func (m *Machine) Unproven() Instant {
+	if m.Standing() != InDoubt || !m.proven.IsZero() {
+		return Instant{}
+	}
+	return m.timeline.before(math.MaxUint64)
+}
+
+// Extended says that this writer has created a segment, with a request that began after Unproven returned the given moment.
+// That makes a restore lose just as well if the segment cannot hold the entry, because the chain waits for a checkpoint.
+func (m *Machine) Extended(unproven Instant) { m.proven = later(m.proven, unproven) }
 
 // Fenced says that this writer or a peer has met a restore's fence.
 func (m *Machine) Fenced() { m.ended = true }

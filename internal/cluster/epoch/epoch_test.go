@@ -84,6 +84,21 @@ func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
 	w.is(epoch.Trusted, step)
 }
 
+func TestAnEmptySegmentIsProofOnlyAfterANewEntryAndOnlyFromThen(t *testing.T) {
+	w := start(t, epoch.Settled, true)
+	if w.is(epoch.InDoubt, time.Second); !w.Unproven().IsZero() {
+		t.Fatal("a writer that can save nothing would keep a restore from ever ending")
+	}
+	w.saving = true
+	w.is(epoch.InDoubt, time.Second)
+	asked := w.Unproven()
+	w.is(epoch.InDoubt, timers.Standstill)
+	w.Extended(asked)
+	w.is(epoch.InDoubt, step)
+	w.Extended(w.Unproven())
+	w.is(epoch.Trusted, step)
+}
+
 func TestAnEntryFromBeforeTheStartIsNoProofHoweverLateItIsApplied(t *testing.T) {
 	w := start(t, epoch.Settled, true)
 	w.Tick(w.facts)

@@ -38,7 +38,9 @@ type Found struct {
 	End archiving.Cursor
 	// Own is set if that is the segment which was offered, and Fence if the fence follows it.
 	Own, Fence bool
-	Err        error
+	// Created is set if this very call has put it there. Another writer may have offered the same bytes long before.
+	Created bool
+	Err     error
 }
 
 // archiver is a writer's part in keeping the archive.
@@ -55,7 +57,9 @@ type archiver struct {
 	unformed uint64
 	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
 	needsCheckpoint bool
-	failure         error
+	// proves is the moment for which the segment under way is proof of the epoch, if it is an empty one.
+	proves  epoch.Instant
+	failure error
 }
 
 // appliedLog is a Core as an archiving.Log.
@@ -124,7 +128,11 @@ func (c *Core) keepArchive() {
 		return
 	}
 	extension, possible := c.extension(end)
-	if a.needsCheckpoint = !possible; possible {
+	a.needsCheckpoint, a.proves = !possible, epoch.Instant{}
+	if !possible && end.Number > 0 { // A checkpoint may take long, and an empty segment ends this writer's doubt too.
+		extension, a.proves = Extension{After: end, Start: end.Last, View: c.Replica.View()}, c.Epoch.Unproven()
+	}
+	if possible || !a.proves.IsZero() {
 		a.schedule.Begin(c.awake)
 		c.World.ExtendArchive(extension)
 	}
@@ -182,6 +190,9 @@ func (c *Core) FoundInArchive(found Found) {
 	if found.Err == nil {
 		if found.Fence {
 			c.Fenced()
+		}
+		if found.Created {
+			c.Epoch.Extended(a.proves)
 		}
 		a.shown, a.empty = found.End.Last, found.End.Number == 0
 		if c.advanceArchive(found.End, found.Own) && found.Own {

@@ -78,7 +78,7 @@ func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
 	known.Bug(t, late)
 }
 
-// Only a new entry in the archive ends their doubt, and the chain can go on only from a new checkpoint.
+// The chain can go on only from a new checkpoint, so each writer ends its doubt by an empty segment, one after another.
 func TestWritersThatRestartAfterAnOutageThatTheLogDoesNotOutlastSaveInTime(t *testing.T) {
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
 	setBucket(false, s.Nodes...)
@@ -86,7 +86,7 @@ func TestWritersThatRestartAfterAnOutageThatTheLogDoesNotOutlastSaveInTime(t *te
 	all(s, func(n *sim.Node) { n.Crash(); n.BucketDown, n.BucketLatency = false, 1500*ms })
 	all(s, (*sim.Node).Start)
 	took := outage(s, 100*ms, time.Minute, s.Nodes...)
-	atMost(t, "time with no change saved, against twenty calls", took, 20*leader.BucketLatency)
+	atMost(t, "time with no change saved, against twelve calls", took, 12*leader.BucketLatency)
 	var late error
 	if took > promised {
 		late = fmt.Errorf("no change was saved for %v", took)

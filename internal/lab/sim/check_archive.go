@@ -40,6 +40,10 @@ func (c *Cluster) checkSegment(from *Node, key string) {
 		c.violate(Restored, "%s wrote segment %d behind the fence", from.Name, number)
 	}
 	s := must(chain.Read(context.Background(), number))
+	if s.Resume == nil && len(s.Entries) == 0 {
+		h.marked = h.last()
+		c.note(from.Name, "an empty segment proves the epoch")
+	}
 	if s.After != h.archived {
 		c.violate(Saved, "%s wrote a segment after %+v, and the archive ended at %+v", from.Name, s.After, h.archived)
 	}

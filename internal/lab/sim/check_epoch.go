@@ -36,7 +36,7 @@ func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
 		case h.forked() || c.View().Level() < level.Five || stopped < c.View().Roster().Raised:
 		case fenceMet:
 			c.violate(Restored, "%s confirmed a %s after it had met the fence", n.Name, what)
-		case stopped > 0 && h.archived.Last.Index <= stopped:
+		case stopped > 0 && max(h.archived.Last.Index, h.marked) <= stopped:
 			c.violate(Restored, "%s confirmed a %s, though the cluster had stopped at entry %d and has archived none since", n.Name, what, stopped)
 		case h.fenced:
 			c.Reached["a quorum that ran on confirms a "+what]++

@@ -40,6 +40,8 @@ type history struct {
 	// archivedAt is when it last grew, and waited is the last entry that was confirmed after a wait for it.
 	archivedAt time.Duration
 	waited     uint64
+	// marked is the last entry that was saved when a segment with nothing in it was last added.
+	marked uint64
 	// stopped is the last entry after which the cluster is known to have stopped.
 	stopped uint64
 	// patience is that of the latest restore, and fenced is set once one has ended the chain.

@@ -44,7 +44,7 @@ var rarePaths = []string{
 var rareInRestores = []string{
 	"a restore is rehearsed", "a restore refuses a hole", "a segment is trimmed", "the archive resumes from a checkpoint",
 	"a restore ends the epoch", "a restore loses to the writers", "a restore has fenced this cluster, which confirms nothing from now on",
-	"a quorum that ran on confirms a change", "a quorum that ran on confirms a read", "a lost commit is named", "rollback",
+	"a quorum that ran on confirms a change", "a quorum that ran on confirms a read", "a lost commit is named", "an empty segment proves the epoch", "rollback",
 }
 
 var (
