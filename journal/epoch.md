@@ -84,3 +84,4 @@ The first 300 seeds found two bugs outside restores: [an id that was spent twice
 ## Naming what is lost
 
 A writer's log has the lost commits, but a long outage trims it. So the list comes from comparing two states, the writer's own and the restored one. That loads both, so it is skipped when the log shows no change after the archive's end.
+The first version took only the state at the end of the log, where a removal that was never saved hid a confirmed file. Seed 39 of the restores found that.

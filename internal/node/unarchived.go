@@ -81,7 +81,8 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	if err != nil {
 		return nil, err
 	}
-	return unarchived(replayAll(stored), restored.View(), archived), nil
+	added, ended := replay(stored, archived)
+	return unarchived(added, ended, restored.View()), nil
 }
 
 // mayHoldChanges reports false if a log shows that no change of files has followed an index.
@@ -90,20 +91,29 @@ func mayHoldChanges(log []*raftpb.Entry, after uint64) bool {
 		slices.ContainsFunc(log, func(e *raftpb.Entry) bool { return e.GetIndex() > after && state.IsChange(e.GetData()) })
 }
 
-// replayAll applies the whole log, since the stored commit index lags behind what was confirmed.
-func replayAll(stored voter.Stored) *state.View {
-	for _, e := range stored.Entries {
-		if at := stored.State.Position(); e.GetIndex() == at.Index+1 && e.GetTerm() >= at.Term {
-			stored.State.Apply(voter.StateEntry(e))
+// replay returns the files that were added after an index, and the state at the end of the log. The stored commit index
+// lags behind what was confirmed, so any entry beyond it may be the last that counts, and no removal there hides a file.
+func replay(stored voter.Stored, after uint64) (added []model.File, end *state.View) {
+	s := stored.State
+	collect := func() {
+		if at := s.Position().Index; at > after && at >= stored.HardState.GetCommit() {
+			added, after = slices.AppendSeq(added, s.View().Catalog().AddedAfter(after)), at
 		}
 	}
-	return stored.State.View()
+	collect()
+	for _, e := range stored.Entries {
+		if at := s.Position(); e.GetIndex() == at.Index+1 && e.GetTerm() >= at.Term {
+			s.Apply(voter.StateEntry(e))
+			collect()
+		}
+	}
+	return added, s.View()
 }
 
 // unarchived compares states, because the log of a long outage has been trimmed. No object is deleted before that is
 // archived, so every file that was removed after the archive's end still has its tombstone.
-func unarchived(ended, restored *state.View, archived uint64) (lost []Unarchived) {
-	for file := range ended.Catalog().AddedAfter(archived) {
+func unarchived(added []model.File, ended, restored *state.View) (lost []Unarchived) {
+	for _, file := range added {
 		if _, listed := restored.Catalog().Lookup(file.Table, file.ID, file.Span); !listed {
 			lost = append(lost, Unarchived{"added", file.Table, file.Key, file.Index})
 		}

@@ -283,7 +283,7 @@ var restorePlants = []plant{
 		{"cluster/voter/epoch.go", "return errEpochEnded", "return nil"},
 	}},
 	{"lost commits are not named", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
-		{"node/unarchived.go", "replayAll(stored), restored.View()", "stored.State.View(), restored.View()"},
+		{"node/unarchived.go", "replay(stored, archived)", "replay(voter.Stored{State: stored.State}, archived)"},
 	}},
 	{"a restore does not wait out its watch", Restored, nil, []edit{
 		{"recovery/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
