@@ -33,7 +33,7 @@ func (w *writer) LookAtLedger(term uint64) {
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context, last model.Position) error {
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
-	for pause := timers.Retry / 8; ; pause = min(pause*3/2, timers.Witness) {
+	for pause := timers.Retry / 8; ; pause = min(pause*5/4, timers.Witness/2) {
 		result, err := w.runErrand(ctx, errand{Epoch: !w.node.confirmed()})
 		mayLead := func() bool { return !trust.Newer(result.Records.Saved(), last) && !w.lacksSaved.Load() }
 		for err == nil && w.alone() && !w.tenured.Load() && mayLead() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
