@@ -130,10 +130,10 @@ func (c *Core) expectsProof() bool {
 	return c.archives() && c.restart.Records() != nil && c.hasBucket() && writable
 }
 
-// awaitsFirstProof reports whether this run has yet to confirm anything, and soon will. It is not ready until then, or
+// awaitsFirstProof reports whether a writer that has restarted has yet to confirm anything, and soon will. It is not ready until then, or
 // its first clients would wait. With no proof to expect, it serves what it can.
 func (c *Core) awaitsFirstProof() bool {
-	if c.epochRefusal(c.mayAnswer) == nil || !c.doubtWillPass() {
+	if c.epochRefusal(c.mayAnswer) == nil || !c.doubtWillPass() || c.committedAtStart.Index <= 1 { // A new cluster first needs a checkpoint.
 		return false
 	}
 	_, label := c.Replica.Read(c.Clock.Now)
