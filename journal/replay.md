@@ -59,3 +59,11 @@ Three runs at 06d5039, on an idle machine of 32 cores. [Performance](../docs/per
 
 Nothing was tuned to meet them. The load and the replay run during the watch, so they add nothing to the outage until they take longer than it.
 The time for the rollups includes asking for each of the 10,000 in turn.
+
+## What the testers and 6,000 more seeds found
+
+A redo first skipped all maintenance. That emptied a rollup which had landed and was then cleared, even on another table, and a delete on any rollup could block an undo.
+It now skips only the jobs of the tables that rollups join to the mistake, and refuses a clear among those by name. The model had excused the loss, since it never saw a window land.
+Still open: to make those windows during the undo, so that it need not refuse.
+
+The sweep's hold alone did not keep the way forward after `--to`, since merged files go by their tombstones. `--to` now places a hold, which the sweep's release ends.
