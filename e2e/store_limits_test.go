@@ -54,7 +54,7 @@ func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
 	var full atomic.Bool
 	full.Store(true)
 	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInternalServerError, Match: func(r fault.Request) bool {
-		rewrites := r.IfMatch != "" || strings.HasSuffix(r.Key, "_keelson/head")
+		rewrites := r.Method == http.MethodPut && (r.IfMatch != "" || strings.HasSuffix(r.Key, "_keelson/head")) // Such a store still serves reads.
 		return full.Load() && rewrites && !strings.HasSuffix(r.Key, ".trial")
 	}})
 	points := readings(hoursAgo(2), 90)
