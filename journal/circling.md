@@ -44,6 +44,9 @@ They now wait a third, and the worst of those takes 9.6 s. The rest is three and
 
 The changed order of events then showed an older race. Three writers that were cleared within a millisecond each ranked itself first, and two leapt while the third was winning. A writer now leaps no sooner than a ballot after it was cleared.
 
+A candidate with a majority, and with no bucket of its own, gave its ballot up when its first write of the ledger failed, while a peer was about to make the next.
+That cost two terms in one election. It now waits for up to 1.2 s, but only if it already knew that its bucket fails. Waiting in every case was tried first, and a test of forgotten votes then elected a leader where it expects none.
+
 ## What failed
 
 - **Waiting longer in proportion to the CPU strain that all candidates share.** By its square, the starved host cost 24 terms in 40 seeds, against 26 with the plain rule. In direct proportion it cost 20, but one pause of a follower would then slow the next failover. Both were dropped.

@@ -137,7 +137,10 @@ func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.S
 // majority with a slow bucket would never elect, and one slow sync would cost a term.
 func (c *Core) winning() bool {
 	if c.evidence.Pending(c.last) {
-		return c.standing() && c.hasBucket()
+		// One that knows it has lost the bucket learns nothing from a write that fails. A peer makes the next one for it,
+		// which takes longer than a first ballot lasts.
+		borrowing := c.Lead.BucketFails() && c.canBorrowBucket() && c.evidence.Wait(c.awake) < timers.MaxBallot
+		return c.standing() && (c.hasBucket() || borrowing)
 	}
 	// A disk that counts as dead is waited for too, if no ballot could be won without it.
 	syncing := func(p *peer) bool {

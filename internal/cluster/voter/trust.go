@@ -17,8 +17,11 @@ func (c *Core) situation() trust.Situation {
 
 // hasBucket reports whether this node can count on the ledger, which a peer may write for it.
 func (c *Core) hasBucket() bool {
-	helps := func(p *peer) bool { return p.live() && !p.pulse.GetBucketInDoubt() }
-	return !c.evidence.Failing() && (!c.Lead.BucketFails() || slices.ContainsFunc(c.peers.all, helps))
+	return !c.evidence.Failing() && (!c.Lead.BucketFails() || c.canBorrowBucket())
+}
+
+func (c *Core) canBorrowBucket() bool {
+	return slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.live() && !p.pulse.GetBucketInDoubt() })
 }
 
 // enough reports whether the voters for which in holds could save a change with this node as leader.
