@@ -17,9 +17,10 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
-// The tests mostly wait. Two at a time, as on two cores, would come close to go test's time limit.
+// Each test runs a cluster and its bucket on the one disk of the host. With a cluster for each core, a large host
+// stalls them all, which is a fault that no script asked for. Fewer than three would come close to go test's time limit.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 3))); err != nil { // -parallel still decides
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/8, 3))); err != nil { // -parallel still decides
 		panic(err)
 	}
 	localtest.Main(m)
