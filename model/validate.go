@@ -29,7 +29,7 @@ const OwnPrefix = "_keelson/"
 
 // ErrOutcomeExpired answers a request whose id is older than the horizon. It is not a Refusal,
 // since an earlier attempt may have been applied, and no retry will tell.
-var ErrOutcomeExpired = errors.New("outcome no longer known: the id is older than the id horizon, or than the last restore")
+var ErrOutcomeExpired = errors.New("outcome no longer known: the id is older than the id horizon")
 
 // Validate returns an Invalid refusal if no state could accept the change.
 func (c Change) Validate() error {
