@@ -3,6 +3,8 @@
 package catalog
 
 import (
+	"errors"
+
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -43,10 +45,34 @@ func (c *Catalog) Swap(add, remove []model.File) {
 	}
 }
 
-// Revise stores a new AsOf for a file that Lookup has returned. It is no edit, since the file stays.
+// Revise stores a new AsOf for a file that Lookup has returned.
 func (c *Catalog) Revise(f model.File) {
 	encode(&c.scratch, &f, f.Index)
-	c.files.Put(c.scratch)
+	if record, ok := c.files.Delete(c.scratch.Key); ok {
+		c.edits = c.edits.with(superseded, record)
+	}
+	c.files.Insert(c.scratch)
+	c.edits = c.edits.with(revised, c.scratch)
+}
+
+// ErrDiverged says that edits were not made to a catalog like this one.
+var ErrDiverged = errors.New("the edits do not fit the catalog")
+
+// Apply repeats what another replica's Edits returned for the entry given to Begin. After an error the catalog must be dropped.
+func (c *Catalog) Apply(edits Edits) error {
+	if !edits.wellFormed() {
+		return ErrDiverged
+	}
+	for kind, record := range edits.all {
+		if _, live := c.files.Delete(record.Key); live == inserts(kind) {
+			return ErrDiverged
+		}
+		if inserts(kind) {
+			c.files.Insert(record)
+		}
+	}
+	c.edits = append(c.edits, edits...)
+	return nil
 }
 
 // Lookup is View.Lookup, and faster for files that are named in the order of a listing.

@@ -19,6 +19,9 @@ func (v View) Records() packed.View { return v.files }
 // Len returns the number of files.
 func (v View) Len() int { return v.files.Len() }
 
+// Hash depends on the files alone. It reads none of them.
+func (v View) Hash() uint64 { return v.files.Hash() }
+
 // Lookup returns the live file with exactly this table, id and span.
 func (v View) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
 	if record, ok := v.files.Get(appendKey(make([]byte, 0, 128), table, id, span)); ok {
