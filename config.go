@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
@@ -36,6 +37,9 @@ type Config struct {
 	// Advertise is where peers reach the node. The default is Listen, with this machine's name
 	// in place of a wildcard.
 	Advertise string
+	// Zone names the availability zone, or other group of machines that fail together. A reader or compactor
+	// prefers to follow a writer in its own, and the status says when the loss of one would stop saves.
+	Zone string
 	// Dir is the node's data directory.
 	Dir string
 	// Bucket is s3://BUCKET/PREFIX. Its credentials come from the usual AWS_* settings.
@@ -84,6 +88,7 @@ const defaultWriters = 3
 
 func (c Config) withDefaults() Config {
 	c.ExpectWriters = cmp.Or(c.ExpectWriters, defaultWriters)
+	c.Zone = strings.ToLower(strings.TrimSpace(c.Zone)) // Two spellings would pass for two zones.
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Load == nil {
 		c.Load = func() float64 { return 0 }
@@ -113,7 +118,7 @@ func (c Config) validate() error {
 		}
 	}
 	address := cmp.Or(c.Advertise, c.Listen)
-	return cmp.Or(roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: address}.Validate(), peer.CheckAddress(address))
+	return cmp.Or(roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: address}.Validate(), peer.CheckAddress(address), roster.ValidateZone(c.Zone))
 }
 
 // newBudget sizes the node's cores and memory.
@@ -132,7 +137,7 @@ func (c Config) newBudget() (*budget.Budget, error) {
 // member describes the node on a real machine. Its address and network are known only once it listens.
 func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica.Replica) node.Config {
 	return node.Config{
-		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters, Convert: c.Convert,
+		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, ExpectWriters: c.ExpectWriters, Convert: c.Convert,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,

@@ -36,9 +36,11 @@ type Member struct {
 	// not be stopping. A bare majority needs the ledger too. Always true of a reader or compactor.
 	SafeToStop bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
 	// Of a writer.
-	Priority      *uint32 `protobuf:"varint,7,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Priority *uint32 `protobuf:"varint,7,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Of a voter that is safe to stop: the zones whose loss would stop saves while it is away.
+	CriticalZonesWithout []string `protobuf:"bytes,8,rep,name=critical_zones_without,json=criticalZonesWithout,proto3" json:"critical_zones_without,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -120,6 +122,13 @@ func (x *Member) GetPriority() uint32 {
 	return 0
 }
 
+func (x *Member) GetCriticalZonesWithout() []string {
+	if x != nil {
+		return x.CriticalZonesWithout
+	}
+	return nil
+}
+
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Heard from just now, and taking its full part.
@@ -153,8 +162,10 @@ type Report struct {
 	// A reader or compactor cannot read the bucket.
 	ReadsFail bool `protobuf:"varint,30,opt,name=reads_fail,json=readsFail,proto3" json:"reads_fail,omitempty"`
 	// From a compactor: the files that it would merge now and has not begun on, and whether they have grown in number for minutes.
-	BacklogFiles  uint64 `protobuf:"varint,31,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
-	BacklogGrows  bool   `protobuf:"varint,32,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
+	BacklogFiles uint64 `protobuf:"varint,31,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
+	BacklogGrows bool   `protobuf:"varint,32,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
+	// The zone that it was started with, if any.
+	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +324,13 @@ func (x *Report) GetBacklogGrows() bool {
 		return x.BacklogGrows
 	}
 	return false
+}
+
+func (x *Report) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // Settings say how long the cluster keeps what it could destroy.
@@ -825,6 +843,8 @@ type GetStatusResponse struct {
 	// How many more voters can fail, whichever they are, with the rest still saving; negative with no majority.
 	// Absent on a learner that can reach no writer.
 	FailureTolerance *int32 `protobuf:"varint,13,opt,name=failure_tolerance,json=failureTolerance,proto3,oneof" json:"failure_tolerance,omitempty"`
+	// The zones whose loss would stop saves now. It is known only where failure_tolerance is.
+	CriticalZones []string `protobuf:"bytes,50,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
 	// Empty when nothing needs a person.
 	Problems []*Problem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The number of live files in the catalog.
@@ -980,6 +1000,13 @@ func (x *GetStatusResponse) GetFailureTolerance() int32 {
 		return *x.FailureTolerance
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetCriticalZones() []string {
+	if x != nil {
+		return x.CriticalZones
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetProblems() []*Problem {
@@ -1554,7 +1581,7 @@ var File_keelson_v1_cluster_proto protoreflect.FileDescriptor
 const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ckeelson/v1/maintenance.proto\"\xdc\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ckeelson/v1/maintenance.proto\"\x92\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -1563,8 +1590,9 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x12.keelson.v1.ReportR\x06report\x12 \n" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
 	"safeToStop\x12\x1f\n" +
-	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
-	"\t_priority\"\x87\x05\n" +
+	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01\x124\n" +
+	"\x16critical_zones_without\x18\b \x03(\tR\x14criticalZonesWithoutB\v\n" +
+	"\t_priority\"\x9b\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1585,7 +1613,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"reads_fail\x18\x1e \x01(\bR\treadsFail\x12#\n" +
 	"\rbacklog_files\x18\x1f \x01(\x04R\fbacklogFiles\x12#\n" +
-	"\rbacklog_grows\x18  \x01(\bR\fbacklogGrows\"\xab\x01\n" +
+	"\rbacklog_grows\x18  \x01(\bR\fbacklogGrows\x12\x12\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xab\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +
@@ -1617,7 +1646,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\xa3\t\n" +
+	"\x10GetStatusRequest\"\xca\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1632,7 +1661,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x18\n" +
 	"\awaiting\x18\f \x01(\tR\awaiting\x120\n" +
-	"\x11failure_tolerance\x18\r \x01(\x05H\x00R\x10failureTolerance\x88\x01\x01\x12/\n" +
+	"\x11failure_tolerance\x18\r \x01(\x05H\x00R\x10failureTolerance\x88\x01\x01\x12%\n" +
+	"\x0ecritical_zones\x182 \x03(\tR\rcriticalZones\x12/\n" +
 	"\bproblems\x18\x0e \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05files\x18\x0f \x01(\x04R\x05files\x12.\n" +
 	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12!\n" +

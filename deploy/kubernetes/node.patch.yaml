@@ -17,6 +17,10 @@ spec:
           args: [serve, --credentials=/etc/keelson/credentials]
           envFrom:
             - configMapRef: {name: keelson}
+          env:
+            # Kubernetes copies this label from the pod's node from 1.35 on. Without it the variable is empty.
+            - name: KEELSON_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
             - {name: https, containerPort: 7401}
           volumeMounts:

@@ -39,6 +39,12 @@ spec:
       labels: {app: keelson, role: reader}
     spec:
       serviceAccountName: keelson-reader
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway # The readers of a lost zone start again in the others.
+          labelSelector:
+            matchLabels: {app: keelson, role: reader}
       containers:
         - name: keelson
           image: keelson

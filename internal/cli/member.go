@@ -77,7 +77,11 @@ func printMembers(out io.Writer, status *api.GetStatusResponse, members []*api.M
 		if m.Priority != nil && *m.Priority != roster.DefaultPriority {
 			seat += fmt.Sprintf(", priority %d", *m.Priority)
 		}
-		rows.row(m.Name, m.Role, seat, condition(m.Report), stale, m.Address)
+		place := m.Address
+		if zone := m.Report.GetZone(); zone != "" {
+			place += " in " + zone
+		}
+		rows.row(m.Name, m.Role, seat, condition(m.Report), stale, place)
 	}
 	rows.flush()
 }
@@ -135,6 +139,9 @@ func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
 	return errors.Join(verdict, s.show(m, func() {
 		if m.SafeToStop {
 			fmt.Fprintf(s.Out, "%s is safe to stop.\n", c.Name)
+		}
+		if zones := m.CriticalZonesWithout; len(zones) > 0 {
+			fmt.Fprintf(s.Out, "While it is away, %s.\n", describeCritical(zones))
 		}
 	}))
 }

@@ -26,6 +26,7 @@ type serveCommand struct {
 	Name      string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
 	Listen    string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
 	Advertise string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
+	Zone      string `env:"KEELSON_ZONE" help:"The availability zone, or other group of machines that fail together."`
 	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
 	place
 	Credentials   string   `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
@@ -44,7 +45,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 		}
 	}
 	node, err := keelson.Open(ctx, keelson.Config{
-		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
+		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
 		Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,

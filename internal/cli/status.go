@@ -55,6 +55,9 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	rows := newTable(out)
 	rows.row("Leader", lead)
 	rows.row("Voters", voters)
+	if zones := describeZones(status); zones != "" {
+		rows.row("Zones", zones)
+	}
 	if status.Level != 0 && status.Level < status.NewestLevel {
 		rows.row("Level", fmt.Sprintf("%d until `keelson upgrade finish`, which raises it to %d", status.Level, status.NewestLevel))
 	}

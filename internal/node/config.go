@@ -29,6 +29,7 @@ type Config struct {
 	Role model.Role
 	// Address is where other nodes reach this one.
 	Address string
+	Zone    string
 	Dir     string
 	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int

@@ -43,6 +43,7 @@ type learner struct {
 	applied   uint64
 	staleness time.Duration
 	build     roster.Build
+	zone      string
 	condition roster.Condition
 	heard     time.Duration
 	// fed is set if its last word came straight from it.
@@ -72,7 +73,7 @@ func (f *Fleet) Attend(members roster.Roster, m roster.Member, host string, ask 
 	l := f.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
 	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, *f.now, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
-	l.condition = ask.GetCondition().Model()
+	l.condition, l.zone = ask.GetCondition().Model(), ask.ValidZone()
 	if _, member := members.Member(m.ID); member == l.leaving && f.byID[m.ID] != nil {
 		f.changed = true
 	}
@@ -122,7 +123,7 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 	f.reports, f.census = make(map[uint64]roster.Report, len(f.byID)), map[model.Role]roster.Census{}
 	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
 		l := f.byID[id]
-		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition}
+		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition, Zone: l.zone}
 		m, member := members.Member(id)
 		if member && f.attending(l) {
 			f.census[m.Role] = f.census[m.Role].With(l.condition.Bucket)
@@ -151,7 +152,7 @@ func (f *Fleet) Receive(m *peerpb.Attendance) {
 		l, report := f.learnerFrom(p.GetId(), originAt(m.GetReportOrigins(), i)), p.Model()
 		if heard := *f.now - report.Silence; heard >= l.heard {
 			l.fed, l.heard, l.applied, l.staleness, l.build = false, heard, report.Applied, report.Staleness, report.Build
-			l.condition = report.Condition
+			l.condition, l.zone = report.Condition, report.Zone
 		}
 	}
 	for i, p := range m.GetJoining() {

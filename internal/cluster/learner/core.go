@@ -52,6 +52,7 @@ type Feed interface {
 type Config struct {
 	Self    roster.Member
 	Build   roster.Build
+	Zone    string
 	Replica *replica.Replica
 	World   World
 	Logger  *slog.Logger

@@ -28,7 +28,7 @@ func (c *Core) ask() {
 	}
 	c.seq++
 	c.asks = append(c.asks[max(0, len(c.asks)+1-maxAsks):], ask{c.seq, c.now})
-	m := &peerpb.Ask{Seq: c.seq, Staleness: int64(model.UnknownStaleness), Build: peerpb.NewBuild(c.Build), Condition: peerpb.NewCondition(c.condition())}
+	m := &peerpb.Ask{Seq: c.seq, Staleness: int64(model.UnknownStaleness), Build: peerpb.NewBuild(c.Build), Zone: c.Zone, Condition: peerpb.NewCondition(c.condition())}
 	if c.loading.held {
 		_, read := c.Replica.Read(c.now)
 		m.Applied, m.Staleness = read.Index, int64(read.Staleness)
@@ -93,7 +93,7 @@ func (c *Core) Status() roster.Status {
 		report.Live, report.Silence = report.Live && current, report.Silence+c.awake-c.newsAt
 		s.Near[id] = report
 	}
-	s.Near[c.Self.ID] = roster.Report{Live: true, Applied: read.Index, Staleness: read.Staleness, Build: c.Build, Condition: c.condition()}
+	s.Near[c.Self.ID] = roster.Report{Live: true, Applied: read.Index, Staleness: read.Staleness, Build: c.Build, Zone: c.Zone, Condition: c.condition()}
 	return s
 }
 

@@ -63,17 +63,20 @@ func (s *source) tryOtherAddress() {
 	}
 }
 
-// cost ranks a source: a sound follower, then a sound leader, then the rest.
+// cost ranks a source: a sound follower in this zone, since traffic between zones is paid for, then one in
+// another, then a sound leader, then the rest.
 func (c *Core) cost(s *source) int {
 	report, known := c.reports[s.ID]
 	switch {
 	case c.awake < s.shunnedUntil:
-		return 4
+		return 5
 	case c.news != nil && (!known || !report.Live):
-		return 3
+		return 4
 	case known && report.Staleness > timers.StaleSource:
-		return 2
+		return 3
 	case s.Name == c.leader:
+		return 2
+	case c.Zone != "" && report.Zone != c.Zone:
 		return 1
 	}
 	return 0

@@ -60,7 +60,7 @@ func (s *Segment) Model() archiving.Cursor {
 
 // NewReport returns the wire form of a member's report.
 func NewReport(id uint64, r roster.Report) *Report {
-	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness), Build: NewBuild(r.Build)}
+	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness), Build: NewBuild(r.Build), Zone: r.Zone}
 	if r.Health != (roster.Health{}) {
 		report.Health = NewHealth(r.Health)
 	}
@@ -73,8 +73,16 @@ func (r *Report) Model() roster.Report {
 	return roster.Report{
 		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
 		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(), Build: r.GetBuild().Model(),
-		Settings: roster.SettingsFromProto(r.GetSettings()), Condition: r.GetCondition().Model(),
+		Settings: roster.SettingsFromProto(r.GetSettings()), Condition: r.GetCondition().Model(), Zone: r.GetZone(),
 	}
+}
+
+// ValidZone returns the zone that a learner reports, or none if that is no zone's name. The writers keep it and pass it on.
+func (a *Ask) ValidZone() string {
+	if roster.ValidateZone(a.GetZone()) != nil {
+		return ""
+	}
+	return a.GetZone()
 }
 
 // NewCondition returns the wire form of a learner's condition, which is nil for the usual one.

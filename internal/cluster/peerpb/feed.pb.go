@@ -185,6 +185,7 @@ type Ask struct {
 	Leaving       bool       `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Build         *Build     `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
 	Condition     *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	Zone          string     `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *Ask) GetCondition() *Condition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *Ask) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // Condition is a roster.Condition.
@@ -453,6 +461,7 @@ type Report struct {
 	Build         *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	Settings      *logpb.Settings        `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	Condition     *Condition             `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
+	Zone          string                 `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +559,13 @@ func (x *Report) GetCondition() *Condition {
 	return nil
 }
 
+func (x *Report) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Attendance is what a writer tells the other writers of the learners that it feeds.
 type Attendance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -641,14 +657,15 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x03(\fR\x04data\x12\"\n" +
 	"\freconfigures\x18\x04 \x01(\bR\freconfigures\"\x05\n" +
-	"\x03Gap\"\xd1\x01\n" +
+	"\x03Gap\"\xe5\x01\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x03 \x01(\x03R\tstaleness\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
 	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x128\n" +
-	"\tcondition\x18\x06 \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\"b\n" +
+	"\tcondition\x18\x06 \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"b\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x18\n" +
 	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12#\n" +
@@ -665,7 +682,7 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\x12%\n" +
 	"\x0ereading_bucket\x18\t \x01(\rR\rreadingBucket\x12%\n" +
 	"\x0elacking_bucket\x18\n" +
-	" \x01(\rR\rlackingBucket\"\xcd\x02\n" +
+	" \x01(\rR\rlackingBucket\"\xe1\x02\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
@@ -676,7 +693,8 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x128\n" +
-	"\tcondition\x18\v \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\"\xdb\x01\n" +
+	"\tcondition\x18\v \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\x12\x12\n" +
+	"\x04zone\x18\f \x01(\tR\x04zone\"\xdb\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +

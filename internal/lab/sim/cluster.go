@@ -30,6 +30,8 @@ var beginning = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Config struct {
 	Seed                         uint64
 	Writers, Readers, Compactors int
+	// Zones, if there are any, are given to the nodes in turn.
+	Zones []string
 	// Level, unless it is zero, is the one at which the cluster is founded.
 	Level    level.Level
 	Settings roster.Settings

@@ -26,6 +26,8 @@ type Node struct {
 	Role model.Role
 	// Alias, if set, is the name that it gives itself.
 	Alias string
+	// Zone takes effect when it next starts.
+	Zone string
 
 	// Skew is the error of its wall clock, and Load is what its database reports.
 	Skew time.Duration
@@ -94,6 +96,9 @@ func (c *Cluster) Add(role model.Role) *Node {
 		Sync: time.Millisecond, BucketLatency: 10 * time.Millisecond,
 	}
 	n.address, n.logger = n.Name, slog.New(recorder{n})
+	if len(c.Zones) > 0 {
+		n.Zone = c.Zones[n.index%len(c.Zones)]
+	}
 	n.replaceDirectory(Directory{})
 	c.Nodes = append(c.Nodes, n)
 	n.Start()
@@ -180,7 +185,7 @@ const (
 func (p *process) run() (err error) {
 	c, n := p.c, p.node
 	cfg := node.Config{
-		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
+		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Zone: n.Zone, Dir: dataDir, ExpectWriters: c.Writers,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: p.chargeCPU, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
 		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},

@@ -39,6 +39,26 @@ func (c crew) without(absent uint64) crew {
 	return c
 }
 
+// criticalZones names the zones without which they would save nothing, or none if they save nothing as it is.
+func (c crew) criticalZones() []string {
+	if !c.saves() {
+		return nil
+	}
+	var zones []string
+	for _, id := range c.ids {
+		if zone := c.reports[id].Zone; zone != "" && !c.outside(zone).saves() {
+			zones = append(zones, zone)
+		}
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones)
+}
+
+func (c crew) outside(zone string) crew {
+	c.ids = slices.DeleteFunc(slices.Clone(c.ids), func(id uint64) bool { return c.reports[id].Zone == zone })
+	return c
+}
+
 // saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too, and
 // the leader and a majority must have no doubt of the epoch.
 func (c crew) saves() bool {

@@ -35,6 +35,7 @@ const (
 	writerStalled    = "writer_stalled"
 	linkDown         = "link_down"
 	writersSick      = "writers_sick"
+	zoneCritical     = "zone_critical"
 	noNews           = "no_news"
 	bucketDown       = "bucket_down"
 	bucketFails      = "bucket_fails"
@@ -63,7 +64,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -100,6 +101,7 @@ func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
 	found.inMaintenance(status)
 	found.inCheckpoints(status)
 	found.inClock(status)
+	found.inZones(status.Members)
 	found.inSettings(status)
 	found.inUpgrade(status)
 	return found

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -26,14 +27,37 @@ func lacksBucket(h *api.Health) bool {
 	return lead.BucketWait(roster.Health{Bucket: h.GetBucket()}) >= lead.OutOfOrder
 }
 
-// inQuorum finds a majority that waits for the bucket. It may keep its leader, and yet saves nothing.
-func (p *problems) inQuorum(members []*api.Member) {
-	var voters roster.Voters
+// votersAmong returns the voters, each under its index in members.
+func votersAmong(members []*api.Member) (voters roster.Voters) {
 	for i, m := range members {
 		if m.Voter {
 			voters.New = append(voters.New, uint64(i))
 		}
 	}
+	return voters
+}
+
+// inZones finds writers that are so placed that no majority outlives some zone, even with all of them up.
+// A cluster that is in one zone alone is taken to be meant so.
+func (p *problems) inZones(members []*api.Member) {
+	zones := map[string]bool{}
+	for _, m := range members {
+		zones[m.Report.GetZone()] = true
+	}
+	if delete(zones, ""); len(zones) < 2 {
+		return
+	}
+	voters := votersAmong(members)
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		if !voters.Quorum(func(i uint64) bool { return members[i].Report.GetZone() != zone }) {
+			p.add(zoneCritical, "The loss of zone %s would take the majority of the writers. Spread them over three zones, with fewer than half in each.", zone)
+		}
+	}
+}
+
+// inQuorum finds a majority that waits for the bucket. It may keep its leader, and yet saves nothing.
+func (p *problems) inQuorum(members []*api.Member) {
+	voters := votersAmong(members)
 	live := func(i uint64) bool { return members[i].Report.GetLive() }
 	hasBucket := func(i uint64) bool {
 		return live(i) && !lacksBucket(members[i].Report.Health) && !members[i].Report.LedgerFails

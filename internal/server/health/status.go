@@ -49,8 +49,9 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		}
 		reports := news.Reports()
 		status.Members, status.Terms = MembersOf(r, reports), termsOf(r.Terms, r.Gaps)
-		if spare := status.FailureTolerance; spare != nil && *spare > 0 {
-			*spare = int32(max(0, crewOf(r, reports).spare(int(*spare))))
+		if spare := status.FailureTolerance; spare != nil && *spare >= 0 {
+			crew := crewOf(r, reports)
+			*spare, status.CriticalZones = int32(max(0, crew.spare(int(*spare)))), crew.criticalZones()
 		}
 		if read.Staleness > maxVoterStaleness {
 			doubtJoiners(status.Members)
@@ -86,6 +87,9 @@ func MembersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
 			SafeToStop: !m.Votes() || crew.without(m.ID).saves(),
 		}
+		if m.Votes() {
+			members[i].CriticalZonesWithout = crew.without(m.ID).criticalZones()
+		}
 		if m.Role == model.Writer {
 			members[i].Priority = new(r.Priority(m.ID))
 		}
@@ -107,7 +111,7 @@ func doubtJoiners(members []*api.Member) {
 
 func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	report := &api.Report{
-		Live: r.Live, Silence: durationpb.New(r.Silence),
+		Live: r.Live, Silence: durationpb.New(r.Silence), Zone: r.Zone,
 		AppliedIndex: r.Applied, Lag: furthest - r.Applied, Staleness: api.StalenessOf(r.Staleness),
 	}
 	report.ReadsFail, report.BacklogFiles, report.BacklogGrows = r.Condition.Bucket == roster.Lacking, r.Condition.Backlog, r.Condition.BacklogGrows

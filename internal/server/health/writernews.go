@@ -52,7 +52,7 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 			m.SafeToStop = false
 		}
 	}
-	status.FailureTolerance, status.Lost = answer.FailureTolerance, answer.Lost
+	status.FailureTolerance, status.CriticalZones, status.Lost = answer.FailureTolerance, answer.CriticalZones, answer.Lost
 	return true
 }
 

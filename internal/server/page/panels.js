@@ -9,14 +9,14 @@ import { laneOf } from "./landings.js";
  * @typedef {import("./elements.js").Content} Content
  * @typedef {import("./elements.js").Tone} Tone
  * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
- * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean, readsFail?: boolean}} Report
+ * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean, readsFail?: boolean, zone?: string}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string, awaitsTakeBack?: boolean}} Policy
  * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean, striping?: object}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
- *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
+ *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, criticalZones?: string[], problems?: {kind: string, message: string}[],
  *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], archive?: {index?: string, lag?: string}, work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
  */
@@ -132,7 +132,19 @@ function writers(s) {
     const strains = [health?.cpu, health?.disk, health?.bucket, health?.load].map((strain) => (health ? meter(strain ?? 0) : quiet("–")));
     return [titled(text(m.name), m.address), standing(s, m), ...strains, m.report ? count(m.report.lag) : quiet("–"), m.safeToStop ? quiet("yes") : s.failureTolerance === undefined ? quiet("unknown") : pill("bad", "no")];
   });
-  return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet.")];
+  return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet."), ...zones(s)];
+}
+
+/** @type {(s: Status) => HTMLElement[]} */
+function zones({ members = [], criticalZones = [] }) {
+  const names = [...new Set(members.flatMap((m) => m.report?.zone ?? []))].sort();
+  const rows = names.map((zone) => {
+    const live = members.filter((m) => m.report?.zone === zone && m.report.live);
+    const voters = live.filter((m) => m.voter).map((m) => m.name);
+    const needed = criticalZones.includes(zone) ? pill("warn", "yes") : quiet("–");
+    return [text(zone), voters.length > 0 ? text(voters.join(", ")) : quiet("none"), count(live.length - voters.length), needed];
+  });
+  return rows.length > 0 ? [table(["Zone", "Voters up", "Learners up", "Its loss stops saves"], rows, "")] : [];
 }
 
 /** @type {Panel} */

@@ -66,6 +66,14 @@ func (m Member) Validate() error {
 	return nil
 }
 
+// ValidateZone checks the name of a zone, which may be empty.
+func ValidateZone(zone string) error {
+	if zone != "" && !validName.MatchString(zone) {
+		return fmt.Errorf("zone %q must be 1 to 128 letters, digits, dots, dashes or underscores", zone)
+	}
+	return nil
+}
+
 // Term records that a writer took the lead, and why.
 type Term struct {
 	Term   uint64

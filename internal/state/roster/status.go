@@ -59,6 +59,8 @@ type Report struct {
 	Health   Health
 	Settings Settings
 	Build    Build
+	// Zone is empty unless the member was started with one. It is reported and not replicated, since a member may restart in another.
+	Zone string
 	// Condition is known of readers and compactors only.
 	Condition Condition
 

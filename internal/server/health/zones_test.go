@@ -1,0 +1,47 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/server/servertest"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+func TestStatusNamesTheZonesWhoseLossWouldStopSaves(t *testing.T) {
+	for name, c := range map[string]struct {
+		// writers has each one's zone: in upper case if it is down, and a space for none.
+		writers  string
+		noLedger bool
+		// withoutFirst is what is critical while the first writer is away.
+		critical, withoutFirst string
+		misplaced              bool
+	}{
+		"no zones":              {writers: "   "},
+		"three in three":        {writers: "abc", withoutFirst: "bc"},
+		"five in three":         {writers: "abcab", withoutFirst: "b"},
+		"five in five":          {writers: "abcde"},
+		"one is down":           {writers: "abCab", critical: "ab", withoutFirst: "ab"},
+		"the ledger is denied":  {writers: "abcab", noLedger: true, critical: "ab", withoutFirst: "abc"},
+		"two of three together": {writers: "aab", critical: "a", withoutFirst: "ab", misplaced: true},
+		"half together":         {writers: "aabc", critical: "a", withoutFirst: "abc", misplaced: true},
+		"all in one":            {writers: "aaa", critical: "a", withoutFirst: "a"},
+		"no majority":           {writers: "aBC"},
+	} {
+		members, reports := servertest.Fleet(len(c.writers), 0)
+		for i, letter := range strings.Split(c.writers, "") {
+			zone := strings.ToLower(letter)
+			reports[uint64(i+1)] = roster.Report{Live: zone == letter, Zone: strings.TrimSpace(zone), Faults: roster.Faults{Ledger: c.noLedger}}
+		}
+		r := startWith(t, members)
+		r.solo.Change(func(s *servertest.Solo) {
+			s.News.Near, s.News.Tolerance = reports, members.Voters().Spare(func(id uint64) bool { return reports[id].Live })
+		})
+		status := r.Diagnose()
+		critical, withoutFirst := strings.Join(status.CriticalZones, ""), strings.Join(status.Members[0].CriticalZonesWithout, "")
+		if critical != c.critical || withoutFirst != c.withoutFirst || slices.Contains(kindsOf(status.Problems), zoneCritical) != c.misplaced {
+			t.Errorf("%s: %q are critical, %q would be without the first writer, and the problems are %v", name, critical, withoutFirst, status.Problems)
+		}
+	}
+}
