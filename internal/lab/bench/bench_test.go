@@ -67,7 +67,7 @@ func TestGapsAreNeverUnderstated(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"saved_median_ms", "save_gap_median_ms", "maintenance_gap_median_ms"} {
+	for _, name := range []string{"saved_median_ms", "save_gap_median_ms", "delete_gap_median_ms"} {
 		if got := figure(t, report, "crash", name); got < float64(fakeOutage.Milliseconds()) {
 			t.Errorf("%s = %v, but each outage lasted %v", name, got, fakeOutage)
 		}

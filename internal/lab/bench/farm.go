@@ -31,9 +31,15 @@ const (
 // farm sends a feed on its schedule into a table with a chain of rollups, and follows every window.
 type farm struct {
 	*run
-	feed  turbines.Feed
-	tiers []tier
-	books *books
+	feed     turbines.Feed
+	tiers    []tier
+	books    *books
+	balancer *balancer
+	shown    shownWindows
+	// term is the one in which the last stretch ended, so that every election is in some row.
+	term uint64
+	// texts holds the buffers of posts that were saved.
+	texts sync.Pool
 
 	tally atomic.Pointer[farmTally]
 	// unchecked counts the windows that were given up on. Each is timed as if it had been whole then.
@@ -53,22 +59,31 @@ type tier struct {
 
 func dueOf(window model.Span) time.Time { return time.Unix(0, window.Max+1).Add(rollupDelay) }
 
-// farmTally holds what became of the posts and the windows that fell due during one stretch.
+// farmTally holds what became of the requests that ended, and the windows that fell due, during one stretch.
 type farmTally struct {
 	saved, retried atomic.Int64
-	write          samples
+	write, query   samples
+	failedQueries  atomic.Int64
 	whole          []samples // by tier, from when a window was due
-	caughtUp       samples   // from the end of a pause, for the windows that were due in it
+	// struck is when the last fault struck, in Unix nanoseconds, and gaps is whole for the windows due at a fault.
+	struck   atomic.Int64
+	gaps     []samples
+	caughtUp samples // from the end of a pause, for the windows that were due in it
 }
 
 func (r *run) feedOf(table string) turbines.Feed {
 	shapes := turbines.Shapes()
 	shape := shapes[slices.IndexFunc(shapes, func(s turbines.Shape) bool { return s.Name == r.Feed })]
-	return turbines.Feed{Shape: shape, Table: r.prefix + "_" + table, Seed: r.Seed, Gateways: r.Gateways}
+	return turbines.Feed{Shape: shape, Table: r.prefix + "_" + table, Seed: r.Seed, Gateways: r.Gateways, Smooth: !r.RandomValues}
 }
 
 func newFarm(ctx context.Context, r *run) (*farm, error) {
-	f := &farm{run: r, feed: r.feedOf("farm")}
+	f := &farm{run: r, feed: r.feedOf("farm"), balancer: newBalancer(r.writers)}
+	f.texts.New = func() any { return new(make([]byte, 0, postBytes(f.feed))) }
+	var err error
+	if _, f.term, err = r.leader(ctx); err != nil {
+		return nil, err
+	}
 	source := f.feed.Table
 	for i, width := range r.Window {
 		t := tier{source, fmt.Sprint(f.feed.Table, "_", i+1), width}
@@ -128,7 +143,7 @@ func (r *run) save(ctx context.Context, turn int, lines []byte) (retries int, er
 
 // cut begins a new tally and returns it.
 func (f *farm) cut() *farmTally {
-	t := &farmTally{whole: make([]samples, len(f.tiers))}
+	t := &farmTally{whole: make([]samples, len(f.tiers)), gaps: make([]samples, len(f.tiers))}
 	f.tally.Store(t)
 	return t
 }
@@ -137,6 +152,8 @@ func (f *farm) cut() *farmTally {
 func (f *farm) work(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
+	work.Go(func() { f.balancer.watch(ctx) })
+	work.Go(func() { f.showDashboards(ctx) })
 	room := make(chan struct{}, secondsInFlight*f.Gateways)
 	width := f.tiers[0].width
 	next := spanAround(f.feed.Start, width)
@@ -168,13 +185,13 @@ func (f *farm) work(ctx context.Context) {
 				w.posts.Add(1)
 			}
 			work.Go(func() {
-				lines := f.send(ctx, post)
+				f.send(ctx, post)
 				for _, w := range in {
 					w.posts.Done()
 				}
 				<-room
 				if f.resending.Load() && rand.IntN(100) == 0 && machine.Sleep(ctx, rand.N(resendWithin)) {
-					_, _ = f.save(ctx, post.Gateway+1, lines) // It changes nothing, whether saved or not.
+					_, _ = f.balancer.write(ctx, post.Gateway+1, f.feed.AppendPost(nil, post)) // It changes nothing, whether saved or not.
 				}
 			})
 		}
@@ -186,18 +203,23 @@ func postBytes(feed turbines.Feed) int {
 	return (70 + 18*len(feed.Fields)) * turbines.PointsPerPost / len(feed.Fields)
 }
 
-func (f *farm) send(ctx context.Context, post turbines.Post) (lines []byte) {
-	lines = f.feed.AppendPost(make([]byte, 0, postBytes(f.feed)), post)
+func (f *farm) send(ctx context.Context, post turbines.Post) {
+	text := f.texts.Get().(*[]byte)
+	*text = f.feed.AppendPost((*text)[:0], post)
 	due := time.Unix(0, post.Due)
 	machine.Sleep(ctx, time.Until(due))
-	t := f.tally.Load()
-	retries, err := f.save(ctx, post.Gateway, lines)
-	if err == nil {
-		t.write.add(time.Since(due))
-		t.retried.Add(int64(min(retries, 1)))
-		f.tally.Load().saved.Add(turbines.PointsPerPost)
+	retries, err := f.balancer.write(ctx, post.Gateway, *text)
+	if err != nil {
+		return
 	}
-	return lines
+	t := f.tally.Load()
+	t.write.add(time.Since(due))
+	t.saved.Add(turbines.PointsPerPost)
+	if retries > 0 { // An attempt that was given up may still read the text.
+		t.retried.Add(1)
+	} else {
+		f.texts.Put(text)
+	}
 }
 
 // follow times and checks a window, and each wider one that ends with it.
@@ -226,7 +248,7 @@ func (f *farm) followIn(ctx context.Context, tier int, want *sums) {
 	resumed := f.resumed
 	f.paused.RUnlock()
 	t := f.tally.Load()
-	whole, err := f.awaitWhole(ctx, table, want)
+	whole, index, err := f.awaitWhole(ctx, table, want)
 	if err == nil {
 		err = f.check(ctx, table, want)
 	}
@@ -236,6 +258,11 @@ func (f *farm) followIn(ctx context.Context, tier int, want *sums) {
 	if err != nil {
 		f.unchecked.Add(1)
 		f.tell("%v", err)
+	} else if tier == 0 && f.Queries > 0 {
+		f.shown.add(want, index)
+	}
+	if t.struck.Load() == due.UnixNano() {
+		defer t.gaps[tier].add(whole.Sub(due))
 	}
 	switch {
 	case resumed.After(due):

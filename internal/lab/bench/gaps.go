@@ -31,7 +31,7 @@ func leadIn(ctx context.Context) {
 type gapTrials struct {
 	saved       samples // from the fault until a change scheduled after it is acknowledged
 	visible     samples // and until every reader has listed that change: the save gap
-	maintenance samples // from the fault until a delete sent after it has landed
+	deleted     samples // from the fault until a delete sent after it has landed
 	longestWait samples // the longest that any one change waited
 
 	changes, retried, failed, unanswered, terms int64
@@ -65,7 +65,7 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 			if heal = undo; !fault.endsTerm() {
 				measure(0)
 			}
-			errs[1] = r.maintenanceGap(ctx, g, since)
+			errs[1] = r.deleteGap(ctx, g, since)
 			measuring.Wait()
 			machine.Sleep(ctx, rand.N(2*aftermath))
 			return errors.Join(errs[:]...)
@@ -173,14 +173,14 @@ func (r *run) showEverywhere(ctx context.Context, g *gapTrials, since time.Time,
 	}
 }
 
-func (r *run) maintenanceGap(ctx context.Context, g *gapTrials, since time.Time) error {
+func (r *run) deleteGap(ctx context.Context, g *gapTrials, since time.Time) error {
 	if r.canaries == nil {
 		return nil
 	}
 	if err := r.canaries.erase(ctx); err != nil {
 		return err
 	}
-	g.maintenance.add(time.Since(since))
+	g.deleted.add(time.Since(since))
 	return nil
 }
 
@@ -202,7 +202,7 @@ func (l *load) watchGaps(ctx, watching context.Context, term uint64) *gapTrials 
 			term = saved.Term
 			measuring.Go(func() { l.showEverywhere(ctx, &g, saved.lastOfOldTerm, saved) })
 			// A delete that never lands shows in the stream's figures too.
-			measuring.Go(func() { _ = l.maintenanceGap(ctx, &g, saved.lastOfOldTerm) })
+			measuring.Go(func() { _ = l.deleteGap(ctx, &g, saved.lastOfOldTerm) })
 		}
 	}
 }
@@ -217,7 +217,7 @@ func (g *gapTrials) add(t *tally) {
 func (g *gapTrials) addGapsTo(row *Row) {
 	row.spread("saved", &g.saved)
 	row.spread("save_gap", &g.visible)
-	row.spread("maintenance_gap", &g.maintenance)
+	row.spread("delete_gap", &g.deleted)
 	row.trouble("readers_silent", g.unanswered)
 }
 

@@ -23,6 +23,8 @@ import (
 const (
 	RealisticRoundTrip = 2 * time.Millisecond
 	RealisticFsync     = 5 * time.Millisecond
+	// realisticTransfer is the bytes a second of one request to Amazon S3.
+	realisticTransfer = 85_000_000
 )
 
 var realisticBucket = fault.Latency{Median: 40 * time.Millisecond, P99: 300 * time.Millisecond}
@@ -34,6 +36,8 @@ type Local struct {
 	Binary, BucketBinary string
 	// Dir, if set, keeps each cluster's data and logs in a new directory within it.
 	Dir string
+	// Port is the first of the ports that the processes listen on. Zero picks free ones.
+	Port int
 	// Flags are given to every node.
 	Flags []string
 	// SmallReaders gives each reader two cores and a low priority. Readers that would each have a
@@ -67,7 +71,7 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 	}
 	c := &localCluster{batch: setup.Batch, smallReaders: l.SmallReaders, dir: dir, keep: l.Dir != ""}
 	config := local.Config{
-		Binary: l.Binary, BucketBinary: cmp.Or(l.BucketBinary, self), Dir: dir, Flags: l.Flags, TLS: setup.Realistic,
+		Binary: l.Binary, BucketBinary: cmp.Or(l.BucketBinary, self), Dir: dir, Port: l.Port, Flags: l.Flags, TLS: setup.Realistic,
 		Writers: setup.Writers, Readers: setup.Readers, Compactors: setup.Compactors,
 		Prepare: func(n *local.Node) error {
 			if n.Role == model.Reader && l.SmallReaders {
@@ -86,6 +90,7 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 		c.disk.Delay = RealisticFsync
 		c.rig.Network.SetDelay(RealisticRoundTrip / 2)
 		c.rig.Bucket.SetLatency(realisticBucket)
+		c.rig.Bucket.Narrow(realisticTransfer)
 	}
 	if setup.StoreLimit > 0 {
 		c.limitUploads(setup.StoreLimit)

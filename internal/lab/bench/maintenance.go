@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -14,18 +15,23 @@ import (
 
 // Maintenance is the size of the scenarios that measure it.
 type Maintenance struct {
-	Feed     string          `default:"A" enum:"A,B,C" help:"The farm's series: A has 14,000 of ten fields, B 140,000 of one, and C 1.96 million." json:"feed"`
-	Gateways int             `default:"140" help:"The farm's gateways. Each posts 14,000 points a second." json:"gateways"`
-	Window   []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h." json:"-"`
-	Windows  int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts." json:"windows"`
-	Keep     time.Duration   `default:"10m" help:"Retention of the farm's raw points." json:"-"`
-	Tables   int             `default:"1000" help:"Tables with small windows, and small files to erase from." json:"tables"`
-	Patience time.Duration   `default:"5m" help:"How long maintenance is waited for." json:"-"`
+	Feed         string          `default:"A" enum:"A,B,C" help:"The farm's series: A has 14,000 of ten fields, B 140,000 of one, and C 1.96 million." json:"feed"`
+	Gateways     int             `default:"140" help:"The farm's gateways. Each posts 14,000 points a second, so 500 make the design scale." json:"gateways"`
+	RandomValues bool            `help:"Send random readings, which do not compress, instead of smooth ones." json:"random_values"`
+	Queries      int             `help:"Dashboard queries a second on the farm's first rollup." json:"queries"`
+	Window       []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h." json:"-"`
+	Windows      int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts." json:"windows"`
+	Keep         time.Duration   `default:"10m" help:"Retention of the farm's raw points." json:"-"`
+	Tables       int             `default:"1000" help:"Tables with small windows, and small files to erase from." json:"tables"`
+	Patience     time.Duration   `default:"5m" help:"How long maintenance is waited for." json:"-"`
 }
 
 func (m Maintenance) validate() error {
 	if m.Gateways < 1 || m.Windows < 1 || m.Tables < 1 || m.Patience <= 0 || len(m.Window) == 0 {
 		return errors.New("--gateways, --windows, --tables, --patience and --window must be above zero")
+	}
+	if m.Queries < 0 {
+		return errors.New("--queries cannot be negative")
 	}
 	below := time.Second
 	for _, width := range m.Window {
@@ -92,7 +98,7 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 		costs = f.costs(ctx)
 		err := do(f, ctx, &row)
 		if err == nil {
-			f.awaitWindows(ctx, &t.whole[0])
+			awaitCount(ctx, &t.whole[0], f.Windows)
 		}
 		saved = t.saved.Load()
 		costs(&row, saved)
@@ -101,6 +107,11 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	if f.resending.Store(false); err != nil {
 		return err
 	}
+	before := f.term
+	if _, f.term, err = f.leader(ctx); err != nil {
+		return err
+	}
+	row.count("terms", int64(f.term-before))
 	row.count("windows", int64(t.whole[0].count()))
 	row.latency("whole", &t.whole[0])
 	for i := 1; i < len(f.tiers); i++ {
@@ -110,41 +121,38 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	f.report.Unchecked += int(unchecked)
 	row.trouble("never_whole", unchecked)
 	row.add("points_per_s", float64(saved)/s.length.Seconds())
-	row.ms("write_p99", t.write.p99())
+	row.latency("write", &t.write)
+	row.latency("query", &t.query)
+	row.trouble("queries_failed", t.failedQueries.Load())
 	row.trouble("writes_retried", t.retried.Load())
 	row.add("machine_cores", s.machine)
 	f.publish(s.row(row))
 	return nil
 }
 
-func (f *farm) awaitWindows(ctx context.Context, timed *samples) {
-	for timed.count() < f.Windows && ctx.Err() == nil {
+func awaitCount(ctx context.Context, timed *samples, n int) {
+	for timed.count() < n && ctx.Err() == nil {
 		machine.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 
-// costs returns a function that adds what the nodes have spent since, if they run on this machine.
-// The followers are charged with all that they spent, for their share of the points.
+// costs returns a function that adds what the nodes have spent since, if they run on this machine. The writers are
+// charged with all that they did: ingest, consensus, folds and the check of merges.
 func (f *farm) costs(ctx context.Context) func(row *Row, points int64) {
 	cluster, ok := f.cluster.(*localCluster)
 	leader, _, err := f.leader(ctx)
 	if !ok || err != nil {
 		return func(*Row, int64) {}
 	}
-	compactors := cluster.processesOf(model.Compactor)
-	var followers []Process
-	for _, writer := range f.writers {
-		if writer != leader {
-			followers = append(followers, writer.Process())
-		}
-	}
-	began, leading, ingest, compaction := time.Now(), cpuOf(leader.Process()), cpuOf(followers...), cpuOf(compactors...)
+	writers, compactors, self := cluster.processesOf(model.Writer), cluster.processesOf(model.Compactor), Process{PID: os.Getpid()}
+	began, leading, writing, compacting, driving := time.Now(), cpuOf(leader.Process()), cpuOf(writers...), cpuOf(compactors...), cpuOf(self)
 	return func(row *Row, points int64) {
-		if len(followers) > 0 && points > 0 {
-			share := float64(points) * float64(len(followers)) / float64(len(f.writers))
-			row.add("follower_per_point_ns", float64(cpuOf(followers...)-ingest)/share)
-			row.add("compactor_per_point_ns", float64(cpuOf(compactors...)-compaction)/float64(points))
+		row.add("harness_cores", (cpuOf(self)-driving).Seconds()/time.Since(began).Seconds())
+		if points == 0 || !slices.Equal(writers, cluster.processesOf(model.Writer)) { // A crash takes its account with it.
+			return
 		}
+		row.add("writers_per_point_ns", float64(cpuOf(writers...)-writing)/float64(points))
+		row.add("compactor_per_point_ns", float64(cpuOf(compactors...)-compacting)/float64(points))
 		if used := usageOf(leader.Process()); used != nil {
 			row.add("leader_cores", (used.cpu-leading).Seconds()/time.Since(began).Seconds())
 			row.mib("leader_peak_memory", used.peakMemory)
@@ -165,16 +173,6 @@ func (*farm) calm(context.Context, *Row) error { return nil }
 
 func (f *farm) resend(context.Context, *Row) error {
 	f.resending.Store(true)
-	return nil
-}
-
-// handOver moves the lead just as each window falls due, when the leader has the most to lose.
-func (f *farm) handOver(ctx context.Context, _ *Row) error {
-	for range f.Windows {
-		if err := f.moveLead(ctx, f.nextDue()); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -201,7 +199,7 @@ func (f *farm) backlog(ctx context.Context, row *Row) error {
 	err = errors.Join(err, f.pauseRollup(ctx, f.feed.Table, false))
 	f.paused.Unlock()
 	if err == nil {
-		f.awaitWindows(ctx, &t.caughtUp)
+		awaitCount(ctx, &t.caughtUp, f.Windows)
 	}
 	row.add("backlog_seconds", float64(f.Windows)*width.Seconds())
 	row.ms("caught_up", t.caughtUp.worst())

@@ -61,16 +61,13 @@ func (s *spoiling) Start(ctx context.Context, setup Setup, f Fault) (Cluster, er
 	cluster, err := s.Local.Start(ctx, setup, f)
 	if err == nil {
 		for _, writer := range cluster.Writers() {
-			writer.(*keelsonNode).transport.RegisterProtocol("http", s)
+			writer.(*keelsonNode).gateways.RegisterProtocol("http", s)
 		}
 	}
 	return cluster, err
 }
 
 func (s *spoiling) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path != "/api/v2/write" {
-		return nil, http.ErrSkipAltProtocol
-	}
 	lines, _ := io.ReadAll(request.Body)
 	s.once.Do(func() { s.first = bytes.Clone(lines) })
 	if bytes.Equal(lines, s.first) {
@@ -93,7 +90,7 @@ func smallFarm(feed string, scenarios ...string) Options {
 		Scenarios: scenarios, Setup: Setup{Writers: 3, Readers: 1, Compactors: 1}, Pace: Pace{Rate: 20}, Trials: 1, Seed: 1,
 		Maintenance: Maintenance{
 			Feed: feed, Gateways: 1, Window: []time.Duration{2 * time.Second, 4 * time.Second}, Windows: 2,
-			Keep: time.Hour, Tables: 20, Patience: time.Minute,
+			Keep: time.Hour, Tables: 20, Queries: 20, Patience: time.Minute,
 		},
 	}
 }
@@ -123,7 +120,8 @@ func TestEveryRowOfMaintenanceIsMeasured(t *testing.T) {
 	}
 	for scenario, name := range map[string]string{
 		"windows": "whole_p99_ms", "resent": "whole_p99_ms", "late": "late_point_worst_ms", "erase": "rewritten_percent",
-		"backlog": "caught_up_ms", "handover": "elections", "tables": "windows_per_s", "small-files": "files_per_s",
+		"backlog": "caught_up_ms", "handover": "terms", "due-crash": "maintenance_gap_worst_ms", "due-freeze": "query_p99_ms",
+		"tables": "windows_per_s", "small-files": "files_per_s",
 		"flushed": "times_duckdb", "compacted": "times_duckdb", "endure": "erased_worst_ms",
 	} {
 		if got := figure(t, report, scenario, name); got <= 0 {

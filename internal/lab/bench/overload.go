@@ -45,9 +45,7 @@ func (r *run) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gateways := leader.(*keelsonNode).apart()
-	defer gateways.close()
-	p := &poster{writer: gateways, feed: r.feedOf("overload")}
+	p := &poster{writer: leader.(*keelsonNode), feed: r.feedOf("overload")}
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
 	fits := float64(r.StoreLimit)
 	if p.tables = spreadTime * r.StoreLimit; fits == 0 {

@@ -63,7 +63,7 @@ func (f *farm) awaitRevised(ctx context.Context, wants []*sums) (whole time.Time
 	for i, want := range wants {
 		go func() {
 			var err error
-			if wholes[i], err = f.awaitWhole(ctx, f.tiers[i].table, want); err == nil {
+			if wholes[i], _, err = f.awaitWhole(ctx, f.tiers[i].table, want); err == nil {
 				err = f.check(ctx, f.tiers[i].table, want)
 			}
 			errs <- err
@@ -92,8 +92,8 @@ func (f *farm) writeLate(ctx context.Context, trials *changeTrials) error {
 	var wants []*sums
 	err := f.change(ctx, func(w *window) error {
 		// To hit one of the feed's own instants, or another late line's, is less likely than one in a million.
-		line := turbines.Line{Turbine: rand.IntN(f.feed.Turbines()), Time: w.span.Min + rand.Int64N(w.span.Max-w.span.Min)}
-		w.sums.addLine(f.feed, line)
+		line := turbines.Line{Turbine: f.unwatchedTurbine(), Time: w.span.Min + rand.Int64N(w.span.Max-w.span.Min)}
+		w.sums.addLine(&f.feed, line)
 		wants = f.landedAround(w)
 		_, err := f.save(ctx, line.Turbine, f.feed.AppendLine(nil, line))
 		return err
@@ -112,7 +112,7 @@ func (f *farm) eraseTurbine(ctx context.Context, trials *changeTrials) error {
 	var wants []*sums
 	var order erasure
 	err := f.change(ctx, func(w *window) (err error) {
-		turbine := rand.IntN(f.feed.Turbines())
+		turbine := f.unwatchedTurbine()
 		f.books.erase(turbine)
 		wants = f.landedAround(w)
 		order, err = f.erase(ctx, f.feed.Table, turbine, w.span.Max)

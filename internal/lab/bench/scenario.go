@@ -39,7 +39,9 @@ var allScenarios = []scenario{
 	farmScenario("late", "maintenance", repeatedly((*farm).writeLate)),
 	farmScenario("erase", "maintenance", repeatedly((*farm).eraseTurbine)),
 	farmScenario("backlog", "maintenance", (*farm).backlog),
-	farmScenario("handover", "maintenance", (*farm).handOver),
+	farmScenario("due-crash", "maintenance", whenDue(Crash)),
+	farmScenario("due-freeze", "maintenance", whenDue(Freeze)),
+	farmScenario("handover", "maintenance", whenDue(Transfer)),
 	{name: "tables", group: "maintenance", run: (*run).tables, alone: true},
 	{name: "small-files", group: "maintenance", run: (*run).smallFiles, alone: true},
 	{name: "stored", group: "maintenance", run: (*run).stored, alone: true},
@@ -55,6 +57,9 @@ var allScenarios = []scenario{
 }
 
 var defaultScenarios = []string{"steady", string(Crash), string(Freeze), string(Transfer), "cold"}
+
+// peakScenarios measure the main job: windows on time at peak ingest, in calm and through each fault.
+var peakScenarios = []string{"windows", "due-crash", "due-freeze", "handover", "late"}
 
 func gapScenario(fault Fault) scenario {
 	s := scenario{name: string(fault), group: "gaps", run: func(r *run, ctx context.Context) error { return r.gaps(ctx, fault) }}
@@ -75,8 +80,8 @@ func ScenarioHelp() string {
 		groups[s.group] = append(groups[s.group], s.name)
 	}
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	return fmt.Sprintf("Any of gaps (or its parts: %s), scale (%s), maintenance (%s), %s. The default is %s.",
-		list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups[""]), list(defaultScenarios))
+	return fmt.Sprintf("Any of peak (or its parts: %s), gaps (%s), scale (%s), maintenance (%s), %s. The default is %s.",
+		list(peakScenarios), list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups[""]), list(defaultScenarios))
 }
 
 func scenariosNamed(names []string) ([]scenario, error) {
@@ -85,6 +90,11 @@ func scenariosNamed(names []string) ([]scenario, error) {
 	}
 	var chosen []scenario
 	for _, name := range names {
+		if strings.EqualFold(name, "peak") {
+			parts, _ := scenariosNamed(peakScenarios) // They all exist.
+			chosen = append(chosen, parts...)
+			continue
+		}
 		matches := slices.DeleteFunc(slices.Clone(allScenarios), func(s scenario) bool {
 			return !strings.EqualFold(name, s.name) && !strings.EqualFold(name, s.group)
 		})

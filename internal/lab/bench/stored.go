@@ -265,3 +265,7 @@ func (d duckDB) compare(ctx context.Context, ours []model.Output) (string, error
 	return d.run(ctx, "with a as ("+rows+" from read_parquet('ours-*')), b as ("+rows+" from 'theirs.parquet') "+
 		"select count(*) from ((from a except all from b) union all (from b except all from a))")
 }
+
+func sameFile(a, b model.File) bool {
+	return a.ID == b.ID && len(a.PendingDeletes) == len(b.PendingDeletes)
+}

@@ -53,7 +53,7 @@ func sumsOf(feed turbines.Feed, span model.Span) *sums {
 		for _, post := range feed.Posts(int(n)) {
 			for line := range feed.Lines(post) {
 				if span.Min <= line.Time && line.Time <= span.Max {
-					s.addLine(feed, line)
+					s.addLine(&feed, line)
 				}
 			}
 		}
@@ -61,7 +61,7 @@ func sumsOf(feed turbines.Feed, span model.Span) *sums {
 	return s
 }
 
-func (s *sums) addLine(feed turbines.Feed, line turbines.Line) {
+func (s *sums) addLine(feed *turbines.Feed, line turbines.Line) {
 	for field := range feed.Fields {
 		s.ofTurbine(line.Turbine)[line.Sensor*len(feed.Fields)+field].add(summaryOf(feed.Hundredths(line, field)))
 	}

@@ -28,7 +28,7 @@ type Setup struct {
 	WriterCores  int  `help:"Pin each writer to so many cores of its own. It needs Linux and taskset." json:"writer_cores,omitempty"`
 	WriterMemory int  `placeholder:"MIB" help:"Limit each writer's memory, as a container of so many MiB would." json:"writer_memory_mib,omitempty"`
 	StoreLimit   int  `help:"Let the bucket take only so many uploads of data a second, and answer the rest with 503." json:"store_limit,omitempty"`
-	Realistic    bool `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99)." json:"realistic"`
+	Realistic    bool `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99) and carries 85 MB/s for each request." json:"realistic"`
 	Batch        bool `help:"Let concurrent changes share a request, as the Go client does." json:"batch"`
 	GoClient     bool `help:"Send each change through a Go client that knows every writer." json:"go_client"`
 }

@@ -2,11 +2,9 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,53 +41,42 @@ func (r *run) files(ctx context.Context, table string, span model.Span, minIndex
 	return files, index, err
 }
 
-// awaitWhole returns when a reader first listed files that count all of a window, whose points must
-// have been saved. The query that proves it is not part of the time. After an error, it is the present.
-func (r *run) awaitWhole(ctx context.Context, table string, want *sums) (time.Time, error) {
+// awaitWhole returns when a reader first listed a window as whole, and an index at which it was. Its points must have
+// been saved. After an error, the time is the present.
+func (r *run) awaitWhole(ctx context.Context, table string, want *sums) (time.Time, uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	fail := func(err error) (time.Time, error) {
-		return time.Now(), fmt.Errorf("%s is not whole in %v: %w", table, want.span, err)
+	whole := func(page *api.ListFilesResponse) bool {
+		return page.GetWholeUntil().AsTime().After(time.Unix(0, want.span.Max))
 	}
-	var asked []model.File
 	for began := time.Now(); ; machine.Sleep(ctx, max(listEvery, time.Since(began)/100)) {
-		files, _, err := r.files(ctx, table, want.span, 0)
+		seen, err := r.firstPage(ctx, table, want.span, model.Freshness{})
+		listed, current := time.Now(), seen
+		if whole(seen) { // The reader may not have known of the last points yet.
+			current, err = r.firstPage(ctx, table, want.span, model.Freshness{Linearizable: true})
+		}
 		if err != nil {
-			return fail(err)
+			return time.Now(), 0, fmt.Errorf("%s is not whole in %v: %w", table, want.span, err)
 		}
-		if slices.EqualFunc(files, asked, sameFile) {
-			continue
-		}
-		listed := time.Now()
-		whole, index, err := r.counts(ctx, table, want)
-		if err != nil {
-			return fail(err)
-		}
-		if asked = files; !whole {
-			continue
-		}
-		if files, _, err = r.files(ctx, table, want.span, index); err != nil {
-			return fail(err)
-		}
-		if !slices.EqualFunc(files, asked, sameFile) { // The query may have read these.
+		if !slices.EqualFunc(seen.Files, current.Files, func(a, b *api.File) bool { return a.Id == b.Id }) {
 			listed = time.Now()
 		}
-		return listed, nil
+		if whole(current) {
+			return listed, current.Read.GetIndex(), nil
+		}
 	}
 }
 
-func sameFile(a, b model.File) bool {
-	return a.ID == b.ID && len(a.PendingDeletes) == len(b.PendingDeletes)
-}
-
-// counts reports whether a window has as many points as it should, or the cluster says that it is whole.
-func (r *run) counts(ctx context.Context, table string, want *sums) (whole bool, index uint64, err error) {
-	answer, err := r.query(ctx, question{}.request(table, want))
-	if err != nil {
-		return false, 0, err
-	}
-	claimed := answer.WholeUntil != nil && answer.WholeUntil.AsTime().After(time.Unix(0, want.span.Max))
-	return claimed || len(answer.Rows) == 1 && answer.Rows[0].Count == uint64(want.lines()), answer.Read.GetIndex(), nil
+func (r *run) firstPage(ctx context.Context, table string, span model.Span, fresh model.Freshness) (page *api.ListFilesResponse, err error) {
+	request := api.ListFilesRequestOf(model.Selection{Table: table, Span: span}, fresh)
+	err = r.callAny(ctx, r.readers, func(ctx context.Context, reader *keelsonNode) error {
+		reply, err := reader.catalog.ListFiles(ctx, connect.NewRequest(request))
+		if err == nil {
+			page = reply.Msg
+		}
+		return finalIfRefused(err)
+	})
+	return page, err
 }
 
 // check judges the count, sum, minimum and maximum of every field of every series in a window. If
@@ -105,10 +92,6 @@ func (r *run) check(ctx context.Context, table string, want *sums) error {
 	}
 	for _, q := range questions {
 		answer, err := r.query(ctx, q.request(table, want))
-		if refusal, ok := errors.AsType[*model.Refusal](err); ok && strings.Contains(refusal.Message, "this version does not know") {
-			q.byTurbine, q.bySensor = false, false // A release before groupBy can give only totals.
-			answer, err = r.query(ctx, q.request(table, want))
-		}
 		if err != nil {
 			return fmt.Errorf("check %s in %v: %w", table, want.span, err)
 		}

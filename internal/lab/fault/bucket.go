@@ -99,6 +99,7 @@ type Bucket struct {
 
 	mu        sync.Mutex
 	latency   Latency
+	perMiB    time.Duration
 	injected  []*Injection
 	endpoints []*http.Server
 }
@@ -136,6 +137,19 @@ func (b *Bucket) SetLatency(l Latency) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.latency = l
+}
+
+// Narrow limits each request to a number of bytes a second.
+func (b *Bucket) Narrow(bytesPerSecond int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.perMiB = time.Second << 20 / time.Duration(bytesPerSecond)
+}
+
+func (b *Bucket) transmission(bytes int64) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.perMiB * time.Duration(bytes) >> 20
 }
 
 // Inject puts a fault in force. Of several that match a request, the oldest applies.
@@ -187,7 +201,7 @@ func (b *Bucket) fate(r Request) (*Injection, time.Duration) {
 func (b *Bucket) serve(node string, w http.ResponseWriter, r *http.Request) {
 	exchange := Exchange{Request: describe(node, r), Arrived: time.Now()}
 	in, latency := b.fate(exchange.Request)
-	time.Sleep(latency / 2)
+	time.Sleep(latency/2 + b.transmission(r.ContentLength))
 	if in != nil {
 		switch in.fault.Effect {
 		case Reject:
@@ -212,6 +226,9 @@ func (b *Bucket) serve(node string, w http.ResponseWriter, r *http.Request) {
 		hangUp()
 	}
 	time.Sleep(latency / 2)
+	if r.Method == http.MethodGet {
+		time.Sleep(b.transmission(reply.ContentLength))
+	}
 	maps.Copy(w.Header(), reply.Header)
 	w.WriteHeader(reply.StatusCode)
 	if _, err := io.Copy(w, reply.Body); err != nil {

@@ -3,7 +3,6 @@ package turbines
 import (
 	"cmp"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -32,7 +31,7 @@ func Shapes() []Shape {
 }
 
 // Feed is a farm with a gateway for each site, which posts its last second once a second. The gateways'
-// seconds begin at different moments, so all posts overlap in time. Readings are random and have two
+// seconds begin at different moments, so all posts overlap in time. Readings have two
 // decimals, and the order of lines and of posts keeps changing. All of it is a pure function of the fields.
 type Feed struct {
 	Shape
@@ -41,6 +40,8 @@ type Feed struct {
 	Gateways int
 	// Start is in Unix nanoseconds. No line is earlier.
 	Start int64
+	// Smooth makes readings drift as a sensor's do. Otherwise they are random, and do not compress.
+	Smooth bool
 }
 
 // Post is one request.
@@ -71,58 +72,109 @@ func (f Feed) begin(gateway, second int) int64 {
 	return f.Start + int64(second)*int64(time.Second) + int64(gateway)*int64(time.Second)/int64(f.Gateways)
 }
 
-// Lines yields the lines of a post, shuffled. Each turbine has a clock of its own, which ticks in milliseconds.
+// Lines yields the lines of a post, series by series.
 func (f Feed) Lines(p Post) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
-		period := 1000 / f.Rate
-		for _, n := range rand.New(rand.NewPCG(f.Seed, uint64(p.Due))).Perm(turbinesPerSite * f.Sensors * f.Rate) {
-			turbine, sensor, tick := p.Gateway*turbinesPerSite+n%turbinesPerSite, n/turbinesPerSite%f.Sensors, n/turbinesPerSite/f.Sensors
-			offset := time.Duration(tick*period+int(f.draw(uint64(turbine), 0)%uint64(period))) * time.Millisecond
-			if !yield(Line{turbine, sensor, f.begin(p.Gateway, p.Second) + int64(offset)}) {
-				return
+		for turbine := p.Gateway * turbinesPerSite; turbine < (p.Gateway+1)*turbinesPerSite; turbine++ {
+			first, period := f.clock(p, turbine)
+			for sensor := range f.Sensors {
+				for tick := range int64(f.Rate) {
+					if !yield(Line{turbine, sensor, first + tick*period}) {
+						return
+					}
+				}
 			}
 		}
 	}
 }
 
-// Hundredths returns a hundred times the value of one of a line's fields, which is below 4,096.
-func (f Feed) Hundredths(l Line, field int) int64 {
-	return int64(f.draw(uint64(l.Turbine)<<24|uint64(l.Sensor)<<8|uint64(field), uint64(l.Time)) % 409_600)
+// clock returns when a turbine first reports in a post, and how often. Each has its own, which ticks in milliseconds.
+func (f *Feed) clock(p Post, turbine int) (first, period int64) {
+	const ms = int64(time.Millisecond)
+	every := int64(1000 / f.Rate)
+	return f.begin(p.Gateway, p.Second) + below(every, f.draw(uint64(turbine), 0))*ms, every * ms
 }
 
-// AppendPost appends a post as line protocol with nanosecond precision.
+// AppendPost appends the lines of a post, shuffled, as line protocol with nanosecond precision. It spells each tag
+// and time once, so that one core can write the load of a whole fleet.
 func (f Feed) AppendPost(text []byte, p Post) []byte {
-	for l := range f.Lines(p) {
-		text = f.AppendLine(text, l)
+	type report struct {
+		Line
+		tags, stamp []byte
+	}
+	spelled := make([]byte, 0, (turbinesPerSite*(1+f.Rate)+f.Sensors)*32)
+	keep := func(longer []byte) (added []byte) {
+		added, spelled = longer[len(spelled):], longer
+		return added
+	}
+	heads, reports := make([][]byte, f.Sensors), make([]report, 0, turbinesPerSite*f.Rate)
+	for sensor := range heads {
+		heads[sensor] = keep(f.appendHead(spelled, sensor))
+	}
+	for turbine := p.Gateway * turbinesPerSite; turbine < (p.Gateway+1)*turbinesPerSite; turbine++ {
+		tags := keep(appendTags(spelled, turbine))
+		first, period := f.clock(p, turbine)
+		for tick := range int64(f.Rate) {
+			at := first + tick*period
+			reports = append(reports, report{Line{Turbine: turbine, Time: at}, tags, keep(appendStamp(spelled, at))})
+		}
+	}
+	for _, n := range f.shuffled(len(reports)*len(heads), p) {
+		r := &reports[n%uint32(len(reports))]
+		r.Sensor = int(n / uint32(len(reports)))
+		text = append(f.appendFields(append(append(text, heads[r.Sensor]...), r.tags...), r.Line), r.stamp...)
 	}
 	return text
+}
+
+func (f *Feed) shuffled(lines int, p Post) []uint32 {
+	order := make([]uint32, lines)
+	for i := range order {
+		j := below(int64(i+1), f.draw(uint64(p.Due), uint64(i)))
+		order[i] = order[j]
+		order[j] = uint32(i)
+	}
+	return order
 }
 
 // AppendLine appends one line, which need not be of any post.
 func (f Feed) AppendLine(text []byte, l Line) []byte {
-	text = append(text, f.Table...)
-	if f.Sensors > 1 {
-		text = strconv.AppendInt(append(text, ","+SensorTag+"=n"...), int64(l.Sensor), 10)
+	return appendStamp(f.appendFields(appendTags(f.appendHead(text, l.Sensor), l.Turbine), l), l.Time)
+}
+
+func (f *Feed) appendHead(text []byte, sensor int) []byte {
+	if text = append(text, f.Table...); f.Sensors == 1 {
+		return text
 	}
-	text = strconv.AppendInt(append(text, ","+SiteTag+"=s"...), int64(l.Turbine/turbinesPerSite), 10)
-	text = strconv.AppendInt(append(text, ","+TurbineTag+"=t"...), int64(l.Turbine), 10)
+	return strconv.AppendInt(append(text, ","+SensorTag+"=n"...), int64(sensor), 10)
+}
+
+func appendTags(text []byte, turbine int) []byte {
+	text = strconv.AppendInt(append(text, ","+SiteTag+"=s"...), int64(turbine/turbinesPerSite), 10)
+	return strconv.AppendInt(append(text, ","+TurbineTag+"=t"...), int64(turbine), 10)
+}
+
+func (f *Feed) appendFields(text []byte, l Line) []byte {
 	separator := byte(' ')
 	for i, name := range f.Fields {
-		value := f.Hundredths(l, i)
-		text = strconv.AppendInt(append(append(append(text, separator), name...), '='), value/100, 10)
-		text, separator = append(text, '.', byte('0'+value/10%10), byte('0'+value%10)), ','
+		text, separator = appendHundredths(append(append(append(text, separator), name...), '='), uint32(f.Hundredths(l, i))), ','
 	}
-	text = append(strconv.AppendInt(append(text, ' '), l.Time, 10), '\n')
 	return text
+}
+
+func appendHundredths(text []byte, n uint32) []byte {
+	digit := func(of uint32) byte { return byte('0' + n/of%10) }
+	all := [...]byte{digit(100_000), digit(10_000), digit(1000), digit(100), '.', digit(10), digit(1)}
+	zeros := 0
+	for _, limit := range [...]uint32{100_000, 10_000, 1000} {
+		zeros += int((n - limit) >> 31)
+	}
+	return append(text, all[zeros:]...)
+}
+
+func appendStamp(text []byte, at int64) []byte {
+	return append(strconv.AppendInt(append(text, ' '), at, 10), '\n')
 }
 
 // Turbines returns how many there are. They are numbered from zero.
 func (f Feed) Turbines() int { return f.Gateways * turbinesPerSite }
-
-// draw is a random function of the seed and two numbers.
-func (f Feed) draw(a, b uint64) uint64 {
-	var random rand.PCG
-	random.Seed(f.Seed, a)
-	random.Seed(random.Uint64(), b)
-	return random.Uint64()
-}
