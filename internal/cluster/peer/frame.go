@@ -37,6 +37,7 @@ var kinds = []proto.Message{
 	(*peerpb.Gap)(nil),
 	(*peerpb.Ask)(nil),
 	(*peerpb.News)(nil),
+	(*peerpb.Compressed)(nil),
 }
 
 // AppendFrame appends the frame for m to buffer.

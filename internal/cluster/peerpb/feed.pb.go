@@ -22,10 +22,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Subscribe_Form int32
+
+const (
+	// Entries as they are, which is all that the release of level 4 reads.
+	Subscribe_FORM_UNSPECIFIED Subscribe_Form = 0
+	// Compressed entries.
+	Subscribe_FORM_ENTRIES Subscribe_Form = 1
+	// Compressed effects from level 5, and compressed entries until then.
+	Subscribe_FORM_EFFECTS Subscribe_Form = 2
+)
+
+// Enum value maps for Subscribe_Form.
+var (
+	Subscribe_Form_name = map[int32]string{
+		0: "FORM_UNSPECIFIED",
+		1: "FORM_ENTRIES",
+		2: "FORM_EFFECTS",
+	}
+	Subscribe_Form_value = map[string]int32{
+		"FORM_UNSPECIFIED": 0,
+		"FORM_ENTRIES":     1,
+		"FORM_EFFECTS":     2,
+	}
+)
+
+func (x Subscribe_Form) Enum() *Subscribe_Form {
+	p := new(Subscribe_Form)
+	*p = x
+	return p
+}
+
+func (x Subscribe_Form) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Subscribe_Form) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_peer_v1_feed_proto_enumTypes[0].Descriptor()
+}
+
+func (Subscribe_Form) Type() protoreflect.EnumType {
+	return &file_keelson_peer_v1_feed_proto_enumTypes[0]
+}
+
+func (x Subscribe_Form) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Subscribe_Form.Descriptor instead.
+func (Subscribe_Form) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Subscribe asks for the committed entries that follow a position. It is sent once on a feed.
 type Subscribe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         *Position              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After *Position              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Form  Subscribe_Form         `protobuf:"varint,2,opt,name=form,proto3,enum=keelson.peer.v1.Subscribe_Form" json:"form,omitempty"`
+	// The index of the learner's whole state. It is below after if the last effects that it got had no patch.
+	Patched       uint64 `protobuf:"varint,3,opt,name=patched,proto3" json:"patched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +122,127 @@ func (x *Subscribe) GetAfter() *Position {
 	return nil
 }
 
+func (x *Subscribe) GetForm() Subscribe_Form {
+	if x != nil {
+		return x.Form
+	}
+	return Subscribe_FORM_UNSPECIFIED
+}
+
+func (x *Subscribe) GetPatched() uint64 {
+	if x != nil {
+		return x.Patched
+	}
+	return 0
+}
+
+// Compressed is a fragment of a Batch in Zstandard form.
+type Compressed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Another fragment follows.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Compressed) Reset() {
+	*x = Compressed{}
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Compressed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Compressed) ProtoMessage() {}
+
+func (x *Compressed) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Compressed.ProtoReflect.Descriptor instead.
+func (*Compressed) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Compressed) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Compressed) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Batch holds one of its fields.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Effects       *logpb.Effects         `protobuf:"bytes,2,opt,name=effects,proto3" json:"effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Batch) GetEntries() *Entries {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Batch) GetEffects() *logpb.Effects {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 // Entries are committed, consecutive and of one term.
 type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -82,7 +258,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[1]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +270,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[1]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,7 +283,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entries) GetFirst() uint64 {
@@ -147,7 +323,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +335,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +348,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 // Ask reports on the learner and asks for News.
@@ -192,7 +368,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +380,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +393,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ask) GetSeq() uint64 {
@@ -281,7 +457,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +469,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +482,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Condition) GetBucket() uint32 {
@@ -351,7 +527,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +539,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +552,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *News) GetSeq() uint64 {
@@ -468,7 +644,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +656,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +669,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetId() uint64 {
@@ -582,7 +758,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +770,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_feed_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +783,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_keelson_peer_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attendance) GetReports() []*Report {
@@ -649,9 +825,22 @@ var File_keelson_peer_v1_feed_proto protoreflect.FileDescriptor
 
 const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeelson/peer/v1/feed.proto\x12\x0fkeelson.peer.v1\x1a\x1bkeelson/log/v1/roster.proto\x1a\x1bkeelson/peer/v1/voter.proto\"<\n" +
+	"\x1akeelson/peer/v1/feed.proto\x12\x0fkeelson.peer.v1\x1a\x1ckeelson/log/v1/effects.proto\x1a\x1bkeelson/log/v1/roster.proto\x1a\x1bkeelson/peer/v1/voter.proto\"\xcd\x01\n" +
 	"\tSubscribe\x12/\n" +
-	"\x05after\x18\x01 \x01(\v2\x19.keelson.peer.v1.PositionR\x05after\"k\n" +
+	"\x05after\x18\x01 \x01(\v2\x19.keelson.peer.v1.PositionR\x05after\x123\n" +
+	"\x04form\x18\x02 \x01(\x0e2\x1f.keelson.peer.v1.Subscribe.FormR\x04form\x12\x18\n" +
+	"\apatched\x18\x03 \x01(\x04R\apatched\"@\n" +
+	"\x04Form\x12\x14\n" +
+	"\x10FORM_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fFORM_ENTRIES\x10\x01\x12\x10\n" +
+	"\fFORM_EFFECTS\x10\x02\"4\n" +
+	"\n" +
+	"Compressed\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"n\n" +
+	"\x05Batch\x122\n" +
+	"\aentries\x18\x01 \x01(\v2\x18.keelson.peer.v1.EntriesR\aentries\x121\n" +
+	"\aeffects\x18\x02 \x01(\v2\x17.keelson.log.v1.EffectsR\aeffects\"k\n" +
 	"\aEntries\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -715,38 +904,46 @@ func file_keelson_peer_v1_feed_proto_rawDescGZIP() []byte {
 	return file_keelson_peer_v1_feed_proto_rawDescData
 }
 
-var file_keelson_peer_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelson_peer_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keelson_peer_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_peer_v1_feed_proto_goTypes = []any{
-	(*Subscribe)(nil),      // 0: keelson.peer.v1.Subscribe
-	(*Entries)(nil),        // 1: keelson.peer.v1.Entries
-	(*Gap)(nil),            // 2: keelson.peer.v1.Gap
-	(*Ask)(nil),            // 3: keelson.peer.v1.Ask
-	(*Condition)(nil),      // 4: keelson.peer.v1.Condition
-	(*News)(nil),           // 5: keelson.peer.v1.News
-	(*Report)(nil),         // 6: keelson.peer.v1.Report
-	(*Attendance)(nil),     // 7: keelson.peer.v1.Attendance
-	(*Position)(nil),       // 8: keelson.peer.v1.Position
-	(*Build)(nil),          // 9: keelson.peer.v1.Build
-	(*Health)(nil),         // 10: keelson.peer.v1.Health
-	(*logpb.Settings)(nil), // 11: keelson.log.v1.Settings
-	(*logpb.Member)(nil),   // 12: keelson.log.v1.Member
+	(Subscribe_Form)(0),    // 0: keelson.peer.v1.Subscribe.Form
+	(*Subscribe)(nil),      // 1: keelson.peer.v1.Subscribe
+	(*Compressed)(nil),     // 2: keelson.peer.v1.Compressed
+	(*Batch)(nil),          // 3: keelson.peer.v1.Batch
+	(*Entries)(nil),        // 4: keelson.peer.v1.Entries
+	(*Gap)(nil),            // 5: keelson.peer.v1.Gap
+	(*Ask)(nil),            // 6: keelson.peer.v1.Ask
+	(*Condition)(nil),      // 7: keelson.peer.v1.Condition
+	(*News)(nil),           // 8: keelson.peer.v1.News
+	(*Report)(nil),         // 9: keelson.peer.v1.Report
+	(*Attendance)(nil),     // 10: keelson.peer.v1.Attendance
+	(*Position)(nil),       // 11: keelson.peer.v1.Position
+	(*logpb.Effects)(nil),  // 12: keelson.log.v1.Effects
+	(*Build)(nil),          // 13: keelson.peer.v1.Build
+	(*Health)(nil),         // 14: keelson.peer.v1.Health
+	(*logpb.Settings)(nil), // 15: keelson.log.v1.Settings
+	(*logpb.Member)(nil),   // 16: keelson.log.v1.Member
 }
 var file_keelson_peer_v1_feed_proto_depIdxs = []int32{
-	8,  // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
-	9,  // 1: keelson.peer.v1.Ask.build:type_name -> keelson.peer.v1.Build
-	4,  // 2: keelson.peer.v1.Ask.condition:type_name -> keelson.peer.v1.Condition
-	6,  // 3: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
-	10, // 4: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
-	9,  // 5: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
-	11, // 6: keelson.peer.v1.Report.settings:type_name -> keelson.log.v1.Settings
-	4,  // 7: keelson.peer.v1.Report.condition:type_name -> keelson.peer.v1.Condition
-	6,  // 8: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
-	12, // 9: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
+	0,  // 1: keelson.peer.v1.Subscribe.form:type_name -> keelson.peer.v1.Subscribe.Form
+	4,  // 2: keelson.peer.v1.Batch.entries:type_name -> keelson.peer.v1.Entries
+	12, // 3: keelson.peer.v1.Batch.effects:type_name -> keelson.log.v1.Effects
+	13, // 4: keelson.peer.v1.Ask.build:type_name -> keelson.peer.v1.Build
+	7,  // 5: keelson.peer.v1.Ask.condition:type_name -> keelson.peer.v1.Condition
+	9,  // 6: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
+	14, // 7: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
+	13, // 8: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
+	15, // 9: keelson.peer.v1.Report.settings:type_name -> keelson.log.v1.Settings
+	7,  // 10: keelson.peer.v1.Report.condition:type_name -> keelson.peer.v1.Condition
+	9,  // 11: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
+	16, // 12: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_feed_proto_init() }
@@ -760,13 +957,14 @@ func file_keelson_peer_v1_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_peer_v1_feed_proto_rawDesc), len(file_keelson_peer_v1_feed_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_keelson_peer_v1_feed_proto_goTypes,
 		DependencyIndexes: file_keelson_peer_v1_feed_proto_depIdxs,
+		EnumInfos:         file_keelson_peer_v1_feed_proto_enumTypes,
 		MessageInfos:      file_keelson_peer_v1_feed_proto_msgTypes,
 	}.Build()
 	File_keelson_peer_v1_feed_proto = out.File
