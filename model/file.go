@@ -114,6 +114,8 @@ type Change struct {
 	// given until it is dropped, and refuses a change that names another. From level 4 an origin may be
 	// narrowed, as "a" is by "a&b": the table keeps the narrower, and takes both.
 	Origins map[string]string
+	// Schemas names, by table, the columns of the added files. It is optional, and needs level 5.
+	Schemas map[string]SchemaChange
 	// AsOf, unless zero, is the log index as of which the added files were made. A delete or a drop that was
 	// saved after it wins over them: it is pending on them, or if it has finished the change is refused as a
 	// Conflict. It needs level 4, and a change that removes nothing.

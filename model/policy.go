@@ -20,6 +20,8 @@ type Policy struct {
 	Door Door
 	// Origin is what a change has named for the table, or empty.
 	Origin string
+	// Schema is that of the table, or of the raw table below a rollup.
+	Schema *Schema
 	// Full is set if the cluster has no room for the table's origin, and so refuses a change that names one.
 	Full bool
 	// Stale is set while the node is too far behind to know the policies, as when it has just

@@ -57,6 +57,9 @@ func (c Change) Validate() error {
 			return Refuse(Invalid, "each origin needs a table, and 1 to %d printable bytes", MaxOriginBytes)
 		}
 	}
+	if err := validateSchemas(c.Schemas); err != nil {
+		return err
+	}
 	seen := make(map[ID]struct{}, len(c.Add)+len(c.Remove))
 	check := func(list string, files []File, validate func(*File) error) error {
 		for i := range files {

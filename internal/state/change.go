@@ -14,7 +14,8 @@ import (
 //
 //	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
 //	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf,
-//	          and 1 if its rows are taken back or else 0
+//	          and 1 if its rows are taken back or else 0; from level 5 on, number of schemas, those in order of table
+//	schema    table, KnownBytes, KnownHash as 8 bytes, the added columns
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
@@ -24,14 +25,15 @@ import (
 //
 // A removal has no key: what is deleted is always what the catalog holds.
 const (
-	minSpanBytes = 8 + 1
-	minFileBytes = len(model.ID{}) + 1 + minSpanBytes + 1
+	minSpanBytes   = 8 + 1
+	minSchemaBytes = 1 + 1 + 8 + 1
+	minFileBytes   = len(model.ID{}) + 1 + minSpanBytes + 1
 )
 
 func encodeChange(c model.Change, takenBack uint64) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	gapped := slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
-	modern := gapped || c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
+	level5 := len(c.Schemas) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
+	modern := level5 || c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
 		data[1] = byte(formatOf(level.Three))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(c.NotAfter)), uint64(len(c.Origins)))
@@ -39,12 +41,13 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 			data = appendText(appendText(data, table), c.Origins[table])
 		}
 	}
-	if gapped || c.AsOf != 0 {
+	if level5 || c.AsOf != 0 {
 		data[1] = byte(formatOf(level.Four))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, c.AsOf), takenBack)
 	}
-	if gapped {
+	if level5 {
 		data[1] = byte(formatOf(level.Five))
+		data = appendSchemas(data, c.Schemas)
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -56,7 +59,7 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 		} else if modern {
 			data = append(data, 0)
 		}
-		if gapped {
+		if level5 {
 			data = appendSpans(data, f.Gaps)
 		}
 	}
@@ -67,6 +70,16 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 			data = append(data, d.ID[:]...)
 		}
 		data = appendSpans(data, f.Expired)
+	}
+	return data
+}
+
+func appendSchemas(data []byte, schemas map[string]model.SchemaChange) []byte {
+	data = binary.AppendUvarint(data, uint64(len(schemas)))
+	for _, table := range slices.Sorted(maps.Keys(schemas)) {
+		schema := schemas[table]
+		data = binary.AppendUvarint(appendText(data, table), uint64(schema.KnownBytes))
+		data = appendText(binary.LittleEndian.AppendUint64(data, schema.KnownHash), string(schema.Added))
 	}
 	return data
 }
@@ -117,6 +130,9 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, takenBack, ok b
 	if encoded.format >= formatOf(level.Four) {
 		c.AsOf, takenBack = d.number(), d.number() != 0
 	}
+	if encoded.format >= formatOf(level.Five) {
+		c.Schemas = d.schemas()
+	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]
 	for i := range d.files {
@@ -157,6 +173,17 @@ func (d *decoder) origins() (origins map[string]string) {
 		origins[table] = d.string()
 	}
 	return origins
+}
+
+func (d *decoder) schemas() (schemas map[string]model.SchemaChange) {
+	for range d.count(minSchemaBytes) {
+		if schemas == nil {
+			schemas = map[string]model.SchemaChange{}
+		}
+		table, known := d.string(), min(d.number(), model.MaxSchemaBytes+1)
+		schemas[table] = model.SchemaChange{KnownBytes: int(known), KnownHash: binary.LittleEndian.Uint64(d.fixed(8)), Added: model.Columns(d.string())}
+	}
+	return schemas
 }
 
 // decoder reads fields. Once one is malformed, the rest are nonsense.

@@ -54,6 +54,7 @@ func (s *State) commit(encoded encodedChange) error {
 	for i := range change.Add {
 		s.ids.use(change.Add[i].ID)
 	}
+	s.jobs.RecordSchemas(change.Add, change.Schemas, env)
 	s.catalog.Swap(change.Add, change.Remove)
 	s.jobs.RecordOrigins(change.Origins, change.AsOf)
 	s.jobs.Record(change.Add, change.Remove, env)

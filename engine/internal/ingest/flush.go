@@ -40,6 +40,7 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 		return change, err
 	}
 	tables, uploads := standing(draft, writes)
+	change.Schemas = describeColumns(f.catalog, tables)
 	for table, u := range uploads {
 		u.content.origin = change.Origins[table]
 		if last := u.writes[0].uploads.current[table]; last != nil && last.content == u.content && last.left == 0 {

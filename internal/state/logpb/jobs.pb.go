@@ -2624,6 +2624,7 @@ type TableRecord struct {
 	Reserved         []*Reservation `protobuf:"bytes,58,rep,name=reserved,proto3" json:"reserved,omitempty"`
 	TrustsCompactors bool           `protobuf:"varint,90,opt,name=trusts_compactors,json=trustsCompactors,proto3" json:"trusts_compactors,omitempty"`
 	Foreign          bool           `protobuf:"varint,91,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	Schema           *TableSchema   `protobuf:"bytes,110,opt,name=schema,proto3" json:"schema,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2777,6 +2778,66 @@ func (x *TableRecord) GetForeign() bool {
 	return false
 }
 
+func (x *TableRecord) GetSchema() *TableSchema {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
+// TableSchema is a model.Schema.
+type TableSchema struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Columns       []byte                 `protobuf:"bytes,1,opt,name=columns,proto3" json:"columns,omitempty"`
+	Undescribed   *Span                  `protobuf:"bytes,2,opt,name=undescribed,proto3" json:"undescribed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSchema) Reset() {
+	*x = TableSchema{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSchema) ProtoMessage() {}
+
+func (x *TableSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSchema.ProtoReflect.Descriptor instead.
+func (*TableSchema) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TableSchema) GetColumns() []byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *TableSchema) GetUndescribed() *Span {
+	if x != nil {
+		return x.Undescribed
+	}
+	return nil
+}
+
 // StandingDelete takes its series from some windows of a rollup whenever they land.
 type StandingDelete struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2791,7 +2852,7 @@ type StandingDelete struct {
 
 func (x *StandingDelete) Reset() {
 	*x = StandingDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2864,7 @@ func (x *StandingDelete) String() string {
 func (*StandingDelete) ProtoMessage() {}
 
 func (x *StandingDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2877,7 @@ func (x *StandingDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingDelete.ProtoReflect.Descriptor instead.
 func (*StandingDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StandingDelete) GetTable() string {
@@ -2859,7 +2920,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2932,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2945,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reservation) GetInto() string {
@@ -2930,7 +2991,7 @@ type RollupRecord struct {
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3003,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3016,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -3049,7 +3110,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3122,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3135,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -3138,7 +3199,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3211,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3224,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableState) GetName() string {
@@ -3249,7 +3310,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3322,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3362,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3374,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3408,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3420,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3460,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3472,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3518,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3530,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3598,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3610,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3652,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3664,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3705,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3717,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3770,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3782,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3865,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3877,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3917,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3929,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4244,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc1\x05\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xf6\x05\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -4202,7 +4263,11 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\x127\n" +
 	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\x12+\n" +
 	"\x11trusts_compactors\x18Z \x01(\bR\x10trustsCompactors\x12\x18\n" +
-	"\aforeign\x18[ \x01(\bR\aforeign\"\x85\x01\n" +
+	"\aforeign\x18[ \x01(\bR\aforeign\x123\n" +
+	"\x06schema\x18n \x01(\v2\x1b.keelson.log.v1.TableSchemaR\x06schema\"_\n" +
+	"\vTableSchema\x12\x18\n" +
+	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
+	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\"\x85\x01\n" +
 	"\x0eStandingDelete\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x16\n" +
@@ -4267,7 +4332,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -4290,114 +4355,117 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobsState)(nil),         // 18: keelson.log.v1.JobsState
 	(*TableChunk)(nil),        // 19: keelson.log.v1.TableChunk
 	(*TableRecord)(nil),       // 20: keelson.log.v1.TableRecord
-	(*StandingDelete)(nil),    // 21: keelson.log.v1.StandingDelete
-	(*Reservation)(nil),       // 22: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),      // 23: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),           // 24: keelson.log.v1.Stretch
-	(*TableState)(nil),        // 25: keelson.log.v1.TableState
-	(*JobsCommand_Note)(nil),  // 26: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),  // 27: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),  // 28: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),     // 29: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),      // 30: keelson.log.v1.Erasure.Part
-	(*JobResult_Removal)(nil), // 31: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 32: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 33: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 34: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 35: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 36: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 37: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 38: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 39: keelson.log.v1.Priority
-	(*Collection)(nil),        // 40: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 41: keelson.log.v1.Requeued
+	(*TableSchema)(nil),       // 21: keelson.log.v1.TableSchema
+	(*StandingDelete)(nil),    // 22: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),       // 23: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),      // 24: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),           // 25: keelson.log.v1.Stretch
+	(*TableState)(nil),        // 26: keelson.log.v1.TableState
+	(*JobsCommand_Note)(nil),  // 27: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),  // 28: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),  // 29: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),     // 30: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),      // 31: keelson.log.v1.Erasure.Part
+	(*JobResult_Removal)(nil), // 32: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 33: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 34: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 35: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),        // 36: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 37: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 38: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 39: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 40: keelson.log.v1.Priority
+	(*Collection)(nil),        // 41: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 42: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	9,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	10, // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	11, // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	28, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	27, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	26, // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	29, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	28, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	27, // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
 	6,  // 7: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,  // 8: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,  // 9: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 10: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	7,  // 11: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	37, // 12: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	38, // 13: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	38, // 12: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	39, // 13: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 14: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	33, // 15: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	39, // 16: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	34, // 15: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	40, // 16: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	4,  // 17: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	4,  // 18: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	0,  // 19: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	29, // 20: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	30, // 20: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
 	1,  // 21: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
 	5,  // 22: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
 	7,  // 23: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	30, // 24: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	31, // 24: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	10, // 25: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 26: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	40, // 27: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	41, // 27: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	5,  // 28: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	12, // 29: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	33, // 30: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	33, // 31: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	34, // 32: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	34, // 30: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	34, // 31: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	35, // 32: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
 	13, // 33: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	33, // 34: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	31, // 35: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	32, // 36: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	34, // 34: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	32, // 35: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	33, // 36: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
 	10, // 37: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
 	0,  // 38: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
 	5,  // 39: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	35, // 40: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	25, // 41: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	36, // 40: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	26, // 41: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
 	10, // 42: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
 	14, // 43: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
 	16, // 44: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
 	17, // 45: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	36, // 46: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	37, // 46: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	13, // 47: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	37, // 48: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	41, // 49: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	38, // 48: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	42, // 49: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
 	8,  // 50: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	21, // 51: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	22, // 51: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
 	20, // 52: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
 	6,  // 53: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
 	7,  // 54: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	24, // 55: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	23, // 56: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	24, // 57: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	24, // 58: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	24, // 59: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	22, // 60: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	7,  // 61: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	24, // 62: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	6,  // 63: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	24, // 64: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	24, // 65: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	24, // 66: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	24, // 67: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	24, // 68: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	24, // 69: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	24, // 70: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 71: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 72: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 73: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 74: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	24, // 75: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	24, // 76: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	24, // 77: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 78: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 79: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	25, // 55: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	24, // 56: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	25, // 57: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	25, // 58: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	25, // 59: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	23, // 60: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	21, // 61: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	4,  // 62: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	7,  // 63: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	25, // 64: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	6,  // 65: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	25, // 66: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	25, // 67: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	25, // 68: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	25, // 69: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	25, // 70: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	25, // 71: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	25, // 72: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 73: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 74: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 75: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 76: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	25, // 77: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	25, // 78: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	25, // 79: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 80: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 81: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -4450,7 +4518,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

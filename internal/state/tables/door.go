@@ -111,7 +111,7 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.Policy {
 	t := v.Table(table)
 	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
-	policy.Full = v.checkOriginRoom(table) != nil
+	policy.Full, policy.Schema = v.checkOriginRoom(table) != nil, v.Table(v.Root(table)).Schema
 	for r := range v.RollupsOf(table) {
 		if r.Cleared {
 			continue

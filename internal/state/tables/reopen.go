@@ -107,6 +107,7 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		s.jobs.ForgetPolicy(jobs.Retention, table, "")
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.Foreign = nil, "", "", false, false
+		s.setSchema(table, nil)
 		s.forgetUnmerged(table)
 		t.dropped = !s.trusting
 		t.forgetDrop()

@@ -26,7 +26,7 @@ func encodeTables(tables iter.Seq[*Table]) []byte {
 func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.Proto(),
-		TrustsCompactors: t.TrustsCompactors, Foreign: t.Foreign,
+		TrustsCompactors: t.TrustsCompactors, Foreign: t.Foreign, Schema: schemaProto(t.Schema),
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
 	}
@@ -67,6 +67,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 		}
 		for _, table := range chunk.Tables {
 			s.edit(table.Name).load(table)
+			s.schemasBytes += len(table.Schema.GetColumns())
 		}
 	}
 	return s.Verify()
@@ -74,7 +75,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 
 func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
-	t.TrustsCompactors, t.Foreign = stored.TrustsCompactors, stored.Foreign
+	t.TrustsCompactors, t.Foreign, t.Schema = stored.TrustsCompactors, stored.Foreign, schemaOf(stored.Schema)
 	t.hiding.load(stored.Deletes, stored.Expired)
 	t.gone.Load(stored.Gone)
 	t.unchecked.Load(stored.Unchecked)

@@ -63,6 +63,8 @@ type State struct {
 	jobs    jobs.State
 	garbage garbage.State
 	hidden  []Hidden
+	// schemasBytes is the size of the columns of all tables.
+	schemasBytes int
 	// unmirrored names the old tables that have changed since mirror last ran.
 	unmirrored []string
 }

@@ -26,6 +26,8 @@ type Table struct {
 	StripeTag string
 	// Origin names where the table's points come from, so that those of another are not mixed in.
 	Origin string
+	// Schema is nil until a change has named the columns of a raw table.
+	Schema *model.Schema
 	// TrustsCompactors lets a merge land that no writer can check.
 	TrustsCompactors bool
 	// Foreign is set once the ingest right has begun the table with a file that the writers cannot read.
@@ -116,10 +118,11 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if t.Rollup == nil && !unused {
 		return
 	}
-	if (t.Rollup != nil || t.expired.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
+	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil) && hasFiles(env.Catalog, name, model.AllTime()) {
 		return
 	}
 	if s.unlink(name, env); unused {
+		s.setSchema(name, nil)
 		s.tables.Delete(name)
 	}
 }

@@ -1,0 +1,109 @@
+package model
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MaxSchemaBytes bounds the Columns of one table, and those that one change adds to all of its tables.
+const MaxSchemaBytes = 256 << 10
+
+// Columns lists names whose meaning is up to the database. A zero byte ends each.
+type Columns string
+
+const columnEnd = "\x00"
+
+// All yields the names in the order in which they were added.
+func (c Columns) All() iter.Seq[string] {
+	return strings.FieldsFuncSeq(string(c), func(r rune) bool { return r == 0 })
+}
+
+// Schema is what the cluster knows of the columns that a raw table and its rollups hold. Columns are only ever added,
+// until the table is dropped, so it may name some whose rows are all gone. A Schema never changes, and a nil
+// one knows nothing.
+type Schema struct {
+	Columns Columns
+	// Undescribed, unless nil, covers every row that was added without a SchemaChange. Those may have other columns.
+	Undescribed *Span
+}
+
+// SchemaChange names the columns of the files that a change adds to one table. To keep the log small, it refers to
+// those that the table's schema already had by their length and their hash. If the schema no longer begins with those,
+// as after a drop, the files count as undescribed.
+type SchemaChange struct {
+	KnownBytes int
+	KnownHash  uint64
+	Added      Columns
+}
+
+// Unknown returns a span outside which every row has only the schema's Columns, or false if that is so at all times.
+func (s *Schema) Unknown() (Span, bool) {
+	switch {
+	case s == nil:
+		return AllTime(), true
+	case s.Undescribed == nil:
+		return Span{}, false
+	}
+	return *s.Undescribed, true
+}
+
+// Known returns the Columns.
+func (s *Schema) Known() Columns {
+	if s == nil {
+		return ""
+	}
+	return s.Columns
+}
+
+// Describe returns the SchemaChange for files that have a set of columns, which it consumes. It reports false if the
+// schema cannot hold them.
+func (s *Schema) Describe(columns map[string]bool) (SchemaChange, bool) {
+	if unknown, _ := s.Unknown(); s != nil && unknown == AllTime() {
+		return SchemaChange{}, false
+	}
+	known := s.Known()
+	for name := range known.All() {
+		delete(columns, name)
+	}
+	var added strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		added.WriteString(name + columnEnd)
+		if name == "" || strings.Contains(name, columnEnd) || len(known)+added.Len() > MaxSchemaBytes {
+			return SchemaChange{}, false
+		}
+	}
+	return SchemaChange{len(known), xxhash.Sum64String(string(known)), Columns(added.String())}, true
+}
+
+// Missing returns the columns of a change that the schema lacks. It reports false if the change refers to another
+// schema, or if this one cannot hold them.
+func (s *Schema) Missing(change SchemaChange) (Columns, bool) {
+	known := s.Known()
+	if change.KnownBytes > len(known) || xxhash.Sum64String(string(known[:change.KnownBytes])) != change.KnownHash {
+		return "", false
+	}
+	if change.Added == "" {
+		return "", true
+	}
+	columns := map[string]bool{}
+	for name := range change.Added.All() {
+		columns[name] = true
+	}
+	change, ok := s.Describe(columns) // Another writer may have added some of them since.
+	return change.Added, ok
+}
+
+func validateSchemas(changes map[string]SchemaChange) error {
+	bytes := 0
+	for table, change := range changes {
+		bytes += len(change.Added)
+		if ValidateTable(table) != nil || change.KnownBytes < 0 || max(bytes, change.KnownBytes) > MaxSchemaBytes {
+			return Refuse(Invalid, "each schema needs a table, and a change adds up to %d bytes of columns", MaxSchemaBytes)
+		}
+	}
+	return nil
+}
