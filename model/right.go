@@ -9,3 +9,6 @@ const (
 	IngestRight Right = "ingest" // write points and add files
 	AdminRight  Right = "admin"  // also remove files, set policies, delete, and change the cluster
 )
+
+// AnyRight is held by every caller that has a valid credential. It cannot be issued.
+const AnyRight Right = "any"

@@ -56,8 +56,13 @@ func CheckStillAllowed(ctx context.Context) error {
 // CallerName names who made a request, for the record of changes.
 func CallerName(ctx context.Context) string { return CallerOf(ctx).Name }
 
+// Demand refuses an action if the sender of the request that is being served lacks the right.
+func Demand(ctx context.Context, right model.Right, action string) error {
+	return demand(CallerOf(ctx), right, action)
+}
+
 func demand(caller identity.Holder, right model.Right, action string) error {
-	if caller.May(right) {
+	if right == model.AnyRight || caller.May(right) {
 		return nil
 	}
 	return model.Refuse(model.Denied, "%s needs the %s right, which %q does not have", action, right, caller.Name)

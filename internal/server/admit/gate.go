@@ -80,7 +80,7 @@ func (g *Gate) Track(right func(*http.Request) model.Right, next http.Handler) h
 		limit := int64(MaxInFlight - keptForStatus)
 		if r.URL.Path == api.ClusterServiceGetStatusProcedure {
 			limit = MaxInFlight
-		} else if right(r) == model.ReadRight {
+		} else if right(r) == model.ReadRight || right(r) == model.AnyRight {
 			limit = MaxInFlight - KeptForChanges
 		}
 		connections := g.door.lobby.maxBusy * limit / MaxInFlight
