@@ -128,7 +128,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: streamer, Fenced: n.service.CountFencedWrite})
+		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: streamer, Fenced: n.service.CountFencedWrite, Warmth: n.service.RecordWarmth})
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)

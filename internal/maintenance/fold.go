@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -27,13 +26,16 @@ const (
 // fold is the plan.Fold: it has the executor sum a window's files as they land. It is only a cache, and
 // writes nothing. The window's job is intended, gated and landed like any other.
 type fold struct {
-	*worker
+	Deps
+	calls  *calls
 	folder model.Folder
 	task   model.RollupTask
 	stop   context.CancelFunc
 
 	size   atomic.Int64
 	broken atomic.Bool
+	// current is the last time at which the sums held every file that was listed.
+	current atomic.Pointer[time.Time]
 	// objects is those of the job's call while there is one, which thus sees the life of the reads that it waits for.
 	objects atomic.Pointer[model.Objects]
 
@@ -42,22 +44,17 @@ type fold struct {
 	trail *trail
 }
 
-// folding is blank unless the executor can fold. The folds end with ctx.
-func (w *worker) folding(ctx context.Context) plan.Folding {
-	folder, folds := guard.As[model.Folder](w.Executor)
-	if !folds {
-		return plan.Folding{}
-	}
-	// The planner asks the account at each tick of the log, which is soon enough for folds to give way.
-	return plan.Folding{All: w.FoldsAll, Account: w.Resources.Cache(model.FoldMemory, func() {}), Begin: func(r *tables.Tier, window model.Span) plan.Fold {
-		ctx, stop := context.WithCancel(ctx)
-		f := &fold{worker: w, folder: folder, stop: stop, turn: w.Runtime.NewSemaphore(1), task: model.RollupTask{
-			Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: w.foldMemory(), Splittable: true},
-		}}
-		w.Runtime.NewGroup().Go(func() { f.run(ctx) }) // as with any call to the executor, no term waits for it
-		return f
+func beginFold(deps Deps, calls *calls, folder model.Folder, r *tables.Tier, window model.Span) *fold {
+	ctx, stop := context.WithCancel(context.Background())
+	f := &fold{Deps: deps, calls: calls, folder: folder, stop: stop, turn: deps.Runtime.NewSemaphore(1), task: model.RollupTask{
+		Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: deps.foldMemory(), Splittable: true},
 	}}
+	f.current.Store(new(f.Runtime.Now()))
+	f.Runtime.NewGroup().Go(func() { f.run(ctx) }) // As with any call to the executor, nobody waits for it.
+	return f
 }
+
+func (f *fold) lag() time.Duration { return f.Runtime.Now().Sub(*f.current.Load()) }
 
 func (f *fold) Size() (int64, bool) { return f.size.Load(), !f.broken.Load() }
 
@@ -67,7 +64,7 @@ func (f *fold) GetRange(ctx context.Context, key string, offset, length int64) (
 	if objects := f.objects.Load(); objects != nil {
 		return (*objects).GetRange(ctx, key, offset, length)
 	}
-	return f.Bucket.Objects().GetRange(ctx, key, offset, length)
+	return f.Bucket.For(f.task.Table).Objects().GetRange(ctx, key, offset, length)
 }
 
 func (f *fold) run(ctx context.Context) {
@@ -80,6 +77,7 @@ func (f *fold) run(ctx context.Context) {
 				return nil
 			}
 			err := f.addUnread(ctx)
+			f.current.Store(&began)
 			if now := f.Runtime.Now(); starts {
 				mayStart = now.Add(refoldRest * now.Sub(began))
 			}
@@ -146,12 +144,12 @@ func (f *fold) addUnread(ctx context.Context) error {
 }
 
 // prepare makes the window from the state as it is once the reads under way have ended.
-func (f *fold) prepare(ctx context.Context, job *logpb.Job, budget model.Budget) effects {
+func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget model.Budget) effects {
 	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}
-	outputs, _, err := f.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
+	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
 		f.objects.Store(&objects)
 		defer f.objects.Store(nil)
 		if err := f.turn.Acquire(ctx); err != nil {
@@ -159,7 +157,7 @@ func (f *fold) prepare(ctx context.Context, job *logpb.Job, budget model.Budget)
 		}
 		defer f.turn.Release()
 		view := f.Replica.View()
-		task, read, err := f.rollupTask(view, job, budget)
+		task, read, err := term.rollupTask(view, job, budget)
 		if result.Store(read); read == nil || len(task.Inputs) == 0 {
 			return model.Rewritten{}, err
 		}

@@ -246,3 +246,63 @@ func TestAJobThatWasGatedEarlyIsSealedByTheNextLeader(t *testing.T) {
 		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
 	})
 }
+
+func TestASuccessorReadsNothingOnceAWindowIsDue(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(using(foldingToy{}), atRealisticSpeed)
+		second, third := c.writer("second", using(foldingToy{}), atRealisticSpeed), c.writer("third", using(foldingToy{}), atRealisticSpeed)
+		c.feed(50 * time.Second)
+		sleepUntil(time.Minute)
+		c.equal("a follower's calls other than reads", len(third.answers(""))-len(third.answers("range data/raw")), 0)
+		c.equal("its whole folds", third.runner.warmth().Whole, 1)
+		second.lead()
+		time.Sleep(bucketTrip)
+		second.stop()
+		third.lead()
+		// The seals, the head and the upload, and the commits between them.
+		if took := c.await("sums", 50); took > 3*bucketTrip+6*logTrip {
+			t.Errorf("it landed after %v", took)
+		}
+		c.equal("reads", len(third.answers("range data/raw")), 50)
+
+		fourth := second.lead()
+		c.write("raw", point(time.Second, "b", 1))
+		c.awaitSum(51)
+		c.equal("reads with a late point", len(fourth.answers("range data/raw")), 51)
+	})
+}
+
+func TestASuccessorIsWarmInEachTier(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "seconds", time.Second)
+		c.rollUp("seconds", "sums", time.Minute)
+		c.elect(using(foldingToy{}))
+		successor := c.writer("successor", using(foldingToy{}))
+		c.feed(50 * time.Second)
+		sleepUntil(time.Minute - time.Millisecond)
+		c.equal("reads as a follower", len(successor.answers("range data/seconds")), 50)
+		successor.lead()
+		c.awaitSum(50)
+		c.equal("reads", len(successor.answers("range data/seconds")), 50)
+	})
+}
+
+func TestAFollowerWhoseReadsHangIsColdAndMovesNothing(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(using(foldingToy{}))
+		follower := c.writer("follower", using(foldingToy{}), func(n *node) {
+			n.around = func(ctx context.Context, _, _ string, _ func() error) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		})
+		c.feed(50 * time.Second)
+		if lag := follower.runner.warmth().Lag; lag < 30*time.Second {
+			t.Errorf("its folds lag by %v", lag)
+		}
+		c.equal("its holdup", follower.runner.Holdup(), "")
+		c.awaitSum(50)
+	})
+}

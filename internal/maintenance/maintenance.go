@@ -50,6 +50,8 @@ type Deps struct {
 	Fenced func()
 	// FoldsAll has even the smallest windows folded, so that a test with little data reaches that path.
 	FoldsAll bool
+	// Warmth, unless it is nil, is told the state of a writer's folds at each tick.
+	Warmth func(Warmth)
 	// Backlog, unless it is nil, is told how many files a compactor would merge if it had the room.
 	Backlog func(files int)
 }

@@ -18,7 +18,7 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 	switch record.Kind {
 	case jobs.Rollup:
 		if f, folded := job.Fold.(*fold); folded {
-			return f.prepare(ctx, record, job.Budget)
+			return f.prepare(ctx, w, record, job.Budget)
 		}
 		return w.prepareRollup(ctx, view, record, job.Budget)
 	case jobs.Delete:

@@ -317,7 +317,14 @@ func (n *node) start(run func(context.Context) error) *node {
 
 // elect starts a new writer as the leader of the next term.
 func (c *cluster) elect(options ...option) *node {
-	return c.newNode(fmt.Sprint("writer-", c.term+1), options...).lead()
+	return c.writer(fmt.Sprint("writer-", c.term+1), options...).lead()
+}
+
+// writer starts one that does not lead yet.
+func (c *cluster) writer(name string, options ...option) *node {
+	n := c.newNode(name, options...)
+	c.running.Go(func() { _ = n.runner.KeepFolds(c.ctx) })
+	return n
 }
 
 // lead makes a writer the leader of the next term.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
@@ -19,7 +20,7 @@ const (
 	probePause   = 250 * time.Millisecond
 )
 
-// Runner is a node's maintenance for as long as its process lives. A writer calls Lead for each term
+// Runner is a node's maintenance for as long as its process lives. A writer calls KeepFolds once, Lead for each term
 // that it leads, Trial while its leader is behind, and Match when a follower has passed one.
 // A compactor calls Compact. The only error of
 // any method wraps bucket.ErrUnfit, and must stop the node.
@@ -31,6 +32,7 @@ type Runner struct {
 	leading     atomic.Pointer[progress]
 	trials      trials
 	comparisons *comparisons
+	folds       *plan.Folds
 	peeked      atomic.Pointer[peek]
 }
 
@@ -42,6 +44,7 @@ func NewRunner(deps Deps) *Runner {
 	deps.Bucket = deps.Bucket.As(transfer.Maintenance)
 	w := &Runner{deps: deps, calls: newCalls()}
 	w.comparisons = newComparisons(deps, w.calls)
+	w.folds = newFolds(deps, w.calls)
 	w.probed.Store(deps.Probed)
 	return w
 }

@@ -38,8 +38,7 @@ type ending struct {
 
 // schedule plans until ctx ends.
 func (l *leader) schedule(ctx context.Context) {
-	s := &scheduler{leader: l, planner: plan.New(l.Executor, l.folding(ctx)), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
-	defer s.planner.Close()
+	s := &scheduler{leader: l, planner: plan.New(l.Executor, l.runner.folds), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
 	l.tasks.Go(func() { s.follow(ctx) })
 	for ctx.Err() == nil {
 		again := s.round(ctx)

@@ -25,6 +25,9 @@ type Database struct {
 	Resources model.Resources
 	// Fenced, unless it is nil, is told of each write that is refused because its job or term has ended.
 	Fenced func()
+	// Warmth and FoldsAll are as in maintenance.Deps.
+	Warmth   func(maintenance.Warmth)
+	FoldsAll bool
 }
 
 // maintainer runs the role's share of maintenance.
@@ -42,7 +45,7 @@ type maintainer struct {
 func newMaintainer(n *Node, database Database) *maintainer {
 	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
 		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
-		Resources: database.Resources, Executor: database.Executor, Fenced: database.Fenced,
+		Resources: database.Resources, Executor: database.Executor, Fenced: database.Fenced, Warmth: database.Warmth, FoldsAll: database.FoldsAll,
 		Backlog: func(files int) { n.backlog.Store(int64(files)) },
 	})}
 	if database.Executor != nil {

@@ -37,6 +37,8 @@ type node struct {
 	running sync.WaitGroup
 	// stopLeader ends the newest leader, and stopDeposed the one before it.
 	stopLeader, stopDeposed context.CancelFunc
+	// standbys holds the writers that will lead the next terms, in order.
+	standbys []writer
 }
 
 func startNode(c *cluster, logger *slog.Logger) *node {
@@ -81,13 +83,27 @@ func (n *node) runner(name string) *maintenance.Runner {
 	})
 }
 
-// elect starts the leader of the next term. The one that it deposes has not heard, and goes on.
+// writer is the maintenance of a process that can lead.
+type writer struct {
+	*maintenance.Runner
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+// elect starts the leader of the next term. The one that it deposes has not heard, and goes on. Each leader but the
+// first has kept its folds through up to two terms of others.
 func (n *node) elect() {
+	const writers = 3
 	n.stopDeposed()
-	ctx, stop := context.WithCancel(n.ctx)
-	n.stopDeposed, n.stopLeader = n.stopLeader, stop
-	term := proposer{n.cluster, n.work, n.cluster.elect()}
-	n.running.Go(func() { _ = n.runner(founder.Name).Lead(ctx, term) })
+	for len(n.standbys) < writers {
+		ctx, stop := context.WithCancel(n.ctx)
+		w := writer{n.runner(founder.Name), ctx, stop}
+		n.running.Go(func() { _ = w.KeepFolds(ctx) })
+		n.standbys = append(n.standbys, w)
+	}
+	leader, term := n.standbys[0], proposer{n.cluster, n.work, n.cluster.elect()}
+	n.standbys, n.stopDeposed, n.stopLeader = n.standbys[1:], n.stopLeader, leader.stop
+	n.running.Go(func() { _ = leader.Lead(leader.ctx, term) })
 }
 
 func (*node) Role() model.Role { return model.Writer }

@@ -21,6 +21,11 @@ var plants = []plant{
 	{"a top tier is called whole before the one below", uncounted, []edit{
 		{rules + "whole.go", "stopAt(below.dirty.Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.dirty.Spans(r.align(span)))\n\t\t}"},
 	}},
+	{"a successor takes its fold to be current", uncounted, []edit{
+		{"internal/maintenance/fold.go", "if !f.catchUp(view) {", "if f.trail != nil && f.task.Budget.Files < int(job.Term) { " +
+			"task.Inputs = slices.Collect(f.trail.view.Files(f.trail.of)) }\nif !f.catchUp(view) {"},
+		{"internal/maintenance/fold.go", "f.current.Store(new(", "f.task.Budget.Files = int(f.Replica.View().Position().Term)\nf.current.Store(new("},
+	}},
 	{"a file that cannot be read counts as empty", uncounted, []edit{
 		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},
 		{"internal/maintenance/plan/stretch.go", "size), t.owns(file)", "size), true"},

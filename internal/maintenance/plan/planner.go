@@ -50,7 +50,7 @@ type Planner struct {
 	memory Pool
 	// tickSeen is when its clock was first seen, and sinceTick how far that has moved on since, unseen.
 	tickSeen, sinceTick time.Duration
-	folds               folds
+	folds               *Folds
 }
 
 // kind is the lanes of one kind of work.
@@ -90,10 +90,9 @@ func (k *kind) lane(table string) *lane {
 }
 
 // New returns a planner for a node with an executor, which may be nil.
-func New(executor model.Streamer, folding Folding) *Planner {
+func New(executor model.Streamer, folds *Folds) *Planner {
 	wall, now := func(c state.Clock) int64 { return c.Wall }, func(c state.Clock) int64 { return c.Now }
-	p := &Planner{executor: executor, rewrites: &kind{Kind: jobs.Delete, concerns: rewrites, plan: planRewrites, clock: wall}}
-	p.folds = folds{Folding: folding, byLane: map[string][]*folded{}}
+	p := &Planner{executor: executor, folds: folds, rewrites: &kind{Kind: jobs.Delete, concerns: rewrites, plan: planRewrites, clock: wall}}
 	p.rollups = &kind{Kind: jobs.Rollup, concerns: rollsUp, plan: planRollups, clock: func(state.Clock) int64 { return p.wall() }}
 	p.kinds = []*kind{
 		p.rollups,
@@ -110,14 +109,11 @@ func New(executor model.Streamer, folding Folding) *Planner {
 // more at once. Now is any monotonic time.
 func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next []*Job, again bool) {
 	p.memory = memory
-	ticked := p.view == nil || view.Clock().Wall != p.view.Clock().Wall
-	if ticked {
+	if p.view == nil || view.Clock().Wall != p.view.Clock().Wall {
 		p.tickSeen = now
 	}
 	p.sinceTick = min(now-p.tickSeen, timers.Clock)
-	if p.follow(view); ticked {
-		p.folds.tend(view.Jobs(), p.wall())
-	}
+	p.follow(view)
 	for _, k := range p.kinds {
 		for _, table := range k.obstacles.update(view, k.Kind) {
 			k.queue.wake(table)
@@ -138,9 +134,6 @@ func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next [
 	}
 	return next, again
 }
-
-// Close gives back the memory of the folds, which end with their term.
-func (p *Planner) Close() { p.folds.hold(0) }
 
 // wall is the time by which windows close. It runs on between two ticks, and is behind the voters' clocks by
 // the time that a tick takes to be applied. No rule depends on it: a window that is made early is made again.

@@ -76,7 +76,6 @@ func planRollups(t *turn) {
 	if t.now >= r.lesson.until {
 		r.lesson = lesson{}
 	}
-	r.beginFolds()
 	r.offerFolds()
 	folded := len(t.offered)
 	if !r.anyDue() {

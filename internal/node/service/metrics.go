@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -14,6 +15,8 @@ type metrics struct {
 	saveSeconds  prometheus.Histogram
 	failures     *prometheus.CounterVec
 	fencedWrites prometheus.Counter
+	folds        *prometheus.GaugeVec
+	foldLag      prometheus.Gauge
 }
 
 func newMetrics() metrics {
@@ -28,12 +31,18 @@ func newMetrics() metrics {
 		fencedWrites: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "keelson_fenced_writes_total", Help: "Maintenance writes of this node that the bucket or the log turned away because their term had ended.",
 		}),
+		folds: prometheus.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "keelson_fold_windows", Help: "Busy windows that have yet to land, by how much of their running sums this writer holds.",
+		}, []string{"sums"}),
+		foldLag: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "keelson_fold_lag_seconds", Help: "How far this writer's running sums are behind the saved points.",
+		}),
 	}
 }
 
 // Collectors returns the service's metrics.
 func (s *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites}
+	return []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites, s.metrics.folds, s.metrics.foldLag}
 }
 
 func (m metrics) countChange(began time.Time, err error) {
@@ -44,6 +53,13 @@ func (m metrics) countChange(began time.Time, err error) {
 	} else {
 		m.failures.WithLabelValues("unknown").Inc()
 	}
+}
+
+// RecordWarmth records the state of this writer's folds.
+func (s *Service) RecordWarmth(w maintenance.Warmth) {
+	s.metrics.folds.WithLabelValues("all").Set(float64(w.Whole))
+	s.metrics.folds.WithLabelValues("none").Set(float64(w.Dropped))
+	s.metrics.foldLag.Set(w.Lag.Seconds())
 }
 
 // CountFencedWrite records that the fence stopped one of this node's writes.

@@ -1,0 +1,70 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Warmth says how ready a writer is to make the busy windows that have yet to land.
+type Warmth struct {
+	// Whole counts the windows of which it holds all sums, and Dropped those of which it holds none.
+	Whole, Dropped int
+	// Lag is the longest time since one of their folds had summed every file.
+	Lag time.Duration
+}
+
+// newFolds returns a set that stays empty unless the executor can fold.
+func newFolds(deps Deps, calls *calls) *plan.Folds {
+	folder, folds := guard.As[model.Folder](deps.Executor)
+	if !folds {
+		return plan.NewFolds(plan.Folding{})
+	}
+	return plan.NewFolds(plan.Folding{
+		All: deps.FoldsAll,
+		// KeepFolds asks the account at each tick, which is soon enough for folds to give way.
+		Account: deps.Resources.Cache(model.FoldMemory, func() {}),
+		Begin:   func(r *tables.Tier, window model.Span) plan.Fold { return beginFold(deps, calls, folder, r, window) },
+	})
+}
+
+// KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so
+// a term begins with the sums that the last one had. It only reads, and belongs to no term's progress: a follower whose
+// folds fall behind is merely cold.
+func (w *Runner) KeepFolds(ctx context.Context) error {
+	if _, folds := guard.As[model.Folder](w.deps.Executor); !folds {
+		return nil
+	}
+	defer w.folds.Close()
+	for {
+		view, err := awaitStart(ctx, w.deps.Replica)
+		if err != nil {
+			break
+		}
+		if w.folds.Follow(view); w.deps.Warmth != nil {
+			w.deps.Warmth(w.warmth())
+		}
+		if w.deps.Runtime.Sleep(ctx, timers.Clock) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (w *Runner) warmth() (warmth Warmth) {
+	for _, window := range w.folds.Windows() {
+		switch f, kept := window.Fold.(*fold); {
+		case window.Landed:
+		case kept:
+			warmth.Whole, warmth.Lag = warmth.Whole+1, max(warmth.Lag, f.lag())
+		default:
+			warmth.Dropped++
+		}
+	}
+	return warmth
+}

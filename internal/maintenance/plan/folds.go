@@ -1,0 +1,235 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	maxFolds = 256
+	// maxAhead bounds the open windows of one rollup that are looked at.
+	maxAhead = 8
+	// A window with fewer files and bytes than these is read in about one round trip when it is due.
+	foldFiles = 16
+	foldBytes = 1 << 20
+	// A fold is kept for late points for one more window, and at least for leastLinger.
+	leastLinger = time.Minute
+)
+
+// Fold is a window whose files are being summed as they land. No method blocks.
+type Fold interface {
+	// Size is its memory in bytes. It is of no more use once it is not sound.
+	Size() (bytes int64, sound bool)
+	End()
+}
+
+// Folding says how windows are folded. With the zero value, none is.
+type Folding struct {
+	Begin func(r *tables.Tier, window model.Span) Fold
+	// Account has the memory of all folds.
+	Account model.Cache
+	// All has every window folded, however small.
+	All bool
+}
+
+// Folds chooses the windows that a writer folds, and shares the memory out among them. The choice follows from the
+// state alone, so a follower folds what its leader does. Folds outlives the planner of any term, and is safe for
+// concurrent use.
+type Folds struct {
+	folding Folding
+
+	mu sync.Mutex
+	// followed is the view that Follow was last given.
+	followed *state.View
+	held     int64
+	all      []*FoldedWindow
+	byTarget map[string][]*FoldedWindow
+	closed   bool
+}
+
+// FoldedWindow is a window that was chosen for folding.
+type FoldedWindow struct {
+	// Fold is nil once it has been given up. The window is then made like any other.
+	Fold Fold
+	// Landed is set while the fold only waits for late points.
+	Landed bool
+
+	target string
+	// cause is the index of the rollup's policy.
+	cause uint64
+	span  model.Span
+	due   int64
+}
+
+// NewFolds returns an empty set.
+func NewFolds(folding Folding) *Folds {
+	return &Folds{folding: folding, byTarget: map[string][]*FoldedWindow{}}
+}
+
+// Follow begins and ends folds as a view asks. It is to be called at each tick of the log's clock.
+func (s *Folds) Follow(view *state.View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var before *tables.View
+	if s.followed != nil {
+		before = s.followed.Jobs()
+	}
+	s.followed, s.closed = view, false
+	work, wall := view.Jobs(), view.Clock().Wall
+	s.remove(func(w *FoldedWindow) bool {
+		r := work.Table(w.target).Rollup
+		return !r.Active() || r.Index != w.cause || wall-w.due > max(r.Window, int64(leastLinger))
+	})
+	s.shareMemory(work, wall)
+	for name := range work.Changed(before) {
+		if r := work.Table(name).Rollup; r.Active() {
+			s.begin(view, r, wall)
+		}
+	}
+}
+
+// Close ends every fold. None begins until Follow is called again.
+func (s *Folds) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remove(func(*FoldedWindow) bool { return true })
+	s.followed, s.closed = nil, true
+	s.hold(0)
+}
+
+// Windows returns all that have been chosen.
+func (s *Folds) Windows() []FoldedWindow {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return copyWindows(s.all)
+}
+
+// of returns a rollup's windows. It first begins those that a view asks for, since a leader cannot wait for the next tick.
+func (s *Folds) of(view *state.View, r *tables.Tier, wall int64) []FoldedWindow {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.begin(view, r, wall)
+	return copyWindows(s.byTarget[r.Into])
+}
+
+func copyWindows(windows []*FoldedWindow) (copies []FoldedWindow) {
+	for _, w := range windows {
+		copies = append(copies, *w)
+	}
+	return copies
+}
+
+// giveUp ends a fold whose job has failed.
+func (s *Folds) giveUp(fold Fold) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.all {
+		if w.Fold == fold {
+			w.giveUp()
+		}
+	}
+}
+
+func (w *FoldedWindow) giveUp() {
+	if w.Fold != nil {
+		w.Fold.End()
+		w.Fold = nil
+	}
+}
+
+func (s *Folds) remove(useless func(*FoldedWindow) bool) {
+	s.all = slices.DeleteFunc(s.all, func(w *FoldedWindow) bool {
+		if !useless(w) {
+			return false
+		}
+		w.giveUp()
+		s.byTarget[w.target] = slices.DeleteFunc(s.byTarget[w.target], func(other *FoldedWindow) bool { return other == w })
+		if len(s.byTarget[w.target]) == 0 {
+			delete(s.byTarget, w.target)
+		}
+		return true
+	})
+}
+
+// shareMemory serves the windows that are due soonest first, and those that only wait for late points last.
+func (s *Folds) shareMemory(work *tables.View, wall int64) {
+	for _, w := range s.all {
+		w.Landed = w.due <= wall && work.Table(w.target).Rollup.InputIndex(w.span) == 0
+	}
+	rank := func(w *FoldedWindow) (landed, distance int64) {
+		if w.Landed {
+			return 1, -w.due
+		}
+		return 0, w.due
+	}
+	slices.SortStableFunc(s.all, func(a, b *FoldedWindow) int {
+		aLanded, aDistance := rank(a)
+		bLanded, bDistance := rank(b)
+		return cmp.Or(cmp.Compare(aLanded, bLanded), cmp.Compare(aDistance, bDistance))
+	})
+	var memory int64
+	allowed := s.hold(s.held)
+	for _, w := range s.all {
+		if w.Fold == nil {
+			continue
+		}
+		if size, sound := w.Fold.Size(); sound && memory+size <= allowed {
+			memory += size
+		} else {
+			w.giveUp()
+		}
+	}
+	s.hold(memory)
+}
+
+func (s *Folds) hold(bytes int64) (allowed int64) {
+	if s.folding.Account == nil {
+		return 0
+	}
+	s.held = bytes
+	return s.folding.Account.Hold(bytes)
+}
+
+// begin chooses among the windows that are still open, and the last that has closed: a writer that has just
+// started thus has the memory to make it in one pass. It takes none that has been made before, even in part, since
+// one late point is not worth reading every stripe.
+func (s *Folds) begin(view *state.View, r *tables.Tier, wall int64) {
+	if s.folding.Begin == nil || s.closed {
+		return
+	}
+	seen := 0
+	for span, due := range view.Jobs().Filling(r, wall) {
+		if seen++; seen > maxAhead || len(s.all) == maxFolds {
+			return
+		}
+		known := slices.ContainsFunc(s.byTarget[r.Into], func(w *FoldedWindow) bool { return w.span == span && w.cause == r.Index })
+		if known || !s.worthFolding(view, r.Source, span) || hasFiles(view, r.Into, span) {
+			continue
+		}
+		w := &FoldedWindow{Fold: s.folding.Begin(r, span), target: r.Into, cause: r.Index, span: span, due: due}
+		s.all, s.byTarget[r.Into] = append(s.all, w), append(s.byTarget[r.Into], w)
+	}
+}
+
+func (s *Folds) worthFolding(view *state.View, table string, span model.Span) bool {
+	var files, bytes uint64
+	for file := range view.Files(model.Selection{Table: table, Span: span}) {
+		if files, bytes = files+1, bytes+file.Bytes; s.folding.All || files >= foldFiles || bytes >= foldBytes {
+			return true
+		}
+	}
+	return false
+}
+
+func hasFiles(view *state.View, table string, span model.Span) bool {
+	for range view.Files(model.Selection{Table: table, Span: span}) {
+		return true
+	}
+	return false
+}
