@@ -94,10 +94,11 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 		network.Credentials = credentials
 	}
 	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
+	member.Budget = n.budget
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
-	n.service = service.New(service.Config{Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Objects: n.Objects()})
+	n.service = service.New(service.Config{Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Pager: n.consensus.Pager(), Objects: n.Objects()})
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}
@@ -151,7 +152,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 
 func (n *Node) countFiles() int {
 	if view := n.replica.View(); view != nil {
-		return view.Catalog().Len()
+		return view.Catalog().Held()
 	}
 	return 0
 }

@@ -19,6 +19,8 @@ const (
 	// ReaderFrames and CompactorFrames are the long messages that are arriving from the nodes of each role.
 	ReaderFrames    model.Part = "reader_frames"
 	CompactorFrames model.Part = "compactor_frames"
+	// Catalog is the cache of a reader that does not hold its whole catalog.
+	Catalog model.Part = "catalog"
 )
 
 // kind says how a part's holders behave, and so what may be asked of them.
@@ -71,6 +73,7 @@ var shares = map[model.Part]row{
 	model.FoldMemory:     {spare, share{125, 250}, share{0, 250}, share{0, 250}},
 	model.CacheMemory:    {spare, share{0, 100}, share{0, 500}, share{0, 50}},
 
+	Catalog:         {spare, share{0, 400}, share{0, 400}, share{0, 400}},
 	Requests:        {work, share{30, 56}, share{20, 56}, share{5, 56}},
 	Reads:           {work, share{10, 28}, share{20, 28}, share{5, 28}},
 	Decoding:        {step, share{10, 21}, share{10, 21}, share{5, 21}},

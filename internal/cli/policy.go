@@ -195,7 +195,11 @@ func printPolicies(out io.Writer, policies []*api.Policy) {
 		if p.WholeUntil != nil {
 			whole = p.WholeUntil.AsTime()
 		}
-		rows.row(p.Kind, p.Table, describeRule(p), describeState(p), roughly(p.Late.AsDuration()), p.Index, whole)
+		var late any = "unknown"
+		if p.Late != nil {
+			late = roughly(p.Late.AsDuration())
+		}
+		rows.row(p.Kind, p.Table, describeRule(p), describeState(p), late, p.Index, whole)
 	}
 	rows.flush()
 }

@@ -78,7 +78,7 @@ func (c *checkpointer) readBase(ctx context.Context, view *state.View) (_ *snaps
 	if c.baseKey != last[0] {
 		ctx, cancel := c.Runtime.WithTimeout(ctx, maxPatience)
 		defer cancel()
-		if c.base, err = checkpoint.ReadManifest(ctx, c.Bucket, last[0]); err != nil && !isLoss(err) {
+		if c.base, err = checkpoint.ReadBase(ctx, c.Runtime, c.Bucket, last[0]); err != nil && !isLoss(err) {
 			return nil, err
 		}
 		c.baseKey = last[0]

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
@@ -38,6 +39,8 @@ type Config struct {
 	Build    roster.Build
 	Settings roster.Settings
 	Replica  *replica.Replica
+	// Budget has the memory for a reader's catalog. It defaults to a modest one.
+	Budget *budget.Budget
 	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
 	// called from the Raft loop and must not block.
 	Load func() float64
@@ -106,6 +109,7 @@ func (unobserved) Ended(error)            {}
 
 func (c Config) withDefaults() Config {
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
+	c.Budget = cmp.Or(c.Budget, budget.New(budget.Config{Role: c.Role}))
 	if c.Late == nil {
 		c.Late = func(time.Duration) {}
 	}

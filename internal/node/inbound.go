@@ -24,6 +24,8 @@ func (n *Node) Serve(call peer.Call) {
 		w.serveFeed(call)
 	case kind == peer.Snapshot:
 		w.serveSnapshot(call)
+	case kind == peer.Files:
+		w.serveFiles(call)
 	case kind == peer.Errand:
 		w.serveErrand(call)
 	default:

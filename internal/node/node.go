@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/paging"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -56,6 +57,10 @@ type Node struct {
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]
 
+	pager *paging.Pager
+	// fileRequests admits those of paged readers to this writer.
+	fileRequests machine.Semaphore
+
 	maintainer *maintainer
 	// backlog counts the files that wait for this compactor.
 	backlog      atomic.Int64
@@ -78,6 +83,7 @@ func Open(cfg Config) (*Node, error) {
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.pager, n.fileRequests = n.newPager(), cfg.Runtime.NewSemaphore(maxFileRequests)
 	n.epoch.Store(&epochStatus{Status: epoch.Status{Sighted: true}})
 	n.announce("starting")
 	return n, nil

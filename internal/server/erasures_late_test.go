@@ -33,7 +33,7 @@ func (r *rig) expectLate(waitsFor string) {
 	view := r.solo.Replica.View()
 	after := func(d time.Duration) []*api.Problem {
 		now := time.Unix(0, view.Clock().Wall).Add(d)
-		return health.ProblemsOf(&api.GetStatusResponse{Leader: servertest.Founder.Name, Time: api.TimeOf(now.UnixNano()), Work: health.JobsOf(view, health.PendingDeletes(view.Jobs(), now), "", now)})
+		return health.ProblemsOf(&api.GetStatusResponse{Leader: servertest.Founder.Name, Time: api.TimeOf(now.UnixNano()), Work: health.JobsOf(r.node.Cached(view), health.PendingDeletes(view.Jobs(), now), "", now)})
 	}
 	named := func(p *api.Problem) bool { return p.Kind == "delete_late" && strings.Contains(p.Message, waitsFor) }
 	if early, late := after(time.Second), after(time.Minute); len(early) > 0 || !slices.ContainsFunc(late, named) {
@@ -95,7 +95,7 @@ func TestAFailedRewriteIsNotListedOnceItIsClosedAndItsWorkIsDone(t *testing.T) {
 		r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
 	}
 	expectFailing := func(when string, want bool) {
-		listed := health.JobsOf(r.solo.Replica.View(), nil, "", time.Now()).Jobs
+		listed := health.JobsOf(r.node.Cached(r.solo.Replica.View()), nil, "", time.Now()).Jobs
 		if slices.ContainsFunc(listed, func(job *api.Job) bool { return job.State == "failing" }) != want {
 			t.Errorf("%s, the jobs are %v", when, listed)
 		}

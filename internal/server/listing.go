@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -40,13 +39,19 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	if req.Msg.PageSize != 0 {
 		size = int(min(req.Msg.PageSize, maxPageSize))
 	}
-	files, more := fillPage(l.view.FilesAfter(l.selection, after), size, admit.ReplyTo(ctx))
+	view, failure := c.s.node.Fetching(ctx, l.view, size)
+	files, more := fillPage(view.FilesAfter(l.selection, after), size, admit.ReplyTo(ctx))
+	if err := failure(); err != nil {
+		return nil, err
+	}
 	if more && len(files) == 0 {
 		return nil, admit.ErrNoRoomToReply
 	}
 	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
-	if req.Msg.PageToken != "" {
+	if req.Msg.PageToken != "" || view != l.view { // Time has passed since the label was true.
 		page.Read = api.ReadOf(replica.Aged(l.read, l.readAt, time.Now()))
+	}
+	if req.Msg.PageToken != "" {
 		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.
 	}
 	if more {
@@ -143,9 +148,11 @@ func (c catalogService) ListTables(ctx context.Context, req *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	var res api.ListTablesResponse
-	err = c.s.node.Scan(ctx, fresh, func(view *state.View, read model.Read) {
-		res.Tables, res.Read = slices.Collect(view.Tables()), api.ReadOf(read)
-	})
-	return connect.NewResponse(&res), err
+	asked := time.Now()
+	view, read, err := c.s.node.ReadCatalog(ctx, fresh)
+	if err != nil {
+		return nil, err
+	}
+	tables, err := c.s.node.Tables(ctx, view)
+	return connect.NewResponse(&api.ListTablesResponse{Tables: tables, Read: api.ReadOf(replica.Aged(read, asked, time.Now()))}), err
 }

@@ -44,6 +44,9 @@ func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
 // removes reports whether a change removes a file of some kind. Its frame is large enough to make a request's stack
 // grow, so most commits must not call it.
 func (v *View) removes(change model.Change, kind func(model.File) bool) bool {
+	if v.catalog.Paged() {
+		return true // It cannot tell, and to wait is the safe choice.
+	}
 	for _, named := range change.Remove {
 		live, found := v.catalog.Lookup(named.Table, named.ID, named.Span)
 		// If it is not found, this is a retry or the view lags. A removal has no key to tell its kind, so the change's

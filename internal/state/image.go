@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/oklog/ulid/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -33,7 +34,7 @@ func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), 
 func (v *View) JobParts() (parts []packed.Part) {
 	for _, part := range v.jobs.Parts() {
 		if part.Digest == "" {
-			parts = append(parts, packed.Part{Digest: packed.DigestOf(part.Data), Data: part.Data})
+			parts = append(parts, packed.PartOf(part.Data))
 		} else {
 			parts = append(parts, packed.Part{Digest: packed.DigestOf([]byte(part.Digest)), Data: part.Data})
 		}
@@ -50,7 +51,7 @@ func (v *View) Hash() uint64 {
 	if err != nil {
 		panic(err) // all of its text came out of a protobuf message
 	}
-	data = binary.LittleEndian.AppendUint64(data, v.catalog.Records().Hash())
+	data = binary.LittleEndian.AppendUint64(data, v.catalog.Hash())
 	for _, part := range v.JobParts() {
 		data = append(data, part.Digest[:]...)
 	}
@@ -66,6 +67,24 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 	if len(maps) != 3 {
 		return nil, fmt.Errorf("the state has %d maps, not 3", len(maps))
 	}
+	return load(summary, catalog.New(maps[0]), maps[1], maps[2], jobParts)
+}
+
+// LoadReader is Load for a reader, which brings its own catalog and needs only the ids within ReadersIDs.
+func LoadReader(summary *logpb.Summary, files *catalog.Catalog, ids *packed.Map, jobParts [][]byte) (*State, error) {
+	return load(summary, files, ids, &packed.Map{}, jobParts)
+}
+
+// ReadersIDs returns the keys of the second of Maps that a reader keeps.
+func ReadersIDs(summary *logpb.Summary) packed.Range {
+	first := ulid.MustNew(milliseconds(Clock{Now: summary.GetNow(), Wall: summary.GetWall()}.learnersFloor()), nil)
+	return packed.Range{From: first[:]}
+}
+
+// Catalog returns the files, for a caller that changes how they are held and not which they are.
+func (s *State) Catalog() *catalog.Catalog { return s.catalog }
+
+func load(summary *logpb.Summary, files *catalog.Catalog, ids, voids *packed.Map, jobParts [][]byte) (*State, error) {
 	members, err := roster.FromProto(summary.GetRoster())
 	if err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
@@ -84,9 +103,9 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil},
 		settings: roster.SettingsFromProto(summary.GetSettings()),
 		graces:   gracesFromProto(summary.GetGraces()),
-		catalog:  catalog.New(maps[0]),
-		ids:      memory{maps[1], summary.GetIdFloor()},
-		voids:    maps[2],
+		catalog:  files,
+		ids:      memory{ids, summary.GetIdFloor()},
+		voids:    voids,
 		jobs:     maintenance,
 		marks:    summary.GetMarks(),
 	}, nil

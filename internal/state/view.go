@@ -27,11 +27,13 @@ type View struct {
 	voids    packed.View
 	jobs     *tables.View
 	marks    []*logpb.Mark
+	// list, if set, takes the place of the catalog's Files.
+	list func(catalog.Query) iter.Seq[model.File]
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, nil}
 }
 
 // Position returns the place of the last entry applied.
@@ -103,11 +105,22 @@ func (v *View) FilesAfter(selection model.Selection, after catalog.Cursor) iter.
 	return v.query(catalog.Query{Selection: selection, After: after})
 }
 
+// ListedBy returns a view whose listings take their files from a function. That is how a paged catalog is read.
+func (v *View) ListedBy(list func(catalog.Query) iter.Seq[model.File]) *View {
+	listed := *v
+	listed.list = list
+	return &listed
+}
+
 func (v *View) query(q catalog.Query) iter.Seq[model.File] {
+	list := v.list
+	if list == nil {
+		list = v.catalog.Files
+	}
 	return func(yield func(model.File) bool) {
 		table := v.jobs.Table(q.Table)
 		var shared model.DeleteLists
-		for f := range v.catalog.Files(q) {
+		for f := range list(q) {
 			table.Annotate(&f)
 			if shared.Share(&f); !yield(f) {
 				return

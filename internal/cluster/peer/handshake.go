@@ -50,7 +50,7 @@ type TCP struct {
 func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error) {
 	path := string(purpose.Kind)
 	if purpose.Kind == Snapshot {
-		path += "?min=" + strconv.FormatUint(purpose.MinIndex, 10)
+		path += fmt.Sprintf("?min=%d&files=%d", purpose.MinIndex, purpose.MaxFiles)
 	}
 	conn, answer, err := t.open(ctx, to, path, from.header(to))
 	if err != nil {
@@ -168,7 +168,8 @@ type httpCall struct {
 
 func (c httpCall) Purpose() Purpose {
 	minIndex, _ := strconv.ParseUint(c.request.URL.Query().Get("min"), 10, 64) // Zero if it is absent.
-	return Purpose{Kind(strings.TrimPrefix(c.request.URL.Path, PathPrefix)), minIndex}
+	maxFiles, _ := strconv.ParseUint(c.request.URL.Query().Get("files"), 10, 64)
+	return Purpose{Kind(strings.TrimPrefix(c.request.URL.Path, PathPrefix)), minIndex, maxFiles}
 }
 
 func (c httpCall) Decline(why string) { http.Error(c.response, why, http.StatusServiceUnavailable) }

@@ -66,6 +66,8 @@ type Purpose struct {
 	Kind Kind
 	// MinIndex is the least that a snapshot must hold.
 	MinIndex uint64
+	// MaxFiles, if set, asks for a snapshot without its files if it has more. It counts from level 5.
+	MaxFiles uint64
 }
 
 // Kind is a kind of connection.
@@ -82,6 +84,9 @@ const (
 	Feed     Kind = "feed"
 	Snapshot Kind = "snapshot"
 )
+
+// Files brings a reader a part of the catalog that it cannot get from the bucket.
+const Files Kind = "files"
 
 // Errand has another writer make one call to the bucket.
 const Errand Kind = "errand"

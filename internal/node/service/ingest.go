@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -28,17 +29,18 @@ func (s *Service) KeepsTags() bool {
 }
 
 // CanRead reports whether the node's executor owns a file of a selection, or may own those to come.
-func (s *Service) CanRead(view *state.View, selection model.Selection) bool {
+func (s *Service) CanRead(ctx context.Context, view *state.View, selection model.Selection) (bool, error) {
 	if s.executor == nil {
-		return false
+		return false, nil
 	}
+	view, failure := s.Fetching(ctx, view, sampledFiles)
 	sampled := 0
 	for file := range view.Files(selection) {
 		if sampled++; s.executor.Owns(file) || sampled > sampledFiles {
-			return true
+			return true, nil
 		}
 	}
-	return sampled == 0
+	return sampled == 0, failure()
 }
 
 // Format returns how the database's files are read. The executor may be nil.
@@ -60,8 +62,9 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 	}
 	// A retry gets its first answer, although its objects may have been merged away since.
 	if !view.Answered(change.ID) {
+		view, failure := s.Fetching(ctx, view, sampledFiles)
 		owned, begun, err := screen(view, s.executor, change)
-		if err == nil {
+		if err = cmp.Or(failure(), err); err == nil {
 			err = s.inspectAll(ctx, owned)
 		}
 		if err == nil {

@@ -42,7 +42,11 @@ func newMetrics() metrics {
 
 // Collectors returns the service's metrics.
 func (s *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites, s.metrics.folds, s.metrics.foldLag}
+	collectors := []prometheus.Collector{s.metrics.saveSeconds, s.metrics.failures, s.metrics.fencedWrites, s.metrics.folds, s.metrics.foldLag}
+	if s.pager != nil {
+		collectors = append(collectors, s.pager.Collectors()...)
+	}
+	return collectors
 }
 
 func (m metrics) countChange(began time.Time, err error) {

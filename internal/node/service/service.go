@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/paging"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Replica   *replica.Replica
 	Consensus Consensus
 	Objects   Objects
+	// Pager may be nil if the catalog is never paged.
+	Pager *paging.Pager
 	// Budget defaults to a modest one.
 	Budget *budget.Budget
 }
@@ -54,6 +57,7 @@ type Objects interface {
 type Service struct {
 	replica   *replica.Replica
 	consensus Consensus
+	pager     *paging.Pager
 	metrics   metrics
 	started   time.Time
 
@@ -69,7 +73,7 @@ type Service struct {
 
 // New returns the service of a node.
 func New(cfg Config) *Service {
-	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
+	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s

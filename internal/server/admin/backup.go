@@ -29,7 +29,7 @@ const (
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
 func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupRequest], stream *connect.ServerStream[api.BackupResponse]) error {
-	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
+	view, err := r.node.ReadWhole(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -29,7 +30,8 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q, and copy it again", id, req.Msg.Into)
 	}
 	if req.Msg.First {
-		if err := checkNew(view, req.Msg.Into); err != nil {
+		view, failure := r.node.Fetching(ctx, view, 1)
+		if err := cmp.Or(checkNew(view, req.Msg.Into), failure()); err != nil {
 			return nil, err
 		}
 	}

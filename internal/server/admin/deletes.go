@@ -36,7 +36,7 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		d.Opaque = !s.writersKeepTags(ctx, view, order.Table)
 	}
 	if req.Msg.DryRun {
-		return respond(s.dryRunDelete(ctx, order))
+		return respond(dryRun(ctx, s, order, s.dryRunDelete))
 	}
 	index, view, err := s.orderAndSee(ctx, req.Msg.Id, order)
 	if err != nil {
@@ -90,11 +90,7 @@ func parseIDUnless(dryRun bool, text string) (_ []byte, err error) {
 	return id[:], err
 }
 
-func (s Maintenance) dryRunDelete(ctx context.Context, order *logpb.Order) (*api.DeleteResponse, error) {
-	view, err := s.beforeOrder(ctx, order)
-	if err != nil {
-		return nil, err
-	}
+func (s Maintenance) dryRunDelete(ctx context.Context, view *state.View, order *logpb.Order) (*api.DeleteResponse, error) {
 	d := order.GetDelete()
 	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	if err != nil {
@@ -128,19 +124,23 @@ func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.Reopen
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.ReopenResponse{Index: index}, err)
 	}
-	rollups, err := s.rehearse(ctx, order)
+	return respond(dryRun(ctx, s, order, s.dryRunReopen))
+}
+
+func (s Maintenance) dryRunReopen(ctx context.Context, view *state.View, order *logpb.Order) (*api.ReopenResponse, error) {
+	rollups, err := s.rehearse(ctx, view, order)
 	if err != nil {
 		return nil, err
 	}
 	res := &api.ReopenResponse{Rollups: rollups}
-	if res.Impact, err = s.measureReach(ctx, s.node.Replica().View(), tables.Reach{Table: order.Table}); err != nil {
+	if res.Impact, err = s.measureReach(ctx, view, tables.Reach{Table: order.Table}); err != nil {
 		return nil, err
 	}
 	for _, rollup := range rollups {
 		rollup.Large = rollup.Files > 0 // its rows may be all that is left of the span
 		res.Impact.Large = res.Impact.Large || rollup.Large
 	}
-	return connect.NewResponse(res), nil
+	return res, nil
 }
 
 // screenReopen refuses what the log would take. It leaves a retry to the log, which has its first answer.
@@ -166,7 +166,7 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.DropTableResponse{Index: index}, err)
 	}
-	impacts, err := s.rehearse(ctx, order)
+	impacts, err := dryRun(ctx, s, order, s.rehearse)
 	if err != nil {
 		return nil, err
 	}
@@ -177,11 +177,7 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 }
 
 // rehearse measures each table that an order reaches.
-func (s Maintenance) rehearse(ctx context.Context, order *logpb.Order) (impacts []*api.Impact, err error) {
-	view, err := s.beforeOrder(ctx, order)
-	if err != nil {
-		return nil, err
-	}
+func (s Maintenance) rehearse(ctx context.Context, view *state.View, order *logpb.Order) (impacts []*api.Impact, _ error) {
 	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	for i := 0; i < len(reaches) && err == nil; i++ {
 		var impact *api.Impact

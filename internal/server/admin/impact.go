@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -26,11 +27,18 @@ const (
 // maxSearches bounds the tables that one dry run reads at once.
 const maxSearches = 8
 
-func (s Maintenance) rehearseRetention(ctx context.Context, order *logpb.Order) (*api.Impact, error) {
+// dryRun returns what rehearse makes of the state before an order, unless the node could not read all that it asked for.
+func dryRun[T any](ctx context.Context, s Maintenance, order *logpb.Order, rehearse func(context.Context, *state.View, *logpb.Order) (T, error)) (result T, _ error) {
 	view, err := s.beforeOrder(ctx, order)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
+	view, failure := s.node.Fetching(ctx, view, 1)
+	result, err = rehearse(ctx, view, order)
+	return result, cmp.Or(failure(), err)
+}
+
+func (s Maintenance) rehearseRetention(ctx context.Context, view *state.View, order *logpb.Order) (*api.Impact, error) {
 	table := view.Jobs().Table(order.Table)
 	// The rows of a window that the cutoff cuts go later, or at once under an older leader, and nothing asks again.
 	past := spans.Through(tables.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))

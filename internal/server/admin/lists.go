@@ -17,7 +17,7 @@ import (
 // ListJobs implements api.MaintenanceServiceHandler.
 func (s Maintenance) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListJobsResponse {
-		res := health.JobsOf(view, health.PendingDeletes(view.Jobs(), time.Now()), req.Msg.Table, time.Now())
+		res := health.JobsOf(s.node.Cached(view), health.PendingDeletes(view.Jobs(), time.Now()), req.Msg.Table, time.Now())
 		res.Read = read
 		return res
 	})

@@ -25,7 +25,7 @@ func (s Maintenance) SetRetention(ctx context.Context, req *connect.Request[api.
 	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}
 	res := &api.SetRetentionResponse{}
 	if req.Msg.DryRun {
-		res.Impact, err = s.rehearseRetention(ctx, order)
+		res.Impact, err = dryRun(ctx, s, order, s.rehearseRetention)
 	} else {
 		res.Index, err = s.setPolicy(ctx, req.Msg.Id, order)
 	}
@@ -148,7 +148,7 @@ func (s Maintenance) ListPolicies(ctx context.Context, req *connect.Request[api.
 		if req.Msg.Table == "" {
 			tables = view.Jobs().SortedTables()
 		}
-		res := &api.ListPoliciesResponse{Policies: health.PoliciesOf(view, tables, time.Now()), Read: read, Origins: map[string]string{}}
+		res := &api.ListPoliciesResponse{Policies: health.PoliciesOf(s.node.Cached(view), tables, time.Now()), Read: read, Origins: map[string]string{}}
 		for _, t := range tables {
 			if t.Origin != "" {
 				res.Origins[t.Name] = t.Origin

@@ -25,7 +25,8 @@ func (s Maintenance) GetReadable(ctx context.Context, req *connect.Request[api.G
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&api.GetReadableResponse{Readable: s.node.CanRead(view, selection), KeepsTags: new(s.node.KeepsTags())}), nil
+	readable, err := s.node.CanRead(ctx, view, selection)
+	return respond(&api.GetReadableResponse{Readable: readable, KeepsTags: new(s.node.KeepsTags())}, err)
 }
 
 // checkReadable refuses a rollup of a table from a time on, if every writer says that it cannot read it.
@@ -35,8 +36,8 @@ func (s Maintenance) checkReadable(ctx context.Context, view *state.View, table 
 	if from != nil {
 		selection.Span.Min = *from
 	}
-	if s.node.CanRead(view, selection) {
-		return nil
+	if readable, err := s.node.CanRead(ctx, view, selection); readable || err != nil {
+		return err
 	}
 	for _, writer := range view.Roster().Writers() {
 		if writer.ID == self.ID {

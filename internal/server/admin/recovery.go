@@ -56,7 +56,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	default:
 		return nil, model.Refuse(model.Overloaded, "this node is already auditing the bucket")
 	}
-	before, _, err := r.node.Read(ctx, model.Freshness{Linearizable: true})
+	before, err := r.node.ReadWhole(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 		return nil, err
 	}
 	// A file that left the catalog during the listing may rightly have lost its object.
-	after, _, err := r.node.Read(ctx, model.Freshness{Linearizable: true})
+	after, err := r.node.ReadWhole(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -18,14 +19,15 @@ import (
 func Wanted(filter, table string) bool { return filter == "" || filter == table }
 
 // JobsOf describes a table's jobs that have not landed, or those of all tables if it has no name.
-func JobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *api.ListJobsResponse {
+func JobsOf(look service.Look, deletes []*api.Job, table string, now time.Time) *api.ListJobsResponse {
+	view, _ := look()
 	work, clock := view.Jobs(), view.Clock()
 	res := &api.ListJobsResponse{
 		Halted: work.Halt(), SweepHeld: work.Sweep().Held, Tombstones: work.TombstoneCount(),
 		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))), ClockBehind: durationpb.New(clock.Lag()),
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
-		if work.Moot(setback, view) {
+		if files, failure := look(); work.Moot(setback, files) && failure() == nil {
 			continue
 		}
 		job := jobOf(setback.Job, "failing")

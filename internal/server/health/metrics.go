@@ -112,7 +112,9 @@ func (e exporter) maintenance(status *api.GetStatusResponse) {
 	late, idle, paused := map[policies]float64{}, map[policies]float64{}, map[policies]bool{}
 	for _, p := range status.Policies {
 		these := policies{p.Kind, p.Table}
-		late[these], paused[these] = max(late[these], p.Late.AsDuration().Seconds()), paused[these] || p.Paused
+		if paused[these] = paused[these] || p.Paused; p.Late != nil { // A paged reader may not know.
+			late[these] = max(late[these], p.Late.AsDuration().Seconds())
+		}
 		if !p.Paused {
 			idle[these] = max(idle[these], p.Idle.AsDuration().Seconds())
 		}
@@ -120,6 +122,8 @@ func (e exporter) maintenance(status *api.GetStatusResponse) {
 	for p, seconds := range late {
 		e.gauge("maintenance_late_seconds", "How long the oldest due work of a table's retention or rollups has waited.", seconds, "kind", p.kind, "table", p.table)
 		e.gauge("maintenance_idle_seconds", "How much of that wait has passed with no progress, unless paused.", idle[p], "kind", p.kind, "table", p.table)
+	}
+	for p := range paused {
 		e.gauge("policy_paused", "Whether a table's retention, or one of its rollups, is paused.", one(paused[p]), "kind", p.kind, "table", p.table)
 	}
 	work, count := status.Work, map[string]float64{}

@@ -6,28 +6,30 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// PoliciesOf describes the policies of some tables.
-func PoliciesOf(view *state.View, tables []*tables.Table, now time.Time) (policies []*api.Policy) {
+// PoliciesOf describes the policies of some tables. It leaves out what only files could tell that the node does not hold.
+func PoliciesOf(look service.Look, tables []*tables.Table, now time.Time) (policies []*api.Policy) {
+	view, _ := look()
 	for _, t := range tables {
 		if t.Retention != nil {
-			policies = append(policies, retentionOf(view, t, now))
+			policies = append(policies, retentionOf(look, t, now))
 		}
 		for r := range view.Jobs().RollupsOf(t.Name) {
 			if !r.Cleared {
-				policies = append(policies, rollupOf(view, r, now))
+				policies = append(policies, rollupOf(look, r, now))
 			}
 		}
 	}
 	return policies
 }
 
-func retentionOf(view *state.View, t *tables.Table, now time.Time) *api.Policy {
+func retentionOf(look service.Look, t *tables.Table, now time.Time) *api.Policy {
+	view, failure := look()
 	lagged := now.Add(-view.Clock().Lag()) // the lag is a problem of its own
 	late, heldBy := view.Jobs().RetentionLate(t, view, lagged)
 	awaits := view.Jobs().RetentionAwaits(t, view, lagged)
@@ -42,10 +44,14 @@ func retentionOf(view *state.View, t *tables.Table, now time.Time) *api.Policy {
 	if heldBy != nil {
 		policy.HeldBackBy, policy.Idle = heldBy.Into, durationpb.New(min(policy.Idle.AsDuration(), rollupIdle(view.Jobs(), heldBy, late, now)))
 	}
+	if failure() != nil {
+		policy.Late, policy.Idle = nil, nil
+	}
 	return policy
 }
 
-func rollupOf(view *state.View, r *tables.Tier, now time.Time) *api.Policy {
+func rollupOf(look service.Look, r *tables.Tier, now time.Time) *api.Policy {
+	view, failure := look()
 	work, counted := view.Jobs(), model.AllTime()
 	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
 	late := work.RollupLate(r, now)
@@ -57,8 +63,9 @@ func rollupOf(view *state.View, r *tables.Tier, now time.Time) *api.Policy {
 	if r.From != nil {
 		policy.From = api.TimeOf(*r.From)
 	}
-	until, _ := view.WholeUntil(r.Into, counted)
-	policy.WholeUntil = api.TimeOf(until)
+	if until, _ := view.WholeUntil(r.Into, counted); failure() == nil {
+		policy.WholeUntil = api.TimeOf(until)
+	}
 	// The lowest rollup that is as late is the one to look at.
 	for below := work.Table(r.Source).Rollup; late > 0 && below != nil && !below.Cleared && work.RollupLate(below, now) == late; below = work.Table(below.Source).Rollup {
 		policy.HeldBackBy = below.Into

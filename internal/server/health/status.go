@@ -60,8 +60,9 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		if checkpoint := view.Jobs().Checkpoint(); checkpoint != nil {
 			status.CheckpointTime = api.TimeOf(checkpoint.Wall)
 		}
-		tables := m.surveyor.survey(view, now)
-		status.Policies, status.PolicyCount, status.Work = tables.policies, uint64(tables.policyCount), JobsOf(view, tables.deletes, "", now)
+		look := m.node.Cached(view)
+		tables := m.surveyor.survey(look, now)
+		status.Policies, status.PolicyCount, status.Work = tables.policies, uint64(tables.policyCount), JobsOf(look, tables.deletes, "", now)
 		status.Runs = RunsOf(view, &api.ListRunsRequest{Latest: StatusRuns})
 	}
 	return status

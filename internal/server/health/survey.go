@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 )
 
 const (
@@ -27,8 +27,9 @@ type survey struct {
 	deletes     []*api.Job
 }
 
-func surveyOf(view *state.View, now time.Time) survey {
-	policies := PoliciesOf(view, view.Jobs().SortedTables(), now)
+func surveyOf(look service.Look, now time.Time) survey {
+	view, _ := look()
+	policies := PoliciesOf(look, view.Jobs().SortedTables(), now)
 	s := survey{policies, len(policies), PendingDeletes(view.Jobs(), now)}
 	if len(policies) > statusPolicies {
 		slices.SortFunc(policies, func(a, b *api.Policy) int {
@@ -46,11 +47,12 @@ type surveyor struct {
 	expires time.Time
 }
 
-func (s *surveyor) survey(view *state.View, now time.Time) survey {
+func (s *surveyor) survey(look service.Look, now time.Time) survey {
+	view, _ := look()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if began := time.Now(); began.After(s.expires) {
-		s.last = surveyOf(view, now)
+		s.last = surveyOf(look, now)
 		if took := time.Since(began); took > slowSurvey && view.Jobs().TableCount() > statusPolicies {
 			s.expires = time.Now().Add(surveyRest * took)
 		}

@@ -49,6 +49,6 @@ func BenchmarkSurveyOf100000Turbines(b *testing.B) {
 	r := start(b)
 	r.turbines(100_000)
 	for b.Loop() {
-		surveyOf(r.solo.Replica.View(), time.Now())
+		surveyOf(r.node.Cached(r.solo.Replica.View()), time.Now())
 	}
 }

@@ -53,7 +53,7 @@ const stalestFirst = (s) =>
 const latestFirst = (s) => [...(s.policies ?? [])].sort((a, b) => Math.floor(seconds(b.late)) - Math.floor(seconds(a.late)));
 
 /** @type {(p: Policy) => Tone} */
-const punctuality = (p) => (seconds(p.late) > 300 ? "bad" : seconds(p.late) > 10 ? "warn" : seconds(p.late) >= 1 ? "fair" : "good");
+const punctuality = (p) => (!p.late ? "none" : seconds(p.late) > 300 ? "bad" : seconds(p.late) > 10 ? "warn" : seconds(p.late) >= 1 ? "fair" : "good");
 
 /** @type {(p: Policy) => boolean} */
 const isLate = (p) => ["warn", "bad"].includes(punctuality(p));
@@ -105,7 +105,7 @@ function figures(s, entriesPerSecond) {
   return [
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
     tolerance(s),
-    figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
+    figure("Maintenance late by", !policy ? "–" : isLate(policy) || s.policies?.every((p) => p.late) ? duration(seconds(policy.late)) : "unknown", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && isLate(policy) ? punctuality(policy) : ""),
     ...archive(s),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
@@ -210,7 +210,7 @@ function policies(s) {
   const rows = latestFirst(s).map((p) => [
     text(p.table), p.kind,
     text(p.kind === "rollup" ? `every ${exactly(seconds(p.window))} into ${p.into}` : `keep ${exactly(seconds(p.keep))}`),
-    pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
+    pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (!p.late ? "unknown here" : seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
     text(p.awaitsTakeBack ? "the sweep's release" : p.heldBackBy),
   ]);
   return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set."), ...rest(Number(s.policyCount ?? 0) - rows.length, "none of them later")];

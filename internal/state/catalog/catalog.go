@@ -11,7 +11,9 @@ import (
 
 // Catalog is a set of files with one writer.
 type Catalog struct {
-	files   *packed.Map
+	files *packed.Map
+	// paged is set while the files are a base with layers of edits. Then files is the newest layer, and only Apply may change it.
+	paged   *paging
 	edits   Edits
 	scratch packed.Record
 }
@@ -24,6 +26,9 @@ func (c *Catalog) Begin(index uint64) {
 	c.files.Stamp = index
 	c.edits = c.edits[:0]
 }
+
+// Index returns the last that was given to Begin, or else that at which the catalog was loaded.
+func (c *Catalog) Index() uint64 { return c.files.Stamp }
 
 // Edits returns what has changed since Begin. The next Begin overwrites it.
 func (c *Catalog) Edits() Edits { return c.edits }
@@ -64,10 +69,12 @@ func (c *Catalog) Apply(edits Edits) error {
 		return ErrDiverged
 	}
 	for kind, record := range edits.all {
-		if _, live := c.files.Delete(record.Key); live == inserts(kind) {
+		if c.paged != nil {
+			c.paged.count(record, inserts(kind))
+			c.files.Put(layered(record, inserts(kind)))
+		} else if _, live := c.files.Delete(record.Key); live == inserts(kind) {
 			return ErrDiverged
-		}
-		if inserts(kind) {
+		} else if inserts(kind) {
 			c.files.Insert(record)
 		}
 	}
@@ -85,7 +92,7 @@ func (c *Catalog) Lookup(table string, id model.ID, span model.Span) (model.File
 }
 
 // Current returns a view that is valid until the next change.
-func (c *Catalog) Current() View { return View{c.files.View} }
+func (c *Catalog) Current() View { return c.viewOf(c.files.View) }
 
 // Freeze returns a view that never changes, in constant time.
-func (c *Catalog) Freeze() View { return View{c.files.Freeze()} }
+func (c *Catalog) Freeze() View { return c.viewOf(c.files.Freeze()) }

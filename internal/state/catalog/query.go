@@ -16,11 +16,19 @@ type Cursor [placeBytes]byte
 // CursorAt returns the place of a file.
 func CursorAt(f model.File) Cursor { return Cursor(appendPlace(nil, f.Span.Min, f.ID)) }
 
+// CursorOfKey returns the place of the file whose record has a key.
+func CursorOfKey(key []byte) (place Cursor) {
+	copy(place[:], key[max(0, len(key)-placeBytes):])
+	return place
+}
+
 // Query picks files.
 type Query struct {
 	model.Selection
 	// After leaves out the files up to and including a place.
 	After Cursor
+	// Through, if it is not nil, leaves out the files behind a place.
+	Through *Cursor
 	// AddedAfter leaves out the files added up to and including a log index, mostly unread.
 	AddedAfter uint64
 }
@@ -36,15 +44,23 @@ func (v View) Files(q Query) iter.Seq[model.File] {
 	}
 }
 
-// rows merges the classes. Each row is valid until the next.
-func (v View) rows(q Query) iter.Seq[*row] {
-	return func(yield func(*row) bool) {
+// rows merges the classes. It yields the scan that stands on each file.
+func (v View) rows(q Query) iter.Seq[*scan] {
+	return func(yield func(*scan) bool) {
 		var scans []*scan
-		for class, reach := range v.classesOf(q.Table) {
-			if reach < q.Span.Min {
+		var sources [classes][]*packed.Iterator
+		for _, m := range v.stack() {
+			for class, reach := range classesOf(m, q.Table) {
+				if reach >= q.Span.Min {
+					sources[class] = append(sources[class], m.Iterate(q.rangeIn(class)))
+				}
+			}
+		}
+		for _, class := range sources {
+			if len(class) == 0 {
 				continue
 			}
-			if s := (&scan{records: v.files.Iterate(q.rangeIn(class))}); s.next(&q) {
+			if s := (&scan{records: packed.Merge(class)}); s.next(&q) {
 				scans = append(scans, s)
 			}
 		}
@@ -55,7 +71,7 @@ func (v View) rows(q Query) iter.Seq[*row] {
 					first = i
 				}
 			}
-			if !yield(&scans[first].row) {
+			if !yield(scans[first]) {
 				return
 			}
 			if !scans[first].next(&q) {
@@ -63,6 +79,15 @@ func (v View) rows(q Query) iter.Seq[*row] {
 			}
 		}
 	}
+}
+
+// Ranges returns, in order, the ranges of keys that hold all that the query picks.
+func (q *Query) Ranges() []packed.Range {
+	ranges := make([]packed.Range, classes)
+	for class := range ranges {
+		ranges[class] = q.rangeIn(class)
+	}
+	return ranges
 }
 
 // rangeIn returns the keys of one class that may overlap the query's span.
@@ -73,22 +98,29 @@ func (q *Query) rangeIn(class int) packed.Range {
 		from = slices.Concat(q.After[:], []byte{0})
 	}
 	lastID := model.ID(bytes.Repeat([]byte{0xff}, len(model.ID{})))
+	last := appendPlace(nil, q.Span.Max, lastID)
+	if q.Through != nil && bytes.Compare(q.Through[:], last) < 0 {
+		last = q.Through[:]
+	}
 	return packed.Range{
 		From:  append(appendClass(nil, q.Table, class), from...),
-		To:    append(appendPlace(appendClass(nil, q.Table, class), q.Span.Max, lastID), 0),
+		To:    append(append(appendClass(nil, q.Table, class), last...), 0),
 		Since: q.AddedAfter + 1,
 	}
 }
 
 // scan walks one class.
 type scan struct {
-	records *packed.Iterator
+	records packed.Merged
 	row
 }
 
 func (s *scan) next(q *Query) bool {
 	for s.records.Next() {
-		s.read(&s.records.Record)
+		if isTombstone(s.records.Record) {
+			continue
+		}
+		s.read(s.records.Record)
 		if s.span.Max >= q.Span.Min && s.index > q.AddedAfter && (q.Shard == nil || *q.Shard == string(s.shard)) {
 			return true
 		}

@@ -5,26 +5,46 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// View reads a catalog.
-type View struct{ files packed.View }
+// View reads a catalog. If it is Paged, a method that would need files which it lacks panics, since its answer would be short.
+type View struct {
+	files packed.View
+	// paged is as in Catalog.
+	paged *paging
+}
 
 // Records returns the files in the form in which they are stored and hashed.
-func (v View) Records() packed.View { return v.files }
+func (v View) Records() packed.View {
+	if v.paged != nil {
+		panic(errPaged)
+	}
+	return v.files
+}
 
 // Len returns the number of files.
-func (v View) Len() int { return v.files.Len() }
+func (v View) Len() int {
+	if v.paged != nil {
+		return v.paged.files
+	}
+	return v.files.Len()
+}
 
 // Hash depends on the files alone. It reads none of them.
-func (v View) Hash() uint64 { return v.files.Hash() }
+func (v View) Hash() uint64 {
+	if v.paged != nil {
+		return v.paged.hash
+	}
+	return v.files.Hash()
+}
 
 // Lookup returns the live file with exactly this table, id and span.
 func (v View) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
-	if record, ok := v.files.Get(appendKey(make([]byte, 0, 128), table, id, span)); ok {
+	if record, ok := v.Records().Get(appendKey(make([]byte, 0, 128), table, id, span)); ok {
 		return fileOf(record, table, span)
 	}
 	return model.File{}, false
@@ -41,22 +61,36 @@ func fileOf(record packed.Record, table string, span model.Span) (model.File, bo
 
 // Tables yields, in order, the tables that have a file.
 func (v View) Tables() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for it := v.files.Iterate(packed.Range{}); it.Next(); {
-			table := string(tableOf(it.Record.Key))
-			if !yield(table) {
-				return
-			}
-			it = v.files.Iterate(packed.Range{From: append([]byte(table), 1)})
+	if v.paged == nil {
+		return slices.Values(tablesIn(v.files))
+	}
+	return slices.Values(slices.DeleteFunc(tablesIn(v.stack()...), v.lacks))
+}
+
+// tablesIn returns, in order, the tables that have a record in any of the maps.
+func tablesIn(maps ...packed.View) (tables []string) {
+	for _, m := range maps {
+		for last, ok := m.Before([]byte{0xff}); ok; last, ok = m.Before(tableOf(last.Key)) { // No UTF-8 has that byte.
+			tables = append(tables, string(tableOf(last.Key)))
 		}
 	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
+
+// lacks reports whether a table has no file.
+func (v View) lacks(table string) bool {
+	for range v.rows(Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}) {
+		return false
+	}
+	return true
 }
 
 // AddedAfter yields the files of every table that were added after a log index. It reads few of the others.
 func (v View) AddedAfter(index uint64) iter.Seq[model.File] {
 	return func(yield func(model.File) bool) {
 		var r row
-		for record := range v.files.Records(packed.Range{Since: index + 1}) {
+		for record := range v.Records().Records(packed.Range{Since: index + 1}) {
 			if r.read(&record); r.index > index && !yield(r.file(string(tableOf(record.Key)))) {
 				return
 			}
@@ -68,7 +102,7 @@ func (v View) AddedAfter(index uint64) iter.Seq[model.File] {
 // with the first file, and may end later than the last.
 func (v View) Extent(table string) (extent model.Span, ok bool) {
 	extent = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
-	for class, reach := range v.classesOf(table) {
+	for class, reach := range classesOf(v.Records(), table) {
 		it := v.files.Iterate(packed.Range{From: appendClass(nil, table, class)})
 		it.Next()
 		var first row
@@ -79,12 +113,12 @@ func (v View) Extent(table string) (extent model.Span, ok bool) {
 }
 
 // classesOf yields the classes in which a table has files, each with a time that none of them outlasts.
-func (v View) classesOf(table string) iter.Seq2[int, int64] {
+func classesOf(files packed.View, table string) iter.Seq2[int, int64] {
 	return func(yield func(int, int64) bool) {
 		limit := appendClass(make([]byte, 0, 64), table, classes)
 		class := len(limit) - 1
 		for {
-			last, ok := v.files.Before(limit)
+			last, ok := files.Before(limit)
 			if !ok || len(last.Key) != len(limit)+placeBytes || !bytes.HasPrefix(last.Key, limit[:class]) {
 				return
 			}
@@ -101,7 +135,7 @@ func (v View) classesOf(table string) iter.Seq2[int, int64] {
 func (v View) IDs() iter.Seq[model.ID] {
 	return func(yield func(model.ID) bool) {
 		var r row
-		for record := range v.files.Records(packed.Range{}) {
+		for record := range v.Records().Records(packed.Range{}) {
 			if r.read(&record); !yield(r.id()) {
 				return
 			}

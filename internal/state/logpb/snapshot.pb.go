@@ -29,7 +29,11 @@ type Manifest struct {
 	Hash  uint64  `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Packs []*Pack `protobuf:"bytes,3,rep,name=packs,proto3" json:"packs,omitempty"`
 	// The packed maps, each as the block and then the edits of every run. Last, the parts of the jobs.
-	Sections      []*Section `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
+	Sections []*Section `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
+	// From level 5 a checkpoint has an index, and the sections of its maps are empty.
+	Index *Index `protobuf:"bytes,5,opt,name=index,proto3" json:"index,omitempty"`
+	// Set in a stream for a reader that has no room for the files. It has no pages. The hash then leaves the verdicts out.
+	OmittedFiles  *MapIndex `protobuf:"bytes,6,opt,name=omitted_files,json=omittedFiles,proto3" json:"omitted_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +96,161 @@ func (x *Manifest) GetSections() []*Section {
 	return nil
 }
 
+func (x *Manifest) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *Manifest) GetOmittedFiles() *MapIndex {
+	if x != nil {
+		return x.OmittedFiles
+	}
+	return nil
+}
+
+// Index finds the runs of the maps by their keys. Its pages are parts too, so a reader fetches only those that it needs.
+type Index struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Maps  []*MapIndex            `protobuf:"bytes,1,rep,name=maps,proto3" json:"maps,omitempty"`
+	// One part: the tables that have a file, in order, each followed by a zero byte.
+	Tables        *Section `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Index) GetMaps() []*MapIndex {
+	if x != nil {
+		return x.Maps
+	}
+	return nil
+}
+
+func (x *Index) GetTables() *Section {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// MapIndex describes one packed map.
+type MapIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pages *Section               `protobuf:"bytes,1,opt,name=pages,proto3" json:"pages,omitempty"`
+	// The least and the greatest key of the runs in each page.
+	Lows  [][]byte `protobuf:"bytes,2,rep,name=lows,proto3" json:"lows,omitempty"`
+	Highs [][]byte `protobuf:"bytes,3,rep,name=highs,proto3" json:"highs,omitempty"`
+	// The number of records, their hash, and the bytes of the parts that hold them.
+	Records       uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapIndex) Reset() {
+	*x = MapIndex{}
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapIndex) ProtoMessage() {}
+
+func (x *MapIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapIndex.ProtoReflect.Descriptor instead.
+func (*MapIndex) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MapIndex) GetPages() *Section {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *MapIndex) GetLows() [][]byte {
+	if x != nil {
+		return x.Lows
+	}
+	return nil
+}
+
+func (x *MapIndex) GetHighs() [][]byte {
+	if x != nil {
+		return x.Highs
+	}
+	return nil
+}
+
+func (x *MapIndex) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *MapIndex) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *MapIndex) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Pack is a file or an object that holds parts end to end.
 type Pack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -105,7 +264,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +276,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +289,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pack) GetName() string {
@@ -169,7 +328,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +340,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +353,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Section) GetDigests() []byte {
@@ -229,12 +388,24 @@ var File_keelson_log_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/log/v1/snapshot.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/command.proto\"\xb2\x01\n" +
+	"\x1dkeelson/log/v1/snapshot.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/command.proto\"\x9e\x02\n" +
 	"\bManifest\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.keelson.log.v1.SummaryR\asummary\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12*\n" +
 	"\x05packs\x18\x03 \x03(\v2\x14.keelson.log.v1.PackR\x05packs\x123\n" +
-	"\bsections\x18\x04 \x03(\v2\x17.keelson.log.v1.SectionR\bsections\"L\n" +
+	"\bsections\x18\x04 \x03(\v2\x17.keelson.log.v1.SectionR\bsections\x12+\n" +
+	"\x05index\x18\x05 \x01(\v2\x15.keelson.log.v1.IndexR\x05index\x12=\n" +
+	"\romitted_files\x18\x06 \x01(\v2\x18.keelson.log.v1.MapIndexR\fomittedFiles\"f\n" +
+	"\x05Index\x12,\n" +
+	"\x04maps\x18\x01 \x03(\v2\x18.keelson.log.v1.MapIndexR\x04maps\x12/\n" +
+	"\x06tables\x18\x02 \x01(\v2\x17.keelson.log.v1.SectionR\x06tables\"\xa7\x01\n" +
+	"\bMapIndex\x12-\n" +
+	"\x05pages\x18\x01 \x01(\v2\x17.keelson.log.v1.SectionR\x05pages\x12\x12\n" +
+	"\x04lows\x18\x02 \x03(\fR\x04lows\x12\x14\n" +
+	"\x05highs\x18\x03 \x03(\fR\x05highs\x12\x18\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"L\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\x12\x1a\n" +
@@ -257,22 +428,29 @@ func file_keelson_log_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_snapshot_proto_rawDescData
 }
 
-var file_keelson_log_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_keelson_log_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_log_v1_snapshot_proto_goTypes = []any{
 	(*Manifest)(nil), // 0: keelson.log.v1.Manifest
-	(*Pack)(nil),     // 1: keelson.log.v1.Pack
-	(*Section)(nil),  // 2: keelson.log.v1.Section
-	(*Summary)(nil),  // 3: keelson.log.v1.Summary
+	(*Index)(nil),    // 1: keelson.log.v1.Index
+	(*MapIndex)(nil), // 2: keelson.log.v1.MapIndex
+	(*Pack)(nil),     // 3: keelson.log.v1.Pack
+	(*Section)(nil),  // 4: keelson.log.v1.Section
+	(*Summary)(nil),  // 5: keelson.log.v1.Summary
 }
 var file_keelson_log_v1_snapshot_proto_depIdxs = []int32{
-	3, // 0: keelson.log.v1.Manifest.summary:type_name -> keelson.log.v1.Summary
-	1, // 1: keelson.log.v1.Manifest.packs:type_name -> keelson.log.v1.Pack
-	2, // 2: keelson.log.v1.Manifest.sections:type_name -> keelson.log.v1.Section
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: keelson.log.v1.Manifest.summary:type_name -> keelson.log.v1.Summary
+	3, // 1: keelson.log.v1.Manifest.packs:type_name -> keelson.log.v1.Pack
+	4, // 2: keelson.log.v1.Manifest.sections:type_name -> keelson.log.v1.Section
+	1, // 3: keelson.log.v1.Manifest.index:type_name -> keelson.log.v1.Index
+	2, // 4: keelson.log.v1.Manifest.omitted_files:type_name -> keelson.log.v1.MapIndex
+	2, // 5: keelson.log.v1.Index.maps:type_name -> keelson.log.v1.MapIndex
+	4, // 6: keelson.log.v1.Index.tables:type_name -> keelson.log.v1.Section
+	4, // 7: keelson.log.v1.MapIndex.pages:type_name -> keelson.log.v1.Section
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_snapshot_proto_init() }
@@ -287,7 +465,7 @@ func file_keelson_log_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_snapshot_proto_rawDesc), len(file_keelson_log_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,18 +19,25 @@ type builder struct {
 
 var builders = sync.Pool{New: func() any { return &builder{numbers: map[string]int{}} }}
 
-// blockOf returns a block of one record.
-func blockOf(record Record) *block {
+// MaxRecords is the most that Pack takes.
+const MaxRecords = maxBlockRecords
+
+// Pack returns the stored block of one or more records, which are in key order.
+func Pack(records []Record) Part { return PartOf(blockOf(records...).data) }
+
+func blockOf(records ...Record) *block {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
-	b.start(record.Key, record.Key, 0)
-	b.add(nil, record.Key, b.number(bytes.Clone(record.Label)), record.Value)
+	b.start(records[0].Key, records[len(records)-1].Key, 0)
+	for _, record := range records {
+		b.add(nil, record.Key, b.number(bytes.Clone(record.Label)), record.Value)
+	}
 	return b.finish()
 }
 
 // start begins a block with the given first and last keys.
 func (b *builder) start(first, last []byte, sourceLabels int) {
-	b.prefix = append(b.prefix[:0], commonPrefix(first, last)...)
+	b.prefix = append(b.prefix[:0], CommonPrefix(first, last)...)
 	b.renumbered = append(b.renumbered[:0], make([]int, sourceLabels)...)
 }
 

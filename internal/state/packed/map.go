@@ -23,6 +23,9 @@ type Record struct {
 	Value []byte
 }
 
+// Hash is the record's share of a map's hash, which is the sum over its records.
+func (r Record) Hash() uint64 { return r.hash(xxhash.Sum64(r.Key)) }
+
 // hash mixes the three fields, given the hash of the key.
 func (r Record) hash(keyHash uint64) uint64 {
 	const odd = 0x9e3779b97f4a7c15

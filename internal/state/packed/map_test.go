@@ -37,7 +37,8 @@ func keyOf(n int) []byte { return fmt.Appendf(nil, "k%06d%s", n, strings.Repeat(
 
 func reload(t rapid.TB, v View) *Map {
 	var runs []Run
-	for stored := range v.Parts() {
+	for outline := range v.Outlines() {
+		stored := outline.Stored()
 		run, err := Load(stored)
 		if err != nil {
 			t.Fatal(err)
@@ -52,7 +53,8 @@ func reload(t rapid.TB, v View) *Map {
 }
 
 func digests(v View) (all []Digest) {
-	for stored := range v.Parts() {
+	for outline := range v.Outlines() {
+		stored := outline.Stored()
 		all = append(all, stored.Block.Digest, stored.Edits.Digest)
 	}
 	return all
@@ -193,7 +195,8 @@ func FuzzLoad(f *testing.F) {
 	var m Map
 	for i := range 230 {
 		m.Put(Record{keyOf(i % 200), []byte{byte(i % 2)}, []byte("v")})
-		for stored := range m.Freeze().Parts() {
+		for outline := range m.Freeze().Outlines() {
+			stored := outline.Stored()
 			if i%25 == 0 {
 				f.Add(stored.Block.Data, stored.Edits.Data)
 			}

@@ -45,7 +45,7 @@ func (r *run) sortedTail(ranks []uint64, within Range) []uint64 {
 			if ranks = append(ranks, uint64(i)); len(ranks) == 1 {
 				prefix = key
 			}
-			prefix = commonPrefix(prefix, key)
+			prefix = CommonPrefix(prefix, key)
 		}
 	}
 	keyOf := func(ranked uint64) []byte {
@@ -92,7 +92,8 @@ func (r *run) before(limit []byte) (Record, bool) {
 
 func (r *run) slotOf(ranked uint64) int { return r.block.records + int(byte(ranked)) }
 
-func commonPrefix(a, b []byte) []byte {
+// CommonPrefix returns the longest start of a with which b starts too.
+func CommonPrefix(a, b []byte) []byte {
 	if bytes.HasPrefix(b, a) {
 		return a
 	}

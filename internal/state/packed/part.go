@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -28,39 +29,90 @@ type Part struct {
 // Stored is the stored form of a run. Edits has no data if the block is as it was packed.
 type Stored struct{ Block, Edits Part }
 
-// Parts yields the runs of a frozen view, in order. Blocks are not copied, and each is digested
-// only once in its life.
-func (v View) Parts() iter.Seq[Stored] {
-	return func(yield func(Stored) bool) {
+// Outline describes a run of a frozen view. It is computed once for each version of a run, so
+// storing a map reads only the runs that have changed.
+type Outline struct {
+	// Low and High are its least and greatest keys, dead or alive.
+	Low, High    []byte
+	Block, Edits Name
+	run          *run
+}
+
+// Name identifies a part without holding it. An empty part has the zero name.
+type Name struct {
+	Digest Digest
+	Length uint32
+}
+
+// Name returns the part's name.
+func (p Part) Name() Name {
+	if len(p.Data) == 0 {
+		return Name{}
+	}
+	return Name{p.Digest, uint32(len(p.Data))}
+}
+
+// PartOf returns the part that holds data.
+func PartOf(data []byte) Part { return Part{DigestOf(data), data} }
+
+// Outlines yields the runs of a frozen view, in order.
+func (v View) Outlines() iter.Seq[*Outline] {
+	return func(yield func(*Outline) bool) {
 		if v.root == nil {
 			return
 		}
 		var p path
 		for r := p.descend(v.root, nil); r != nil; r = p.advance() {
-			if !yield(r.stored()) {
+			if r.outline.Load() == nil {
+				r.outline.Store(r.newOutline())
+			}
+			if !yield(r.outline.Load()) {
 				return
 			}
 		}
 	}
 }
 
-// stored writes the edits as the dead slots, in a field without trailing zeros, then the tail.
-func (r *run) stored() Stored {
+func (r *run) newOutline() *Outline {
 	b := r.block
 	b.digestOnce.Do(func() { b.digest = DigestOf(b.data) })
-	stored := Stored{Block: Part{b.digest, b.data}}
-	if r.count != b.records || len(r.marks) > 0 {
-		dead, _ := binary.Append(nil, order, r.dead[:]) // cannot fail for a slice of integers
-		edits := append(appendField(nil, bytes.TrimRight(dead, "\x00")), r.tail...)
-		stored.Edits = Part{DigestOf(edits), edits}
+	low, high := r.bounds()
+	return &Outline{low, high, Part{b.digest, b.data}.Name(), PartOf(r.edits()).Name(), r}
+}
+
+func (r *run) bounds() (low, high []byte) {
+	low, high = r.block.low, r.read(r.block.records-1, nil).Key
+	for slot := r.block.records; slot < r.slots(); slot++ {
+		if key, _ := r.tailKey(slot); bytes.Compare(key, high) > 0 {
+			high = key
+		} else if bytes.Compare(key, low) < 0 {
+			low = key
+		}
 	}
-	return stored
+	return low, high
+}
+
+// edits returns the dead slots, in a field without trailing zeros, and then the tail.
+func (r *run) edits() []byte {
+	if r.count == r.block.records && len(r.marks) == 0 {
+		return nil
+	}
+	dead, _ := binary.Append(nil, order, r.dead[:]) // cannot fail for a slice of integers
+	return append(appendField(nil, bytes.TrimRight(dead, "\x00")), r.tail...)
+}
+
+// BlockData returns the stored form of the block, which is not copied.
+func (o *Outline) BlockData() []byte { return o.run.block.data }
+
+// Stored returns the run's stored form.
+func (o *Outline) Stored() Stored {
+	return Stored{Part{o.Block.Digest, o.run.block.data}, Part{o.Edits.Digest, o.run.edits()}}
 }
 
 // ErrMalformed reports parts that no map could have stored.
 var ErrMalformed = errors.New("malformed part")
 
-// Run is a run that has been checked, and awaits Assemble.
+// Run is a run that has been checked, and awaits Assemble or ViewOf.
 type Run struct {
 	run       *run
 	low, high []byte // its least and greatest keys, dead or alive
@@ -72,16 +124,16 @@ func Load(stored Stored) (Run, error) {
 	if !blockIsSound(stored.Block.Data) {
 		return Run{}, ErrMalformed
 	}
-	r := &run{block: openBlock(stored.Block.Data)}
+	r := &run{stamp: math.MaxUint64, block: openBlock(stored.Block.Data)}
 	r.block.digestOnce.Do(func() { r.block.digest = stored.Block.Digest })
-	loaded := Run{r, r.block.low, r.read(r.block.records-1, nil).Key}
-	if len(stored.Edits.Data) > 0 && !loaded.replay(stored.Edits.Data) {
+	if len(stored.Edits.Data) > 0 && !r.replay(stored.Edits.Data) {
 		return Run{}, ErrMalformed
 	}
 	if r.tally = r.recount(); r.count == 0 {
 		return Run{}, ErrMalformed
 	}
-	return loaded, nil
+	low, high := r.bounds()
+	return Run{r, low, high}, nil
 }
 
 func blockIsSound(data []byte) bool {
@@ -117,8 +169,7 @@ func blockIsSound(data []byte) bool {
 }
 
 // replay restores the edits, and reports whether they are sound.
-func (l *Run) replay(edits []byte) bool {
-	r := l.run
+func (r *run) replay(edits []byte) bool {
 	dead, tail, ok := checkedField(edits)
 	if !ok || len(dead) > 8*len(r.dead) || len(tail) >= maxTailBytes {
 		return false
@@ -140,11 +191,6 @@ func (l *Run) replay(edits []byte) bool {
 			return false
 		}
 		r.append(Record{key, fields[1], fields[2]}, keyHash)
-		if bytes.Compare(key, l.low) < 0 {
-			l.low = key
-		} else if bytes.Compare(key, l.high) > 0 {
-			l.high = key
-		}
 	}
 	for slot := r.slots(); slot < 8*len(dead); slot++ {
 		if r.dead.has(slot) {
@@ -163,7 +209,7 @@ func checkedField(data []byte) (field, rest []byte, ok bool) {
 	return data[width:][:length], data[width:][length:], true
 }
 
-// Assemble builds a map from runs in the order in which Parts gave them. Each run can be used once.
+// Assemble builds a map from runs in the order in which Outlines gave them. Each run can be used once.
 // Stamps are not stored: every record gets the given one.
 func Assemble(loaded []Run, stamp uint64) (*Map, error) {
 	m := &Map{Stamp: stamp}
@@ -177,4 +223,15 @@ func Assemble(loaded []Run, stamp uint64) (*Map, error) {
 	}
 	m.root = rootOf(m.epoch, group(m.epoch, nil, runs))
 	return m, nil
+}
+
+// ViewOf returns a view of some of a map's runs, which are in order. It changes none, so they can be in many views at once.
+func ViewOf(loaded ...Run) (v View) {
+	runs := make([]*run, len(loaded))
+	for i, l := range loaded {
+		runs[i] = l.run
+		v.add(l.run.tally)
+	}
+	v.root = rootOf(0, group(0, nil, runs))
+	return v
 }

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -29,6 +30,8 @@ type run struct {
 	marks []uint32
 	dead  slotSet
 	tally // of the live records
+	// outline is set only once the run is frozen.
+	outline atomic.Pointer[Outline]
 }
 
 type slotSet [(maxBlockRecords + maxTailRecords) / 64]uint64

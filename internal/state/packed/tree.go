@@ -162,8 +162,7 @@ func (m *Map) own(key []byte, p *path) *run {
 		}
 	}
 	m.fingers = fingers{}
-	owned := *r
-	owned.epoch = m.epoch
+	owned := run{epoch: m.epoch, stamp: r.stamp, block: r.block, tail: r.tail, marks: r.marks, dead: r.dead, tally: r.tally}
 	last := p.steps[p.depth-1]
 	last.node.runs[last.child] = &owned
 	return &owned

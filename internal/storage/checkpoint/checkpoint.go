@@ -73,6 +73,11 @@ func Load(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uin
 
 // LoadBeside is Load for a node that holds a state. See snapshot.Manifest.Beside.
 func LoadBeside(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64, held *state.View) (*state.State, error) {
+	return LoadAs(ctx, on, store, epoch, held, nil)
+}
+
+// LoadAs is LoadBeside for a reader. If a checkpoint has an index, it asks whether the catalog is to be paged.
+func LoadAs(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64, held *state.View, paged func(*snapshot.Manifest) bool) (*state.State, error) {
 	var failures error
 	tried := map[string]bool{}
 	for len(tried) < loadAttempts || epoch == AnyEpoch {
@@ -84,7 +89,7 @@ func LoadBeside(ctx context.Context, on machine.Runtime, store bucket.Store, epo
 		if err != nil {
 			return nil, err
 		}
-		s, err := loadKey(ctx, on, store, key, held)
+		s, err := loadKey(ctx, on, store, key, held, paged)
 		if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return s, err
 		}
@@ -103,7 +108,7 @@ func LoadBefore(ctx context.Context, on machine.Runtime, store bucket.Store, epo
 		if key < indexPrefix(epoch, before-1) {
 			continue
 		}
-		if s, err := loadKey(ctx, on, store, key, held); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
+		if s, err := loadKey(ctx, on, store, key, held, nil); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return s, err
 		}
 	}
@@ -169,23 +174,53 @@ func ReadManifest(ctx context.Context, store bucket.Store, key string) (manifest
 
 // LoadKey returns the state whose manifest is at a key.
 func LoadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string) (*state.State, error) {
-	return loadKey(ctx, on, store, key, nil)
+	return loadKey(ctx, on, store, key, nil, nil)
 }
 
-func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string, held *state.View) (*state.State, error) {
+// ReadBase is ReadManifest for one that Plan is to build on.
+func ReadBase(ctx context.Context, on machine.Runtime, store bucket.Store, key string) (*snapshot.Manifest, error) {
 	manifest, err := ReadManifest(ctx, store, key)
 	if err != nil {
 		return nil, err
 	}
-	s, err := manifest.Beside(held).Load(ctx, on, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
+	if err := manifest.Expand(ctx, on, loadWidth, packsIn(store)); err != nil {
+		return nil, fmt.Errorf("read the index of %s: %w", key, err)
+	}
+	return manifest, nil
+}
+
+// Ranges returns a way to read parts of packs from a bucket, with up to width requests at once.
+func Ranges(on machine.Runtime, store bucket.Store, width int) snapshot.Ranges {
+	return snapshot.Ranges{Runtime: on, Width: width, Get: store.GetRange}
+}
+
+func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string, held *state.View, paged func(*snapshot.Manifest) bool) (s *state.State, err error) {
+	manifest, err := ReadManifest(ctx, store, key)
+	if err != nil {
+		return nil, err
+	}
+	switch ranges := Ranges(on, store, loadWidth); {
+	case paged == nil || !manifest.HasIndex():
+		if err = manifest.Expand(ctx, on, loadWidth, packsIn(store)); err == nil {
+			s, err = manifest.Beside(held).Load(ctx, on, loadWidth, packsIn(store))
+		}
+	case paged(manifest):
+		s, err = manifest.LoadPaged(ctx, ranges)
+	default:
+		s, err = manifest.Beside(held).LoadWhole(ctx, ranges, packsIn(store))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", key, err)
+	}
+	return s, nil
+}
+
+func packsIn(store bucket.Store) snapshot.Fetch {
+	return func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
 		data, _, err := store.Get(ctx, pack.Name)
 		if err == nil && len(data) != int(pack.Bytes) {
 			err = bucket.Confirm(ctx, store, pack.Name, data)
 		}
 		return data, err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("load %s: %w", key, err)
 	}
-	return s, nil
 }

@@ -56,15 +56,19 @@ type Manifest struct {
 	hash    uint64
 	packs   []*logpb.Pack
 	// sections hold the parts in the order that state.Load needs.
-	sections [][]location
+	// Those of the maps are empty in a manifest that has an index, until Expand.
+	sections [][]Location
+	index    *index
+	// omitted describes the files, if the snapshot leaves them out.
+	omitted *logpb.MapIndex
 	// held is set by Beside.
 	held *state.View
 }
 
-// location says where a part is. An empty part has the zero location.
-type location struct {
-	digest               packed.Digest
-	pack, offset, length uint32
+// Location says where a part is among the packs of one manifest. An empty part has the zero location.
+type Location struct {
+	packed.Name
+	pack, offset uint32
 }
 
 // Position returns the place of the last entry that the snapshot holds.
@@ -92,22 +96,32 @@ func (m *Manifest) PackEntries() []*logpb.Pack { return m.packs }
 
 // Encode returns the stored form of the manifest.
 func (m *Manifest) Encode() ([]byte, error) {
-	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs}
-	for _, parts := range m.sections {
-		section := &logpb.Section{}
-		for _, part := range parts {
-			if section.Lengths = append(section.Lengths, part.length); part.length > 0 {
-				section.Digests = append(section.Digests, part.digest[:]...)
-				section.Packs, section.Offsets = append(section.Packs, part.pack), append(section.Offsets, part.offset)
-			}
+	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs, Index: m.index.encode(), OmittedFiles: m.omitted}
+	for i, parts := range m.sections {
+		if m.index != nil && i < len(m.index.maps) {
+			parts = nil
 		}
-		p.Sections = append(p.Sections, section)
+		p.Sections = append(p.Sections, encodeSection(parts))
 	}
 	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(p)
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
 	}
 	return frame(formatOf(m.Level()), body), nil
+}
+
+func encodeSection(parts []Location) *logpb.Section {
+	section := &logpb.Section{
+		Digests: make([]byte, 0, len(parts)*len(packed.Digest{})),
+		Lengths: make([]uint32, 0, len(parts)), Packs: make([]uint32, 0, len(parts)), Offsets: make([]uint32, 0, len(parts)),
+	}
+	for _, part := range parts {
+		if section.Lengths = append(section.Lengths, part.Length); part.Length > 0 {
+			section.Digests = append(section.Digests, part.Digest[:]...)
+			section.Packs, section.Offsets = append(section.Packs, part.pack), append(section.Offsets, part.offset)
+		}
+	}
+	return section
 }
 
 func frame(format uint32, body []byte) []byte {
@@ -156,7 +170,7 @@ func ParseManifest(data []byte) (*Manifest, error) {
 			return nil, damaged("pack %q claims %d bytes", pack.Name, pack.Bytes)
 		}
 	}
-	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs}
+	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs, omitted: p.OmittedFiles}
 	if h.format != formatOf(m.Level()) { // the checksum leaves the header out
 		return nil, damaged("the manifest has format %d, and holds a state of level %d", h.format, m.Level())
 	}
@@ -167,15 +181,23 @@ func ParseManifest(data []byte) (*Manifest, error) {
 		}
 		m.sections = append(m.sections, parts)
 	}
+	if p.Index != nil && !m.parseIndex(p.Index) {
+		return nil, damaged("the index of the manifest is malformed")
+	}
 	return m, nil
 }
 
-func (m *Manifest) parseSection(s *logpb.Section) (parts []location, ok bool) {
+// holds reports whether a location lies within the packs.
+func (m *Manifest) holds(at Location) bool {
+	return int(at.pack) < len(m.packs) && uint64(at.offset)+uint64(at.Length) <= uint64(m.packs[at.pack].Bytes)
+}
+
+func (m *Manifest) parseSection(s *logpb.Section) (parts []Location, ok bool) {
 	const digestBytes = len(packed.Digest{})
-	if len(s.Offsets) != len(s.Packs) || len(s.Digests) != digestBytes*len(s.Packs) {
+	if s == nil || len(s.Offsets) != len(s.Packs) || len(s.Digests) != digestBytes*len(s.Packs) {
 		return nil, false
 	}
-	parts = make([]location, len(s.Lengths))
+	parts = make([]Location, len(s.Lengths))
 	next := 0
 	for i, length := range s.Lengths {
 		if length == 0 {
@@ -184,8 +206,8 @@ func (m *Manifest) parseSection(s *logpb.Section) (parts []location, ok bool) {
 		if next == len(s.Packs) {
 			return nil, false
 		}
-		part := location{packed.Digest(s.Digests[next*digestBytes:]), s.Packs[next], s.Offsets[next], length}
-		if int(part.pack) >= len(m.packs) || uint64(part.offset)+uint64(length) > uint64(m.packs[part.pack].Bytes) {
+		part := Location{packed.Name{Digest: packed.Digest(s.Digests[next*digestBytes:]), Length: length}, s.Packs[next], s.Offsets[next]}
+		if !m.holds(part) {
 			return nil, false
 		}
 		parts[i] = part

@@ -2,6 +2,8 @@ package snapshot
 
 import (
 	"fmt"
+	"math"
+	"math/bits"
 	"net"
 	"slices"
 
@@ -43,20 +45,86 @@ func (p *Pack) buffers() *net.Buffers {
 // Plan lays out a snapshot of view, and returns the packs that must be written for it. It takes
 // what it can from the packs of base, which may be nil.
 func Plan(view *state.View, base *Manifest) (*Manifest, []*Pack) {
-	sections := sectionsOf(view)
-	p := planner{
-		manifest: &Manifest{summary: view.Summary(), hash: hashOf(view)},
-		placed:   map[packed.Digest]location{},
+	m := &Manifest{summary: view.Summary(), hash: hashOf(view)}
+	var sections []section
+	for _, records := range view.Maps() {
+		sections = append(sections, sectionOfRuns(slices.Collect(records.Outlines())))
 	}
-	if base != nil {
-		p.reuse(base, sections)
+	p := newPlanner(m, base, base.stateParts())
+	m.sections = p.place(append(sections, sectionOfParts(view.JobParts())))
+	return m, p.fresh
+}
+
+func (m *Manifest) stateParts() []Location {
+	if m == nil {
+		return nil
 	}
-	for _, parts := range sections {
-		locations := make([]location, len(parts))
-		for i, part := range parts {
-			locations[i] = p.place(part)
+	return slices.Concat(m.sections...)
+}
+
+func hashOf(view *state.View) uint64 { return view.Hash() ^ view.VerdictHash() }
+
+// section lists parts that are yet to be placed. Only those that must be written are asked for their data.
+type section struct {
+	parts []Location
+	data  func(i int) []byte
+}
+
+func sectionOfRuns(runs []*packed.Outline) section {
+	parts := make([]Location, 2*len(runs))
+	for i, run := range runs {
+		parts[2*i].Name, parts[2*i+1].Name = run.Block, run.Edits
+	}
+	return section{parts, func(i int) []byte {
+		if i%2 == 0 {
+			return runs[i/2].BlockData()
 		}
-		p.manifest.sections = append(p.manifest.sections, locations)
+		return runs[i/2].Stored().Edits.Data
+	}}
+}
+
+func sectionOfParts(whole []packed.Part) section {
+	parts := make([]Location, len(whole))
+	for i, part := range whole {
+		parts[i].Name = part.Name()
+	}
+	return section{parts, func(i int) []byte { return whole[i].Data }}
+}
+
+// planner adds packs to a manifest: those of a base that are worth keeping, and fresh ones for the rest.
+type planner struct {
+	manifest  *Manifest
+	basePacks []*logpb.Pack
+	baseParts partTable
+	fresh     []*Pack
+	written   map[packed.Digest]Location
+}
+
+func newPlanner(m, base *Manifest, reusable []Location) *planner {
+	p := &planner{manifest: m, baseParts: newPartTable(reusable), written: map[packed.Digest]Location{}}
+	if base != nil {
+		p.basePacks = base.packs
+	}
+	return p
+}
+
+// noPack is the pack of a part that has yet to be given one.
+const noPack = math.MaxUint32
+
+// place returns the location of every part.
+func (p *planner) place(sections []section) (placed [][]Location) {
+	numbers := p.keepPacks(p.findInBase(sections))
+	for _, s := range sections {
+		for i := range s.parts {
+			switch at := &s.parts[i]; {
+			case at.Length == 0:
+			case at.pack != noPack && numbers[at.pack] != noPack:
+				at.pack = numbers[at.pack]
+			default:
+				*at = p.write(at.Name, s.data(i))
+			}
+		}
+		placed = append(placed, s.parts)
 	}
 	for _, pack := range p.fresh {
 		checksum := xxhash.New()
@@ -64,70 +132,51 @@ func Plan(view *state.View, base *Manifest) (*Manifest, []*Pack) {
 		pack.entry.Checksum = checksum.Sum64()
 		pack.entry.Name = fmt.Sprintf("%016x.pack", pack.entry.Checksum)
 	}
-	return p.manifest, p.fresh
+	return placed
 }
 
-func hashOf(view *state.View) uint64 { return view.Hash() ^ view.VerdictHash() }
-
-func sectionsOf(view *state.View) (sections [][]packed.Part) {
-	for _, m := range view.Maps() {
-		var parts []packed.Part
-		for run := range m.Parts() {
-			parts = append(parts, run.Block, run.Edits)
-		}
-		sections = append(sections, parts)
-	}
-	return append(sections, view.JobParts())
-}
-
-type planner struct {
-	manifest *Manifest
-	placed   map[packed.Digest]location
-	fresh    []*Pack
-}
-
-// reuse adopts the packs of base that are still worth reading: those of which two thirds are
-// needed, unless they are small and many. So loading reads at most half as much again as it keeps.
-func (p *planner) reuse(base *Manifest, sections [][]packed.Part) {
-	all := slices.Concat(base.sections...)
-	stored := make(map[packed.Digest]location, len(all))
-	for _, part := range all {
-		stored[part.digest] = part
-	}
-	needed := make([][]location, len(base.packs))
-	for _, parts := range sections {
-		for _, part := range parts {
-			if at := stored[part.Digest]; at.length > 0 {
-				needed[at.pack] = append(needed[at.pack], at)
-				delete(stored, part.Digest)
+// findInBase gives each part its location in the base, or noPack. It returns the bytes that are needed of each pack there.
+func (p *planner) findInBase(sections []section) (needed []uint32) {
+	needed, counted := make([]uint32, len(p.basePacks)), make([]bool, len(p.baseParts.parts))
+	for _, s := range sections {
+		for i := range s.parts {
+			at := &s.parts[i]
+			if at.Length == 0 {
+				continue
+			}
+			j, found := p.baseParts.find(at.Digest)
+			if !found {
+				at.pack = noPack
+			} else if *at = p.baseParts.parts[j]; !counted[j] {
+				counted[j], needed[at.pack] = true, needed[at.pack]+at.Length
 			}
 		}
 	}
+	return needed
+}
+
+// keepPacks adopts the packs of the base that are still worth reading: those of which two thirds are needed, unless
+// they are small and many. So loading reads at most half as much again as it keeps. It returns their new numbers.
+func (p *planner) keepPacks(needed []uint32) (numbers []uint32) {
 	small := 0
-	for _, pack := range base.packs {
-		if pack.Bytes < packBytes/8 {
+	for i, pack := range p.basePacks {
+		if needed[i] > 0 && pack.Bytes < packBytes/8 {
 			small++
 		}
 	}
-	for i, pack := range base.packs {
-		var bytes uint32
-		for _, at := range needed[i] {
-			bytes += at.length
-		}
-		if bytes <= pack.Bytes/3*2 || pack.Bytes < packBytes/8 && small > maxSmallPacks {
+	for i, pack := range p.basePacks {
+		if needed[i] <= pack.Bytes/3*2 || pack.Bytes < packBytes/8 && small > maxSmallPacks {
+			numbers = append(numbers, noPack)
 			continue
 		}
-		for _, at := range needed[i] {
-			at.pack = uint32(len(p.manifest.packs))
-			p.placed[at.digest] = at
-		}
-		p.manifest.packs = append(p.manifest.packs, pack)
+		numbers, p.manifest.packs = append(numbers, uint32(len(p.manifest.packs))), append(p.manifest.packs, pack)
 	}
+	return numbers
 }
 
-// place returns the location of a part, which it adds to a fresh pack if it has none.
-func (p *planner) place(part packed.Part) location {
-	if at, ok := p.placed[part.Digest]; ok || len(part.Data) == 0 {
+// write adds a part to a fresh pack, unless one has it.
+func (p *planner) write(name packed.Name, data []byte) Location {
+	if at, ok := p.written[name.Digest]; ok {
 		return at
 	}
 	if n := len(p.fresh); n == 0 || p.fresh[n-1].entry.Bytes >= packBytes {
@@ -135,8 +184,38 @@ func (p *planner) place(part packed.Part) location {
 		p.manifest.packs = append(p.manifest.packs, p.fresh[n].entry)
 	}
 	pack := p.fresh[len(p.fresh)-1]
-	at := location{part.Digest, uint32(len(p.manifest.packs) - 1), pack.entry.Bytes, uint32(len(part.Data))}
-	pack.parts, pack.entry.Bytes = append(pack.parts, part.Data), pack.entry.Bytes+at.length
-	p.placed[part.Digest] = at
+	at := Location{name, uint32(len(p.manifest.packs) - 1), pack.entry.Bytes}
+	pack.parts, pack.entry.Bytes = append(pack.parts, data), pack.entry.Bytes+at.Length
+	p.written[name.Digest] = at
 	return at
+}
+
+// partTable finds parts by their digests. Every snapshot looks up all parts of the last, and a Go map of that many
+// would be most of its cost.
+type partTable struct {
+	parts []Location
+	// slots is a hash table with linear probing. Each holds zero, or one more than a position in parts.
+	slots []uint32
+}
+
+func newPartTable(parts []Location) partTable {
+	t := partTable{parts: slices.DeleteFunc(parts, func(at Location) bool { return at.Length == 0 })}
+	t.slots = make([]uint32, 2<<bits.Len(uint(len(t.parts))))
+	for i, at := range t.parts {
+		*t.slot(at.Digest) = uint32(i + 1)
+	}
+	return t
+}
+
+func (t *partTable) slot(digest packed.Digest) *uint32 {
+	for i := order.Uint64(digest[:]); ; i++ {
+		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || t.parts[*slot-1].Digest == digest {
+			return slot
+		}
+	}
+}
+
+func (t *partTable) find(digest packed.Digest) (position int, found bool) {
+	position = int(*t.slot(digest)) - 1
+	return position, position >= 0
 }

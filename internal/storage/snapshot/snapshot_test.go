@@ -178,10 +178,12 @@ func TestAStateThatIsLoadedBesideAnOlderOneSharesItsBlocks(t *testing.T) {
 		t.Fatal("the new state is not the one that was sent, or the old one has changed")
 	}
 	old, all, copied := map[*byte]bool{}, 0, 0
-	for run := range held.View().Catalog().Records().Parts() {
+	for outline := range held.View().Catalog().Records().Outlines() {
+		run := outline.Stored()
 		old[&run.Block.Data[0]] = true
 	}
-	for run := range loaded.View().Catalog().Records().Parts() {
+	for outline := range loaded.View().Catalog().Records().Outlines() {
+		run := outline.Stored()
 		if all += len(run.Block.Data); !old[&run.Block.Data[0]] {
 			copied += len(run.Block.Data)
 		}

@@ -11,11 +11,27 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
 )
 
 // Write writes a whole snapshot: its manifest, and then its packs in order.
 func Write(w io.Writer, view *state.View) error {
 	manifest, packs := Plan(view, nil)
+	return write(w, manifest, packs)
+}
+
+// WriteWithoutFiles writes a reader's state whose catalog is paged, and has a base that is stored nowhere.
+func WriteWithoutFiles(w io.Writer, view *state.View) error {
+	files := view.Catalog()
+	m := &Manifest{summary: view.Summary(), hash: view.Hash(), omitted: &logpb.MapIndex{Records: uint64(files.Len()), Hash: files.Hash()}}
+	kept := state.ReadersIDs(m.summary)
+	ids := slices.DeleteFunc(slices.Collect(view.Maps()[idsMap].Outlines()), func(run *packed.Outline) bool { return !kept.Overlaps(run.Low, run.High) })
+	p := newPlanner(m, nil, nil)
+	m.sections = p.place([]section{idsMap: sectionOfRuns(ids), mapCount: sectionOfParts(view.JobParts())})
+	return write(w, m, p.fresh)
+}
+
+func write(w io.Writer, manifest *Manifest, packs []*Pack) error {
 	data, err := manifest.Encode()
 	if err != nil {
 		return err
@@ -52,9 +68,23 @@ func ReadBeside(r io.Reader, held *state.View) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Beside(held).Load(context.Background(), machine.System(), 1, func(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
-		return readPack(r, pack, buffer)
-	})
+	// The packs that Load does without are in the stream too.
+	unread := manifest.packs
+	readUpTo := func(_ context.Context, wanted *logpb.Pack, buffer []byte) (_ []byte, err error) {
+		for found := false; len(unread) > 0 && !found && err == nil; unread = unread[1:] {
+			found = unread[0] == wanted
+			buffer, err = readPack(r, unread[0], buffer)
+		}
+		return buffer, err
+	}
+	s, err := manifest.Beside(held).Load(context.Background(), machine.System(), 1, readUpTo)
+	if err == nil {
+		_, err = readUpTo(context.Background(), nil, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 func readPack(r io.Reader, pack *logpb.Pack, buffer []byte) ([]byte, error) {

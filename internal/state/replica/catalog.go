@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+)
+
+// Rearrange lets a caller change how the catalog is held, and not what it holds. Apply waits meanwhile.
+func (r *Replica) Rearrange(change func(newest *state.View, files *catalog.Catalog)) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	change(r.View(), r.state.Catalog())
+	if r.state.Catalog().Index() == r.Position().Index { // A catalog that is ahead is shown with the rest of its state.
+		view := r.state.View()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.publish(view)
+	}
+}
+
+// CatalogAt returns a whole catalog as it was at a recent index.
+func (r *Replica) CatalogAt(index uint64) (catalog.View, error) {
+	r.mu.Lock()
+	view, floor, chunks := r.view, r.history.floor, r.history.after(index)
+	r.mu.Unlock()
+	if view == nil || index < floor || index > view.Position().Index {
+		return catalog.View{}, fmt.Errorf("it does not hold the changes since index %d", index)
+	}
+	var since []catalog.Edits
+	for e := range entriesOf(chunks) {
+		if index < e.index && e.index <= view.Position().Index {
+			since = append(since, e.edits)
+		}
+	}
+	return view.Catalog().Before(since), nil
+}

@@ -1,0 +1,158 @@
+package paging
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+)
+
+const (
+	// fillWidth is the requests that the background makes at once. Hundreds of readers may be doing so together.
+	fillWidth = 4
+	// pagesAtOnce is how much of the index is read at a time: about a pack.
+	pagesAtOnce = 256
+)
+
+var errFull = errors.New("the cache is full")
+
+// filler loads a base in the background. It has one user at a time.
+type filler struct {
+	*Pager
+	// plan was made for a base, when the cache had some room.
+	base    *snapshot.Manifest
+	planned int64
+	plan    plan
+}
+
+// plan is what is left to load.
+type plan struct {
+	// newestFirst is the parts that fit. If all do, inOrder has them in the order of their keys.
+	newestFirst, inOrder []snapshot.Location
+	whole                bool
+}
+
+// candidate is a run, with the latest time at which one of its files may start.
+type candidate struct {
+	newest       int64
+	block, edits snapshot.Location
+}
+
+// planFor picks the newest runs that fit. It sorts them.
+func planFor(runs []candidate, room int64) (p plan) {
+	var total int64
+	for _, run := range runs {
+		total += cost(run.block.Length) + cost(run.edits.Length)
+	}
+	if p.whole = total <= room; p.whole {
+		for _, run := range runs {
+			p.inOrder = append(p.inOrder, run.block, run.edits)
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b candidate) int { return cmp.Compare(b.newest, a.newest) })
+	for _, run := range runs {
+		if room -= cost(run.block.Length) + cost(run.edits.Length); room < 0 {
+			break
+		}
+		p.newestFirst = append(p.newestFirst, run.block, run.edits)
+	}
+	return p
+}
+
+// forget lets go of all that only a paged catalog needs.
+func (f *filler) forget() {
+	f.base, f.plan = nil, plan{}
+	f.cache.keepOnly(nil)
+}
+
+// fill goes on with the plan for a base. After an error it can be called again.
+func (f *filler) fill(ctx context.Context, base *snapshot.Manifest) error {
+	if room := f.room(); base != f.base || room > 2*f.planned {
+		runs, indexBytes, err := f.survey(ctx, base)
+		if err != nil {
+			return err
+		}
+		f.base, f.planned, f.plan = base, room, planFor(runs, room-indexBytes)
+	}
+	_, lacking := f.cache.peek(f.plan.newestFirst)
+	err := f.read(ctx, base, f.ranges(), f.plan.newestFirst, lacking, func(_ int, part packed.Part) error {
+		if !f.cache.offer(part) {
+			return errFull
+		}
+		return nil
+	})
+	if err == nil && f.plan.whole {
+		return f.makeWhole()
+	}
+	if err == nil || errors.Is(err, errFull) {
+		f.plan = plan{}
+		return nil
+	}
+	return err
+}
+
+func (f *filler) ranges() snapshot.Ranges {
+	return checkpoint.Ranges(f.Runtime, f.Background, fillWidth)
+}
+
+// survey reads the whole index of a base, and drops from the cache what only earlier ones had.
+func (f *filler) survey(ctx context.Context, base *snapshot.Manifest) (runs []candidate, indexBytes int64, _ error) {
+	current := map[packed.Digest]bool{base.Tables().Digest: true}
+	for wanted := range slices.Chunk(snapshot.LocationsOf(base.Pages(packed.Range{})), pagesAtOnce) {
+		pages, lacking := f.cache.peek(wanted)
+		err := f.read(ctx, base, f.ranges(), wanted, lacking, func(i int, page packed.Part) error {
+			pages[i] = page
+			f.cache.add(page)
+			return nil
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, page := range pages {
+			listed, err := base.DecodePage(page, packed.Range{})
+			if err != nil {
+				return nil, 0, err
+			}
+			for _, run := range listed {
+				runs = append(runs, candidate{catalog.Newest(run.Low, run.High), run.Block, run.Edits})
+			}
+			cached, _ := f.cache.peek(snapshot.PartsOf(listed))
+			for _, part := range append(cached, page) {
+				current[part.Digest] = true
+			}
+			indexBytes += cost(page.Name().Length)
+		}
+	}
+	if f.base != nil && f.base != base {
+		f.cache.keepOnly(current)
+	}
+	return runs, indexBytes, nil
+}
+
+// makeWhole turns a catalog whose base is all in the cache into one that needs neither the cache nor the bucket.
+func (f *filler) makeWhole() error {
+	parts, lacking := f.cache.peek(f.plan.inOrder)
+	if len(lacking) > 0 {
+		return nil // Work has taken the room for now.
+	}
+	files, err := f.base.Files(parts)
+	if err != nil {
+		return err
+	}
+	var sealed catalog.View
+	f.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) {
+		c.Seal()
+		sealed = c.Freeze()
+	})
+	if manifestOf(sealed) == f.base {
+		finish := sealed.Flatten(files)
+		f.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) { finish(c) })
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+package paging
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// filesPerRun is what a run has after a split. The average is a third more.
+	filesPerRun = packed.MaxRecords / 2
+	// Each batch of a listing has growth times the runs of the last, of each class, up to about a pack's worth. One
+	// that must wait for the bucket grows once more, since a longer request takes hardly any longer.
+	growth       = 8
+	maxBatchRuns = 256
+	// readWidth is the requests that one read makes at once.
+	readWidth = 64
+)
+
+// runsFor returns how many runs probably hold so many files, wherever the first of them is.
+func runsFor(files int) int { return min(2+files/filesPerRun, maxBatchRuns) }
+
+// batch is a stretch of a listing that is in memory.
+type batch struct {
+	files catalog.View
+	// query.Through is nil in the last batch.
+	query catalog.Query
+	bytes int64
+}
+
+func (b batch) yieldFiles(yield func(model.File) bool) bool {
+	for file := range b.files.Files(b.query) {
+		if !yield(file) {
+			return false
+		}
+	}
+	return true
+}
+
+// batches yields those of a query in order. It ends after an error.
+func (p *Pager) batches(ctx context.Context, view *state.View, q catalog.Query, runs int) iter.Seq2[batch, error] {
+	return func(yield func(batch, error) bool) {
+		for q, runs := q, runs; ; runs = min(growth*runs, maxBatchRuns) {
+			b, err := p.batch(ctx, view, q, runs)
+			if !yield(b, err) || err != nil || b.query.Through == nil {
+				return
+			}
+			q.After = *b.query.Through
+		}
+	}
+}
+
+func (p *Pager) batch(ctx context.Context, view *state.View, q catalog.Query, runs int) (batch, error) {
+	return obtain(ctx, p, view, Request{Query: &q, Files: runs * filesPerRun},
+		func(ctx context.Context, from source) (batch, error) { return from.batch(ctx, view.Catalog(), q, runs) },
+		func(reply Reply) (batch, error) { return reply.batch(q) })
+}
+
+// source reads the parts of a base from the cache and, if it may fetch, from the bucket.
+type source struct {
+	*Pager
+	base    *snapshot.Manifest
+	fetches bool
+}
+
+func manifestOf(files catalog.View) *snapshot.Manifest {
+	base, _ := files.Base().(*snapshot.Manifest)
+	return base
+}
+
+var (
+	errUncached = errors.New("it is not cached")
+	errNoIndex  = errors.New("no checkpoint is as recent as the state that this reader began with")
+)
+
+// batch returns the start of a listing, as far as so many runs of each class reach.
+func (s source) batch(ctx context.Context, files catalog.View, q catalog.Query, limit int) (batch, error) {
+	if !s.base.HasIndex() {
+		return batch{}, errNoIndex
+	}
+	if s.fetches {
+		limit = min(growth*limit, maxBatchRuns)
+	}
+	runs, through, err := s.locate(ctx, q, limit)
+	if err != nil {
+		return batch{}, err
+	}
+	if q.Through = through; through != nil {
+		ranges := q.Ranges()
+		runs = slices.DeleteFunc(runs, func(run snapshot.Run) bool {
+			return !slices.ContainsFunc(ranges, func(r packed.Range) bool { return r.Overlaps(run.Low, run.High) })
+		})
+	}
+	parts, err := s.parts(ctx, snapshot.PartsOf(runs))
+	if err != nil {
+		return batch{}, err
+	}
+	opened, size := make([]packed.Run, len(runs)), 0
+	for i := range opened {
+		stored := packed.Stored{Block: parts[2*i], Edits: parts[2*i+1]}
+		if opened[i], err = s.cache.open(stored); err != nil {
+			return batch{}, err
+		}
+		size += len(stored.Block.Data) + len(stored.Edits.Data)
+	}
+	return batch{files.Over(packed.ViewOf(opened...)), q, int64(size)}, nil
+}
+
+// locate returns, in order, up to so many runs of each class of a query. If a class has more, it also returns
+// the last place in the listing up to which no class does.
+func (s source) locate(ctx context.Context, q catalog.Query, limit int) (runs []snapshot.Run, through *catalog.Cursor, _ error) {
+	// The first page of a class may list only one of its runs, so two are read.
+	const pagesPerClass = 2
+	ranges := q.Ranges()
+	counts := make([]int, len(ranges))
+	var wanted []snapshot.Location
+	for class, within := range ranges {
+		pages := s.base.Pages(within)
+		counts[class], wanted = len(pages), append(wanted, snapshot.LocationsOf(pages[:min(len(pages), pagesPerClass)])...)
+	}
+	pages, err := s.parts(ctx, wanted)
+	if err != nil {
+		return nil, nil, err
+	}
+	for class, within := range ranges {
+		read := min(counts[class], pagesPerClass)
+		found, err := s.runsIn(pages[:read], within, limit+1)
+		if err != nil {
+			return nil, nil, err
+		}
+		if pages = pages[read:]; len(found) > limit || counts[class] > read {
+			found = found[:min(len(found), limit)]
+			if end := catalog.CursorOfKey(found[len(found)-1].High); through == nil || bytes.Compare(end[:], through[:]) < 0 {
+				through = &end
+			}
+		}
+		runs = append(runs, found...)
+	}
+	// One run may hold the end of a class and the start of the next.
+	return slices.CompactFunc(runs, func(a, b snapshot.Run) bool { return a.Block == b.Block }), through, nil
+}
+
+func (s source) runsIn(pages []packed.Part, within packed.Range, limit int) (runs []snapshot.Run, _ error) {
+	for _, page := range pages {
+		opened, err := s.cache.open(packed.Stored{Block: page})
+		if err != nil {
+			return nil, err
+		}
+		found, err := s.base.Runs(opened, within, limit-len(runs))
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, found...)
+	}
+	return runs, nil
+}
+
+func (s source) parts(ctx context.Context, wanted []snapshot.Location) ([]packed.Part, error) {
+	parts, lacking := s.cache.peek(wanted)
+	if len(lacking) == 0 {
+		return parts, nil
+	}
+	if !s.fetches {
+		return nil, errUncached
+	}
+	s.counts.fromBucket.Add(1)
+	return parts, s.read(ctx, s.base, checkpoint.Ranges(s.Runtime, s.Bucket, readWidth), wanted, lacking, func(i int, part packed.Part) error {
+		parts[i] = part
+		s.cache.add(part)
+		return nil
+	})
+}
+
+// read fetches the wanted parts at some positions, and notes if the base has lost one.
+func (p *Pager) read(ctx context.Context, base *snapshot.Manifest, from snapshot.Ranges, wanted []snapshot.Location, positions []int, take func(int, packed.Part) error) error {
+	picked := make([]snapshot.Location, len(positions))
+	for i, position := range positions {
+		picked[i] = wanted[position]
+	}
+	err := base.ReadEach(ctx, from, picked, func(i int, part packed.Part) error { return take(positions[i], part) })
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, snapshot.ErrDamaged) {
+		p.lost.Store(base.Position())
+	}
+	return err
+}
+
+// tables returns those of the base, as the layers have changed them. Only a table that has lost files, and gained
+// none, needs a look at its blocks.
+func (s source) tables(ctx context.Context, files catalog.View) ([]string, error) {
+	if !s.base.HasIndex() {
+		return nil, errNoIndex
+	}
+	stored, err := s.parts(ctx, []snapshot.Location{s.base.Tables()})
+	if err != nil {
+		return nil, err
+	}
+	filled, thinned := files.EditedTables()
+	emptied := map[string]bool{}
+	for some := range slices.Chunk(thinned, readWidth) {
+		empty := make([]bool, len(some))
+		err := machine.Each(s.Runtime, some, func(i int, table string) (err error) {
+			empty[i], err = s.isEmpty(ctx, files, table)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i, table := range some {
+			emptied[table] = empty[i]
+		}
+	}
+	tables := append(slices.DeleteFunc(snapshot.ParseTables(stored[0]), func(table string) bool { return emptied[table] }), filled...)
+	slices.Sort(tables)
+	return slices.Compact(tables), nil
+}
+
+func (s source) isEmpty(ctx context.Context, files catalog.View, table string) (bool, error) {
+	for q := (catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}); ; {
+		b, err := s.batch(ctx, files, q, runsFor(1))
+		if err != nil || !b.yieldFiles(func(model.File) bool { return false }) {
+			return false, err
+		}
+		if b.query.Through == nil {
+			return true, nil
+		}
+		q.After = *b.query.Through
+	}
+}
