@@ -63,11 +63,14 @@ func (l *leader) run(ctx context.Context) error {
 	if err := l.takeOver(ctx); err != nil {
 		return err
 	}
+	// The windows that are due are opened first. A chore that began the first swap would make them wait for a second.
+	s := l.newScheduler()
+	s.round(ctx)
 	l.tasks.Go(func() { l.ensureGate(ctx) })
 	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint} {
 		l.tasks.Go(func() { l.repeat(ctx, chore) })
 	}
-	l.schedule(ctx)
+	s.schedule(ctx)
 	return context.Cause(ctx)
 }
 

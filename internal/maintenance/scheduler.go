@@ -36,13 +36,16 @@ type ending struct {
 	outcome plan.Outcome
 }
 
+func (l *leader) newScheduler() *scheduler {
+	return &scheduler{leader: l, planner: plan.New(l.Executor, l.runner.folds), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
+}
+
 // schedule plans until ctx ends.
-func (l *leader) schedule(ctx context.Context) {
-	s := &scheduler{leader: l, planner: plan.New(l.Executor, l.runner.folds), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
-	l.tasks.Go(func() { s.follow(ctx) })
+func (s *scheduler) schedule(ctx context.Context) {
+	s.tasks.Go(func() { s.follow(ctx) })
 	for ctx.Err() == nil {
 		again := s.round(ctx)
-		_ = l.Runtime.Sleep(ctx, roundPause) // the loop sees ctx end, here and below
+		_ = s.Runtime.Sleep(ctx, roundPause) // the loop sees ctx end, here and below
 		switch at, set := s.planner.Wakes(); {
 		case again:
 		case set:

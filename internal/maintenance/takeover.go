@@ -47,7 +47,7 @@ func (l *leader) shutOut(ctx context.Context, unsealed []*logpb.Job) {
 		}
 		if err == nil {
 			for _, job := range unsealed {
-				l.closeOld(ctx, job)
+				l.tasks.Go(func() { l.closeOld(ctx, job) })
 			}
 			return
 		}
@@ -77,10 +77,8 @@ func (l *leader) sealAll(ctx context.Context, old []*logpb.Job) (unsealed []*log
 
 // closeOld leaves what a job has uploaded to the sweep: the object fences a second attempt.
 func (l *leader) closeOld(ctx context.Context, job *logpb.Job) {
-	l.tasks.Go(func() {
-		defer l.disown(job.Id)
-		l.close(ctx, job, nil)
-	})
+	defer l.disown(job.Id)
+	l.close(ctx, job, nil)
 }
 
 // awaitSeals reports false if ctx ends first, or the head shuts the job out. All maintenance waits for it, so only
