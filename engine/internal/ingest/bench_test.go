@@ -15,7 +15,7 @@ const flushPosts = turbines.FullGateways / 5 / 4
 // eachFlush runs a benchmark on the texts of one flush of each feed.
 func eachFlush(b *testing.B, run func(b *testing.B, texts []string)) {
 	for _, shape := range turbines.Shapes() {
-		feed := turbines.Feed{Shape: shape, Table: "m", Gateways: turbines.FullGateways, Start: 1.8e18}
+		feed := turbines.Feed{Shape: shape, Table: "m", Gateways: turbines.FullGateways, Start: 1.8e18, Smooth: true}
 		var texts []string
 		for _, post := range feed.Posts(0)[:flushPosts] {
 			texts = append(texts, string(feed.AppendPost(nil, post)))

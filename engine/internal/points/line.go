@@ -2,6 +2,7 @@ package points
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -178,13 +179,19 @@ func (l *line) readTime(s *scanner, unit time.Duration, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	var fits bool
+	if l.time, fits = inNanoseconds(stamp, unit); !fits {
+		return fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, cmp.Or(unit, guessUnit(stamp)))
+	}
+	return nil
+}
+
+func inNanoseconds(stamp int64, unit time.Duration) (at int64, fits bool) {
 	if unit == Guessed {
 		unit = guessUnit(stamp)
 	}
-	if l.time = stamp * int64(unit); l.time < minTime || l.time > maxTime || unit > 1 && l.time/int64(unit) != stamp {
-		return fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, unit)
-	}
-	return nil
+	at = stamp * int64(unit)
+	return at, minTime <= at && at <= maxTime && (unit == 1 || at/int64(unit) == stamp)
 }
 
 // guessUnit takes the coarsest unit in which the time is within 158 years of 1970.

@@ -33,6 +33,9 @@ type Parser struct {
 	// Widened, if set, is told how many tags and columns a line has added to its table. An error ends the parse.
 	Widened func(columns int) error
 
+	// general rules out templates, so that a test can compare the two paths.
+	general bool
+
 	batch  Batch
 	tables map[string]*table
 	last   *table
@@ -96,6 +99,8 @@ func (p *Parser) Parse(text []byte) Batch {
 			}
 			if err := p.take(&p.line); err != nil {
 				p.refuse(s.text, start, err)
+			} else if !p.general && p.batch.Err == nil {
+				p.batch.Taken += p.last.takeAlike(s, &p.line, p.Precision)
 			}
 			continue
 		}

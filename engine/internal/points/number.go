@@ -6,7 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"strconv"
+)
+
+const (
+	// ones repeats a byte through a word.
+	ones = 0x0101010101010101
+	// safeDigits cannot overflow a word.
+	safeDigits = 19
 )
 
 // digits reads decimal digits onto the end of a number. More than 19 in all may overflow it.
@@ -19,23 +27,56 @@ func digits(text []byte, at int, number uint64) (end int, _ uint64) {
 
 // manyDigits is digits for a long number, which it reads eight digits at a time.
 func manyDigits(text []byte, at int) (end int, number uint64) {
-	const ones = 0x0101010101010101
 	for ; at+8 <= len(text); at += 8 {
 		w := binary.LittleEndian.Uint64(text[at:]) ^ '0'*ones
-		if (w|(w+0x76*ones))&(0x80*ones) != 0 { // A byte is over 9.
+		if nonDigits(w) != 0 {
 			break
 		}
-		w = (w*10 + w>>8) & 0x00FF00FF00FF00FF
-		w = (w*100 + w>>16) & 0x0000FFFF0000FFFF
-		number = number*1e8 + uint64(uint32(w*10000+w>>32))
+		number = number*1e8 + eightDigits(w)
 	}
 	return digits(text, at, number)
+}
+
+// nonDigits sets the top bit of each byte that is over 9. It is exact up to the first that is not ASCII.
+func nonDigits(w uint64) uint64 { return (w | (w + 0x76*ones)) & (0x80 * ones) }
+
+// eightDigits returns the number that has a digit in each byte, and its first in the lowest.
+func eightDigits(w uint64) uint64 {
+	w = (w*10 + w>>8) & 0x00FF00FF00FF00FF
+	w = (w*100 + w>>16) & 0x0000FFFF0000FFFF
+	return uint64(uint32(w*10000 + w>>32))
 }
 
 // A double holds every number of up to exactDigits, and these powers. So their quotient is rounded once, and rightly.
 const exactDigits = 15
 
 var powersOfTen = [exactDigits + 1]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
+
+// tinyDecimal reads a float that fits a word together with the byte after it, or else returns no length. It has no
+// loop, whose end the processor could not foresee.
+func tinyDecimal(text []byte) (float uint64, length int) {
+	if len(text) <= 8 {
+		return 0, 0
+	}
+	sign := 0
+	if text[0] == '-' {
+		sign = 1
+	}
+	w := binary.LittleEndian.Uint64(text[sign:]) ^ '0'*ones
+	others := nonDigits(w)
+	whole := bits.TrailingZeros64(others) / 8
+	end, count := whole, whole
+	if byte(w>>(8*whole&63)) == '.'^'0' {
+		before := uint64(1)<<(8*whole&63) - 1
+		end = bits.TrailingZeros64(others&(others-1)) / 8
+		w, count = w&before|w>>8&^before, end-1
+	}
+	if whole == 0 || end == 8 || !endsWord(text[sign+end]) {
+		return 0, 0
+	}
+	number := eightDigits(w << (8 * (8 - count) & 63))
+	return math.Float64bits(float64(int64(number))/powersOfTen[(count-whole)&7]) | uint64(sign)<<63, sign + end
+}
 
 // shortNumber reads a number of up to exactDigits that has no exponent, or else nothing.
 func (s *scanner) shortNumber(v *value) bool {
@@ -104,7 +145,6 @@ func parseBoolean(word []byte, v *value) error {
 
 // timestamp reads the number, and the end of the line.
 func (s *scanner) timestamp() (stamp int64, err error) {
-	const safeDigits = 19
 	start := s.at
 	end, number := manyDigits(s.text, start)
 	if stamp, s.at = int64(number), end; end == start || end-start > safeDigits || stamp < 0 || !s.atEndOfWord() {

@@ -10,8 +10,9 @@ type table struct {
 	tags   map[string]bool
 	fields map[string]*field
 	// recent holds the fields by their place in the last lines, which the next one mostly repeats.
-	recent []*field
-	series []byte
+	recent   []*field
+	series   []byte
+	template template
 }
 
 type field struct {
