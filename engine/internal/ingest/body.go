@@ -102,7 +102,7 @@ func readBody(r *http.Request, text *bytes.Buffer, held model.Reservation, turn 
 
 // receive takes a broken connection for no fault of the lines, so that the client sends them again.
 func receive(r *http.Request, to chargedWriter) error {
-	_, err := io.Copy(to, r.Body)
+	err := to.readFrom(r.Body, int(r.ContentLength))
 	if err == nil || overLimit(err) {
 		return err
 	}
@@ -126,4 +126,37 @@ func (w chargedWriter) Write(p []byte) (int, error) {
 		}
 	}
 	return w.text.Write(p)
+}
+
+// readFrom reads straight into the buffer. The length is negative if the client has not told it.
+func (w chargedWriter) readFrom(body io.Reader, length int) error {
+	for {
+		if w.text.Available() == 0 {
+			*w.text = *bytes.NewBuffer(append(make([]byte, 0, nextCapacity(w.text.Len(), length)), w.text.Bytes()...))
+		}
+		free := w.text.AvailableBuffer()
+		n, err := body.Read(free[:cap(free)])
+		if _, err := w.Write(free[:n]); err != nil { // The bytes are in place, so this copies nothing.
+			return err
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// nextCapacity never passes what the received text has been charged, so a client cannot hold memory by a length that
+// it only announces. Its steps end just past that length, where the read that finds the end still has room.
+func nextCapacity(received, length int) int {
+	if length < received {
+		return requestBytes + received*bufferedPerByte
+	}
+	const step = bufferedPerByte + parsedPerByte
+	capacity := length + 1
+	for capacity > requestBytes+received*step {
+		capacity /= step
+	}
+	return capacity
 }
