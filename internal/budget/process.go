@@ -27,8 +27,10 @@ const (
 	// The garbage collector needs garbagePercent on top of what is alive, and on a small heap is given garbageBytes.
 	garbagePercent = 20
 	garbageBytes   = 128 << 20
-	// Work under way adds as much garbage as it holds, up to workGarbageBytes.
-	workGarbageBytes = 640 << 20
+	// Work under way adds workGarbageFactor times what it holds, up to workGarbageBytes and a fraction of the limit.
+	workGarbageFactor   = 4
+	workGarbageBytes    = 640 << 20
+	workGarbageFraction = 8
 	// baseBytes is what a node holds that has no files and no work.
 	baseBytes = 32 << 20
 	// fileBytes is about what the catalog takes for a file that has no meta.
@@ -84,7 +86,7 @@ func (l Limits) Own() {
 	runtime.GOMAXPROCS((max(l.Cores, 2) + spareThreads) * 4 / 3)
 	debug.SetMemoryLimit(l.Memory)
 	if os.Getenv("GOGC") == "" {
-		tuneCollector(100)
+		tuneCollector(l.Memory, 100)
 	}
 }
 
@@ -94,15 +96,21 @@ var working atomic.Int64
 // tuneCollector keeps a large catalog from taking twice its size, as Go's default would let it. The catalog
 // has almost no pointers, so collecting more often costs little. Work has many, and during a collection no thread is
 // idle for consensus, so a busy node collects less often. The limit on memory still holds. It runs again after each collection.
-func tuneCollector(percent int) {
+func tuneCollector(limit int64, percent int) {
 	live, _ := liveHeap()
-	// Each change stops the world for a moment, so there are few steps.
-	garbage := garbageBytes + min(working.Load(), workGarbageBytes)
-	if wanted := int(min(100, max(garbagePercent, 100*garbage/(live+1)))) / 10 * 10; wanted != percent {
+	live = max(live, 1) // It is zero before the first collection.
+	if wanted := collectorPercent(live, working.Load(), limit); wanted != percent {
 		percent = wanted
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new([64]byte), tuneCollector, percent)
+	runtime.AddCleanup(new([64]byte), func(percent int) { tuneCollector(limit, percent) }, percent)
+}
+
+// collectorPercent returns how much garbage to allow, as GOGC does. Each change stops the world for a moment, so
+// there are few steps.
+func collectorPercent(live, working, limit int64) int {
+	garbage := min(live, garbageBytes) + min(workGarbageFactor*working, workGarbageBytes, limit/workGarbageFraction)
+	return int(max(garbagePercent, 100*garbage/live)) / 10 * 10
 }
 
 // liveHeap returns what the last collection found alive, and that collection's number.
