@@ -66,7 +66,7 @@ func (q *flushQueue) add(w write) error {
 		q.oldest = now
 	}
 	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
-	q.pace.arrive(now, w.bytes)
+	q.pace.arrive(now, w.bytes-requestBytes)
 	for table := range w.tables {
 		q.tables[table] = true
 	}
