@@ -160,7 +160,7 @@ func (e *Evidence) Wait(now time.Duration) time.Duration {
 // live tells the voters whose answers may yet come.
 func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, overtaken uint64) {
 	r := &e.round
-	if r.awaited <= r.proven || e.writing || s.Now < e.pace.next {
+	if r.awaited <= r.proven || e.writing || !e.pace.allows(s.Now, max(s.Quorums.majorityMark(r.mark), r.awaited)-r.proven) {
 		return nil, 0
 	}
 	next := e.ledger

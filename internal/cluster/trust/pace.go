@@ -16,17 +16,24 @@ const (
 	burst = 20
 	// After those, the gap is at first a quarter of the time since the term's first write.
 	gapShare = 4
+	// A write that would record fullBatch entries does not wait out the gap. That many come during one write to S3 at 300 changes a second.
+	fullBatch = 12
+	// A process has earlyWrites of those, which last for hours, and gains one in each earlyGap. S3 slows down at millions of versions of a key.
+	earlyWrites = 200_000
+	earlyGap    = time.Second
 	// forgetAfter is the time without a write after which an earlier failure says nothing.
 	forgetAfter = time.Second
 )
 
 // pace spaces the writes of the ledger. Each is a version on a versioned bucket, and a bare majority may
 // last for days. One write records all that waits, so a gap costs latency and no throughput. Only a
-// steady load pays it: neither a failover does, nor a change that comes now and then.
+// steady load pays it, and a heavy one only after hours: neither a failover does, nor a change that comes now and then.
 type pace struct {
 	term uint64
 	// began is when the term's first write did, and paid is when its writes would have ended at one in each gap.
 	began, paid time.Duration
+	// earlyPaid is when the early writes so far will have been gained back.
+	earlyPaid time.Duration
 	// last is when the last write ended, and next is when another may start.
 	last, next time.Duration
 	// failed is set while the writes have had no result, and failingAt is when that is no passing trouble.
@@ -34,7 +41,15 @@ type pace struct {
 	failingAt time.Duration
 }
 
+// allows reports whether a write that records so many entries may start.
+func (p *pace) allows(now time.Duration, entries uint64) bool {
+	return now >= p.next || entries >= fullBatch && !p.failed && p.earlyPaid-now < earlyWrites*earlyGap
+}
+
 func (p *pace) started(now time.Duration, term uint64) {
+	if now < p.next {
+		p.earlyPaid = max(p.earlyPaid, now) + earlyGap
+	}
 	if term != p.term {
 		p.term, p.began, p.paid = term, now, now
 	}

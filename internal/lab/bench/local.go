@@ -80,6 +80,7 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 			if n.Role == model.Writer && setup.WriterMemory > 0 {
 				n.Env = append(n.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", setup.WriterMemory*9/10)) // Every release reads this.
 			}
+			n.Env = append(n.Env, "KEELSON_ZONE="+zoneOf(n.Name))
 			c.rig.Disk(n.Name).Set(c.disk)
 			return nil
 		},

@@ -51,6 +51,7 @@ var allScenarios = []scenario{
 	{name: "overload", run: (*run).overload, alone: true},
 	{name: "pauses", run: (*run).pauses},
 	{name: "degraded", run: (*run).degraded, alone: true},
+	{name: "zone", run: (*run).zone, alone: true},
 	{name: "ladder", run: (*run).ladder},
 	{name: "fleet", run: (*run).fleet, alone: true},
 	{name: "soak", run: (*run).soak, alone: true},
