@@ -1,6 +1,7 @@
 // Package client talks to a Keelson cluster through any of its nodes.
 //
 // A call goes to the node that last answered and moves on when that node is dead, frozen or cut off.
+// Once a writer has answered a commit, calls go to the leader, if its advertised address is among the URLs.
 // A change also goes on to the writers, if a reader or compactor cannot take it and names them.
 // It is retried with its id, so it applies once, and it ends in one of three ways:
 //

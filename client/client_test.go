@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,6 +49,8 @@ type fake struct {
 	url string
 	// applied, if set, is the index that it has reached and stays at.
 	applied uint64
+	// leader, if set, is named in each answer to a batch.
+	leader *fake
 	// refusesWatches makes it reply to a watch before it accepts that.
 	refusesWatches bool
 
@@ -113,7 +116,11 @@ func (f *fake) CommitBatch(ctx context.Context, req *connect.Request[api.CommitB
 	for _, change := range req.Msg.Changes {
 		res.Results = append(res.Results, api.CommitResultOf(model.Position{Index: 7, Term: 1}, f.answer(ctx, change.Id)))
 	}
-	return connect.NewResponse(res), nil
+	answer := connect.NewResponse(res)
+	if f.leader != nil {
+		answer.Header().Set(rpc.LeaderHeader, strings.TrimPrefix(f.leader.url, "http://"))
+	}
+	return answer, nil
 }
 
 func (f *fake) Delete(ctx context.Context, req *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
@@ -252,6 +259,27 @@ func TestCommitsLeaveANodeThatHangs(t *testing.T) {
 	}
 	if n := len(stuck.requests()); n > 10 {
 		t.Errorf("%d of 20 changes went to the node that hangs", n)
+	}
+}
+
+func TestCommitsGoToTheLeaderUnlessItFailsThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		leader reply
+		gets   int
+	}{"it saves": {saves, 19}, "it is out of reach": {dies, 1}} {
+		follower, leader := node(t, saves), node(t, c.leader)
+		if follower.leader = leader; c.gets > 1 {
+			follower.replies = []reply{saves, hangs} // No second copy can then win, however slow the machine.
+		}
+		cluster := connectTo(t, follower, node(t, hangs), node(t, hangs), leader)
+		for range 20 {
+			if _, err := cluster.Commit(t.Context(), model.Change{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if n := len(leader.requests()); n != c.gets {
+			t.Errorf("%s: the leader got %d of 20 changes, and not %d", name, n, c.gets)
+		}
 	}
 }
 

@@ -73,6 +73,7 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 			}
 			if a.err == nil {
 				r.answered(a.node)
+				r.route.follow(a.leader, a.at.Term)
 				return a.at, nil
 			}
 			r.waiting = slices.DeleteFunc(r.waiting, func(n *node) bool { return n == a.node })

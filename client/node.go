@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,6 +55,8 @@ type answer struct {
 	err  error
 	// waits is set if the node has said that the change is one that waits for the archive.
 	waits bool
+	// leader is the address of the leader, if the node has named it.
+	leader string
 }
 
 // node batches the commits bound for one URL.
@@ -104,12 +107,12 @@ func (n *node) enqueue(a attempt) (patience time.Duration) {
 
 func (n *node) drain(l *lane) {
 	for batch := n.take(l); batch != nil; batch = n.take(l) {
-		results, err := n.send(batch)
+		res, err := n.send(batch)
 		for i, a := range batch {
 			reply := answer{node: n, err: err}
 			if err == nil {
-				reply.at, reply.err = results[i].Model()
-				reply.waits = results[i].Waits
+				reply.at, reply.err = res.Msg.Results[i].Model()
+				reply.waits, reply.leader = res.Msg.Results[i].Waits, res.Header().Get(rpc.LeaderHeader)
 			}
 			a.answers <- reply
 		}
@@ -138,7 +141,7 @@ func (n *node) take(l *lane) []attempt {
 	return batch
 }
 
-func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
+func (n *node) send(batch []attempt) (*connect.Response[api.CommitBatchResponse], error) {
 	ctx, cancel := context.WithTimeout(routeTo(context.Background(), n.url), batchTimeout)
 	defer cancel()
 	request := &api.CommitBatchRequest{Changes: make([]*api.CommitRequest, len(batch))}
@@ -154,7 +157,7 @@ func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
 		return nil, fmt.Errorf("%s answered %d of %d changes", n.url.Host, len(res.Msg.Results), len(batch))
 	}
 	n.noteLatency(began, batch...)
-	return res.Msg.Results, nil
+	return res, nil
 }
 
 func (n *node) sendAlone(a attempt) {
@@ -164,7 +167,7 @@ func (n *node) sendAlone(a attempt) {
 	res, err := n.catalog.Commit(ctx, connect.NewRequest(a.request))
 	reply := answer{node: n, err: err}
 	if err == nil {
-		reply.at = model.Position{Index: res.Msg.Index, Term: res.Msg.Term}
+		reply.at, reply.leader = model.Position{Index: res.Msg.Index, Term: res.Msg.Term}, res.Header().Get(rpc.LeaderHeader)
 		n.noteLatency(began, a)
 	}
 	a.answers <- reply

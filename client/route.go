@@ -16,7 +16,21 @@ type route struct {
 	nodes []*node
 	// writers is the header from which the nodes after the given ones were made.
 	writers   string
-	preferred atomic.Int32 // the index of the node that last answered
+	// preferred is the index of the node at which a call starts.
+	preferred atomic.Int32
+	// followed is the last term whose leader has been preferred.
+	followed atomic.Uint64
+}
+
+// follow makes later calls start at a term's leader, if it is on the route. It does so once in a term, so
+// a leader that this program cannot reach costs one delay.
+func (r *route) follow(leader string, term uint64) {
+	if last := r.followed.Load(); term > last {
+		i := slices.IndexFunc(r.nodes, func(n *node) bool { return strings.EqualFold(n.url.Host, leader) })
+		if i >= 0 && r.followed.CompareAndSwap(last, term) {
+			r.preferred.Store(int32(i))
+		}
+	}
 }
 
 // addWriters puts the named writers on the route of changes. They come after the given nodes, since
@@ -42,7 +56,8 @@ func (c *Client) addWriters(addresses string) {
 type turns struct {
 	retry.Tally
 	route *route
-	next  int
+	// first is the node at which the call started.
+	first, next int
 	// latest is where a longer route may appear. It is nil for a read, and once the call has taken
 	// one: nodes that named different writers would otherwise keep the call going for ever.
 	latest *atomic.Pointer[route]
@@ -53,7 +68,8 @@ func (c *Client) beginTurns(change bool) *turns {
 	if change {
 		t.route, t.latest = c.changes.Load(), &c.changes
 	}
-	t.Tally, t.next = retry.Begin(len(t.route.nodes)), int(t.route.preferred.Load())
+	t.first = int(t.route.preferred.Load())
+	t.Tally, t.next = retry.Begin(len(t.route.nodes)), t.first
 	return t
 }
 
@@ -74,9 +90,9 @@ func (t *turns) failed(err error) {
 	}
 }
 
-// answered makes later calls start at a node.
+// answered makes later calls start at a node that has stood in for the first.
 func (t *turns) answered(n *node) {
-	if i := slices.Index(t.route.nodes, n); i >= 0 {
+	if i := slices.Index(t.route.nodes, n); i >= 0 && i != t.first {
 		t.route.preferred.Store(int32(i))
 	}
 }

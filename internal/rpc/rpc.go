@@ -13,6 +13,8 @@ const (
 	// WritersHeader is how a reader or compactor names the writers to a caller whose changes it cannot
 	// pass on. It holds host:port pairs, separated by commas.
 	WritersHeader = "Keelson-Writers"
+	// LeaderHeader is how a writer names the leader, as host:port, in its answer to a commit.
+	LeaderHeader = "Keelson-Leader"
 	// FromHeader names the node that calls, as on every connection between nodes.
 	FromHeader = "Keelson-From"
 	// MemberHeader has a node put GetStatus or GetStateHash to the named member, under its own certificate.

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/model"
@@ -23,7 +24,7 @@ type catalogService struct{ s *Server }
 
 func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
 	at, _, err := c.commit(ctx, req.Msg)
-	return connect.NewResponse(&api.CommitResponse{Index: at.Index, Term: at.Term}), err
+	return namingLeader(c.s, &api.CommitResponse{Index: at.Index, Term: at.Term}), err
 }
 
 func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
@@ -44,7 +45,19 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 		})
 	}
 	committing.Wait()
-	return connect.NewResponse(&api.CommitBatchResponse{Results: results}), nil
+	return namingLeader(c.s, &api.CommitBatchResponse{Results: results}), nil
+}
+
+// namingLeader lets a writer's client spare its next change the round trip of being passed on. A reader's
+// client is left where it is, since its reads would move with it.
+func namingLeader[T any](s *Server, answer *T) *connect.Response[T] {
+	res := connect.NewResponse(answer)
+	if status := s.node.Status(); status.Self.Role == model.Writer {
+		if leader, ok := s.node.Replica().Roster().Named(status.Leader); ok {
+			res.Header().Set(rpc.LeaderHeader, leader.Address)
+		}
+	}
+	return res
 }
 
 // commit also reports whether the change is one that waits for the archive.
