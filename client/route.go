@@ -15,7 +15,7 @@ const maxNamedWriters = 15
 type route struct {
 	nodes []*node
 	// writers is the header from which the nodes after the given ones were made.
-	writers   string
+	writers string
 	// preferred is the index of the node at which a call starts.
 	preferred atomic.Int32
 	// followed is the last term whose leader has been preferred.

@@ -9,11 +9,11 @@ import (
 
 const writeTime = 40 * time.Millisecond
 
-// writesUnder offers a steady load for a while, and counts the writes that the pace allows.
-func writesUnder(p *pace, from, until time.Duration, entriesPerWriteTime uint64, outcome error) (writes int) {
+// writesUnder offers a full batch in each writeTime for a while, and counts the writes that the pace allows.
+func writesUnder(p *pace, from, until time.Duration, outcome error) (writes int) {
 	var waiting uint64
 	for now := from; now < until; now += writeTime {
-		if waiting += entriesPerWriteTime; p.allows(now, waiting) {
+		if waiting += fullBatch; p.allows(now, waiting) {
 			p.started(now, 1)
 			p.ended(now+writeTime, outcome)
 			writes, waiting = writes+1, 0
@@ -25,22 +25,22 @@ func writesUnder(p *pace, from, until time.Duration, entriesPerWriteTime uint64,
 func TestAHeavyLoadWaitsForNoGapForHoursAndAddsUnderAMillionVersionsADay(t *testing.T) {
 	const quickFor, day = 2 * time.Hour, 24 * time.Hour
 	var p pace
-	first := writesUnder(&p, 0, quickFor, fullBatch, nil)
+	first := writesUnder(&p, 0, quickFor, nil)
 	if want := int(quickFor / writeTime); first != want {
 		t.Errorf("%d writes followed each other, and not %d", first, want)
 	}
-	if all := first + writesUnder(&p, quickFor, day, fullBatch, nil); all > 750_000 {
+	if all := first + writesUnder(&p, quickFor, day, nil); all > 750_000 {
 		t.Errorf("%d writes on the first day", all)
 	}
-	if later := writesUnder(&p, day, day+time.Hour, fullBatch, nil); later > 6*3600 {
+	if later := writesUnder(&p, day, day+time.Hour, nil); later > 6*3600 {
 		t.Errorf("%d writes in an hour of the second day", later)
 	}
 }
 
 func TestAHeavyLoadDoesNotHurryWritesThatFail(t *testing.T) {
 	var p pace
-	writesUnder(&p, 0, time.Minute, fullBatch, ErrBusy)
-	if writes := writesUnder(&p, time.Minute, 2*time.Minute, fullBatch, ErrBusy); writes > int(time.Minute/timers.LedgerGap) {
+	writesUnder(&p, 0, time.Minute, ErrBusy)
+	if writes := writesUnder(&p, time.Minute, 2*time.Minute, ErrBusy); writes > int(time.Minute/timers.LedgerGap) {
 		t.Errorf("%d writes in a minute", writes)
 	}
 }
