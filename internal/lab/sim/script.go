@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
 	"slices"
 	"testing"
@@ -18,6 +19,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+var seedShift = flag.Uint64("shift", 0, "add this to the seed of every script, to find those that pass by luck")
+
 // Script is a cluster in a test that plays one scenario step by step. Every promise is checked
 // throughout, whatever else the test demands. With KEELSON_TRACE set, it prints its trace.
 type Script struct {
@@ -31,6 +34,7 @@ func Start(t testing.TB, cfg Config) *Script {
 	if os.Getenv("KEELSON_TRACE") != "" {
 		cfg.Trace = t.Output()
 	}
+	cfg.Seed += *seedShift
 	s := &Script{New(cfg), t}
 	t.Cleanup(func() {
 		if s.Close(); s.Err() != nil {
