@@ -403,3 +403,29 @@ func TestAWriterThatWasFrozenCatchesUpAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// The restarted writer has missed the ballot, and with its old disk it is not live until some leader has been elected.
+func TestACandidateWaitsForNoDeadDiskOnceARestartedWriterCouldVote(t *testing.T) {
+	for seed := range need.Seeds(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
+			old := leader.Backup()
+			f[0].Crash()
+			s.Commit(leader).Succeeds(time.Second)
+			var stalled *sim.Node
+			s.Watch(func(_, to *sim.Node, m *raftpb.Message) (drop bool) {
+				if m.GetType() == raftpb.MsgVote && stalled == nil && to.Up() {
+					stalled = to
+					to.StallDisk(true)
+				}
+				return false
+			})
+			leader.Crash()
+			s.Await("a ballot begins", time.Second, func() bool { return stalled != nil })
+			s.Run(time.Second)
+			leader.RollBack(old)
+			leader.Start()
+			atMost(t, "time with no change saved", outage(s, 100*ms, 2*promised, leader), promised)
+		})
+	}
+}

@@ -144,13 +144,20 @@ func (c *Core) winning() bool {
 	}
 	// A disk that counts as dead is waited for too, if no ballot could be won without it.
 	syncing := func(p *peer) bool {
-		return p.present() && p.pulse.GetWriting() && p.pulse.GetTerm() < c.term() && (p.live() || !c.quorums.Quorum(c.live))
+		return p.present() && p.pulse.GetWriting() && p.pulse.GetTerm() < c.term() && (p.live() || !c.quorums.Quorum(c.couldVote))
 	}
 	coming := func(id uint64) bool { return id == c.Self.ID || c.evidence.Voted(id) || syncing(c.peers.byID[id]) }
 	// Votes that have come may not count, so the wait has a limit once no more are being synced.
 	longest := max(timers.MaxBallot, 3*c.Lead.UsualSync()+c.Lead.RoundTrip())
 	hopeful := c.awake < c.votedAt+longest || slices.ContainsFunc(c.peers.all, syncing)
 	return c.standing() && c.opposed < c.term() && hopeful && c.quorums.Quorum(coming)
+}
+
+// couldVote reports whether a voter would answer a new ballot. One that has restarted votes once it is cleared,
+// though it is not live until a leader has brought it up to date.
+func (c *Core) couldVote(id uint64) bool {
+	p := c.peers.byID[id]
+	return c.live(id) || p.present() && trust.Doubt(p.pulse.GetDoubt()) != trust.Uncleared && !p.stalled()
 }
 
 // counting reports whether another has asked for this node's vote, and could not yet have said that it has won.
