@@ -1016,7 +1016,9 @@ type ListFilesResponse struct {
 	Read          *Read  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	// Only of a rollup's table: the time before which the asked range counts every point that was saved
 	// below it, as of read.index.
-	WholeUntil    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	WholeUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	// A node may send this in place of files, if the request has the header Keelson-Packed.
+	Packed        *PackedFiles `protobuf:"bytes,5,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1081,143 @@ func (x *ListFilesResponse) GetWholeUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListFilesResponse) GetPacked() *PackedFiles {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+// PackedFiles holds files by column, with what several of them share sent once.
+type PackedFiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has a table, shard, striping, pending_deletes and expired, and a key that lacks the id after its last slash.
+	Templates []*File `protobuf:"bytes,1,rep,name=templates,proto3" json:"templates,omitempty"`
+	// The rest has an element for each file. This is the position of its template.
+	Template []uint32 `protobuf:"varint,2,rep,packed,name=template,proto3" json:"template,omitempty"`
+	// 16 bytes for each file.
+	Ids []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
+	// Unix nanoseconds.
+	MinTime    []int64  `protobuf:"fixed64,4,rep,packed,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime    []int64  `protobuf:"fixed64,5,rep,packed,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Rows       []uint64 `protobuf:"varint,6,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	Bytes      []uint64 `protobuf:"varint,7,rep,packed,name=bytes,proto3" json:"bytes,omitempty"`
+	Index      []uint64 `protobuf:"varint,8,rep,packed,name=index,proto3" json:"index,omitempty"`
+	AsOf       []uint64 `protobuf:"varint,9,rep,packed,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	MetaLength []uint32 `protobuf:"varint,10,rep,packed,name=meta_length,json=metaLength,proto3" json:"meta_length,omitempty"`
+	// The meta of each file in turn.
+	Metas         []byte `protobuf:"bytes,11,opt,name=metas,proto3" json:"metas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedFiles) Reset() {
+	*x = PackedFiles{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedFiles) ProtoMessage() {}
+
+func (x *PackedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedFiles.ProtoReflect.Descriptor instead.
+func (*PackedFiles) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PackedFiles) GetTemplates() []*File {
+	if x != nil {
+		return x.Templates
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetTemplate() []uint32 {
+	if x != nil {
+		return x.Template
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetMinTime() []int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetMaxTime() []int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetRows() []uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetBytes() []uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetIndex() []uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetAsOf() []uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetMetaLength() []uint32 {
+	if x != nil {
+		return x.MetaLength
+	}
+	return nil
+}
+
+func (x *PackedFiles) GetMetas() []byte {
+	if x != nil {
+		return x.Metas
+	}
+	return nil
+}
+
 type ListTablesRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Linearizable bool                   `protobuf:"varint,1,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
@@ -1091,7 +1230,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1242,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1255,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTablesRequest) GetLinearizable() bool {
@@ -1150,7 +1289,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1301,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1314,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -1202,7 +1341,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1353,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1366,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -1260,7 +1399,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1411,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1424,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -1410,13 +1549,28 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\b \x01(\tR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\t \x01(\rR\bpageSizeB\b\n" +
-	"\x06_shard\"\xc6\x01\n" +
+	"\x06_shard\"\xf7\x01\n" +
 	"\x11ListFilesResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.keelson.v1.FileR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12$\n" +
 	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12;\n" +
 	"\vwhole_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"wholeUntil\"\x94\x01\n" +
+	"wholeUntil\x12/\n" +
+	"\x06packed\x18\x05 \x01(\v2\x17.keelson.v1.PackedFilesR\x06packed\"\xad\x02\n" +
+	"\vPackedFiles\x12.\n" +
+	"\ttemplates\x18\x01 \x03(\v2\x10.keelson.v1.FileR\ttemplates\x12\x1a\n" +
+	"\btemplate\x18\x02 \x03(\rR\btemplate\x12\x10\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\x12\x19\n" +
+	"\bmin_time\x18\x04 \x03(\x10R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x05 \x03(\x10R\amaxTime\x12\x12\n" +
+	"\x04rows\x18\x06 \x03(\x04R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\a \x03(\x04R\x05bytes\x12\x14\n" +
+	"\x05index\x18\b \x03(\x04R\x05index\x12\x13\n" +
+	"\x05as_of\x18\t \x03(\x04R\x04asOf\x12\x1f\n" +
+	"\vmeta_length\x18\n" +
+	" \x03(\rR\n" +
+	"metaLength\x12\x14\n" +
+	"\x05metas\x18\v \x01(\fR\x05metas\"\x94\x01\n" +
 	"\x11ListTablesRequest\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12>\n" +
@@ -1460,7 +1614,7 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(Durability)(0),               // 0: keelson.v1.Durability
 	(*File)(nil),                  // 1: keelson.v1.File
@@ -1476,64 +1630,67 @@ var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*CommitResult)(nil),          // 11: keelson.v1.CommitResult
 	(*ListFilesRequest)(nil),      // 12: keelson.v1.ListFilesRequest
 	(*ListFilesResponse)(nil),     // 13: keelson.v1.ListFilesResponse
-	(*ListTablesRequest)(nil),     // 14: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 15: keelson.v1.ListTablesResponse
-	(*WatchRequest)(nil),          // 16: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 17: keelson.v1.WatchResponse
-	nil,                           // 18: keelson.v1.PendingDelete.TagsEntry
-	nil,                           // 19: keelson.v1.CommitRequest.OriginsEntry
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*PackedFiles)(nil),           // 14: keelson.v1.PackedFiles
+	(*ListTablesRequest)(nil),     // 15: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 16: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 17: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 18: keelson.v1.WatchResponse
+	nil,                           // 19: keelson.v1.PendingDelete.TagsEntry
+	nil,                           // 20: keelson.v1.CommitRequest.OriginsEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	20, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	20, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	21, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	21, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	3,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
 	2,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
 	4,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
 	2,  // 5: keelson.v1.File.gaps:type_name -> keelson.v1.Span
-	20, // 6: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	20, // 7: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	20, // 8: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	20, // 9: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	18, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	21, // 6: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	21, // 7: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	21, // 8: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	21, // 9: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	19, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
 	4,  // 11: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
-	21, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	22, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
 	1,  // 13: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
 	1,  // 14: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	20, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
-	19, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	21, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	20, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
 	0,  // 17: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
 	7,  // 18: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
 	11, // 19: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
 	6,  // 20: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	20, // 21: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	20, // 22: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	21, // 23: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	21, // 21: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	21, // 22: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	22, // 23: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
 	1,  // 24: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
 	5,  // 25: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	20, // 26: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	21, // 27: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
-	5,  // 28: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	1,  // 29: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	1,  // 30: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	3,  // 31: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	2,  // 32: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	7,  // 33: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	9,  // 34: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	12, // 35: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	14, // 36: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	16, // 37: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	8,  // 38: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	10, // 39: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	13, // 40: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	15, // 41: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	17, // 42: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	38, // [38:43] is the sub-list for method output_type
-	33, // [33:38] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 26: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	14, // 27: keelson.v1.ListFilesResponse.packed:type_name -> keelson.v1.PackedFiles
+	1,  // 28: keelson.v1.PackedFiles.templates:type_name -> keelson.v1.File
+	22, // 29: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 30: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	1,  // 31: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	1,  // 32: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	3,  // 33: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 34: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	7,  // 35: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	9,  // 36: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	12, // 37: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	15, // 38: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	17, // 39: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	8,  // 40: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	10, // 41: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	13, // 42: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	16, // 43: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	18, // 44: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	40, // [40:45] is the sub-list for method output_type
+	35, // [35:40] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1549,7 +1706,7 @@ func file_keelson_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,19 +31,21 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 	var shared model.DeleteLists
 	var linearizable bool // Only the first page says so, and it holds of the listing as a whole.
 	for request.PageSize = pageSize; ; {
-		res, err := c.catalog.ListFiles(ctx, connect.NewRequest(request))
+		asked := connect.NewRequest(request)
+		asked.Header().Set(api.PackedHeader, "1")
+		res, err := c.catalog.ListFiles(ctx, asked)
 		if err != nil {
 			return model.Listing{}, err
 		}
-		page, err := api.ParseFiles("files", res.Msg.Files)
-		if err != nil {
+		before := len(files)
+		if files, err = res.Msg.AppendFiles(files); err != nil {
 			return model.Listing{}, err
 		}
-		for i := range page {
-			shared.Share(&page[i])
+		for i := before; i < len(files); i++ {
+			shared.Share(&files[i])
 		}
 		read := res.Msg.Label()
-		files, linearizable = append(files, page...), linearizable || read.Linearizable
+		linearizable = linearizable || read.Linearizable
 		if request.PageToken = res.Msg.NextPageToken; request.PageToken == "" {
 			read.Linearizable = linearizable
 			return model.Listing{Files: files, Read: read}, nil

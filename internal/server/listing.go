@@ -40,14 +40,16 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 		size = int(min(req.Msg.PageSize, maxPageSize))
 	}
 	view, failure := c.s.node.Fetching(ctx, l.view, size)
-	files, more := fillPage(view.FilesAfter(l.selection, after), size, admit.ReplyTo(ctx))
+	files := pageOfFiles{packed: req.Header().Get(api.PackedHeader) != ""}
+	more := files.fill(view.FilesAfter(l.selection, after), size, admit.ReplyTo(ctx))
 	if err := failure(); err != nil {
 		return nil, err
 	}
-	if more && len(files) == 0 {
+	if more && files.count == 0 {
 		return nil, admit.ErrNoRoomToReply
 	}
-	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
+	page := files.message()
+	page.Read, page.WholeUntil = api.ReadOf(l.read), api.OptionalTimeOf(l.read.WholeUntil)
 	if req.Msg.PageToken != "" || view != l.view { // Time has passed since the label was true.
 		page.Read = api.ReadOf(replica.Aged(l.read, l.readAt, time.Now()))
 	}
@@ -55,8 +57,7 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.
 	}
 	if more {
-		next := catalog.CursorAt(files[len(files)-1])
-		page.NextPageToken = c.s.listings.keep(l, c.s.node.Status().Self.ID) + "." + base64.RawURLEncoding.EncodeToString(next[:])
+		page.NextPageToken = c.s.listings.keep(l, c.s.node.Status().Self.ID) + "." + base64.RawURLEncoding.EncodeToString(files.last[:])
 	} else {
 		c.s.listings.finish(l.id)
 	}
@@ -92,17 +93,37 @@ func (s *Server) fetchPage(ctx context.Context, holder roster.Member, req *api.L
 	return connect.NewResponse(page), nil
 }
 
-// fillPage takes files until the page is full by count or by bytes, or the node has no room for more.
-func fillPage(files iter.Seq[model.File], size int, out *admit.Reply) (page []model.File, more bool) {
+// pageOfFiles gathers a page in the form that its caller has asked for.
+type pageOfFiles struct {
+	packed bool
+	packer api.Packer
+	plain  []model.File
+	count  int
+	last   catalog.Cursor
+}
+
+// fill takes files until the page is full by count or by bytes, or the node has no room for more.
+func (p *pageOfFiles) fill(files iter.Seq[model.File], size int, out *admit.Reply) (more bool) {
 	total := 0
 	for file := range files {
 		bytes := api.SizeOf(&file)
-		if total += bytes; len(page) == size || total > maxMessageBytes && len(page) > 0 || !out.HasRoom(bytes) {
-			return page, true
+		if total += bytes; p.count == size || total > maxMessageBytes && p.count > 0 || !out.HasRoom(bytes) {
+			return true
 		}
-		page = append(page, file)
+		if p.count, p.last = p.count+1, catalog.CursorAt(file); p.packed {
+			p.packer.Add(&file)
+		} else {
+			p.plain = append(p.plain, file)
+		}
 	}
-	return page, false
+	return false
+}
+
+func (p *pageOfFiles) message() *api.ListFilesResponse {
+	if p.packed {
+		return &api.ListFilesResponse{Packed: p.packer.Message()}
+	}
+	return &api.ListFilesResponse{Files: api.FilesOf(p.plain)}
 }
 
 // findListing starts a listing, or resumes the one that the page token names. The cursor is in the

@@ -14,7 +14,9 @@ import (
 type Cursor [placeBytes]byte
 
 // CursorAt returns the place of a file.
-func CursorAt(f model.File) Cursor { return Cursor(appendPlace(nil, f.Span.Min, f.ID)) }
+func CursorAt(f model.File) Cursor {
+	return Cursor(appendPlace(make([]byte, 0, placeBytes), f.Span.Min, f.ID))
+}
 
 // CursorOfKey returns the place of the file whose record has a key.
 func CursorOfKey(key []byte) (place Cursor) {
