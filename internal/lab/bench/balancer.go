@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,9 @@ const (
 	healthEvery = 100 * time.Millisecond
 	// healthTimeout is how long the posts that are sent to a frozen writer wait.
 	healthTimeout = time.Second
+	// retryAfter is what a writer asks for with 429. Posts that came back at once would turn a moment's overload into a
+	// flood that never ends, and starve the proxies in this process.
+	retryAfter = time.Second
 )
 
 // balancer stands for the load balancer between gateways and writers. It sends nothing to a writer that has failed
@@ -69,7 +74,11 @@ func (b *balancer) write(ctx context.Context, gateway int, lines []byte) (retrie
 		defer cancel()
 		heard, _ := writer.health()
 		defer context.AfterFunc(heard, cancel)()
-		return writer.Write(ctx, lines)
+		err := writer.Write(ctx, lines)
+		if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusTooManyRequests {
+			machine.Sleep(ctx, retryAfter)
+		}
+		return err
 	})
 }
 

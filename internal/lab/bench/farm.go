@@ -22,8 +22,8 @@ const (
 	postsAhead = 500 * time.Millisecond
 	// postPatience is long, so that a cluster that is slow is not sent everything twice.
 	postPatience = 20 * time.Second
-	// secondsInFlight bounds the generator's memory. Past it the schedule slips, and points_per_s falls.
-	secondsInFlight = 20
+	// A gateway has postsInFlight at most. Later ones wait in it, and are still timed from their schedule.
+	postsInFlight = 2
 	// resendWithin is longer than the policies' delay, so some copies come after their window has landed.
 	resendWithin = 3 * time.Second
 )
@@ -154,7 +154,10 @@ func (f *farm) work(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { f.balancer.watch(ctx) })
 	work.Go(func() { f.showDashboards(ctx) })
-	room := make(chan struct{}, secondsInFlight*f.Gateways)
+	inFlight := make([]chan struct{}, f.Gateways)
+	for gateway := range inFlight {
+		inFlight[gateway] = make(chan struct{}, postsInFlight)
+	}
 	width := f.tiers[0].width
 	next := spanAround(f.feed.Start, width)
 	// A second's posts hold lines of the next second too, and so may belong to two windows.
@@ -178,18 +181,18 @@ func (f *farm) work(ctx context.Context) {
 				}
 				return
 			}
-			room <- struct{}{}
 			// The gateway's second ended just before the post was due.
 			in := slices.DeleteFunc(slices.Clone(open), func(w *window) bool { return w.span.Min > post.Due })
 			for _, w := range in {
 				w.posts.Add(1)
 			}
 			work.Go(func() {
+				inFlight[post.Gateway] <- struct{}{}
 				f.send(ctx, post)
+				<-inFlight[post.Gateway]
 				for _, w := range in {
 					w.posts.Done()
 				}
-				<-room
 				if f.resending.Load() && rand.IntN(100) == 0 && machine.Sleep(ctx, rand.N(resendWithin)) {
 					_, _ = f.balancer.write(ctx, post.Gateway+1, f.feed.AppendPost(nil, post)) // It changes nothing, whether saved or not.
 				}
@@ -204,6 +207,9 @@ func postBytes(feed turbines.Feed) int {
 }
 
 func (f *farm) send(ctx context.Context, post turbines.Post) {
+	if ctx.Err() != nil {
+		return
+	}
 	text := f.texts.Get().(*[]byte)
 	*text = f.feed.AppendPost((*text)[:0], post)
 	due := time.Unix(0, post.Due)
@@ -247,9 +253,10 @@ func (f *farm) followIn(ctx context.Context, tier int, want *sums) {
 	f.paused.RLock()
 	resumed := f.resumed
 	f.paused.RUnlock()
-	t := f.tally.Load()
+	t, asked := f.tally.Load(), time.Since(due)
 	whole, index, err := f.awaitWhole(ctx, table, want)
 	if err == nil {
+		f.tell("tier %d was whole %v after it was due, and awaited from %v on", tier+1, whole.Sub(due).Round(time.Millisecond), asked.Round(time.Millisecond))
 		err = f.check(ctx, table, want)
 	}
 	if ctx.Err() != nil {

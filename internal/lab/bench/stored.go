@@ -98,7 +98,8 @@ func bytesOf(files []model.File) (bytes uint64) {
 // replay sends some seconds of a feed at its own pace, whatever its times are.
 func (r *run) replay(ctx context.Context, feed turbines.Feed, seconds int) error {
 	posts, ctx := errgroup.WithContext(ctx)
-	posts.SetLimit(secondsInFlight * feed.Gateways)
+	const postsPerWriter = 20
+	posts.SetLimit(postsPerWriter * feed.Gateways)
 	behind := time.Since(time.Unix(1, feed.Start))
 	for second := range seconds {
 		for _, post := range feed.Posts(second) {
