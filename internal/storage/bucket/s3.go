@@ -38,6 +38,7 @@ func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Opti
 
 // Do implements Client.
 func (s *S3) Do(ctx context.Context, r Request) (reply Reply, err error) {
+	growStack(0)
 	if err := r.check(s.location.Prefix); err != nil {
 		return reply, err
 	}
