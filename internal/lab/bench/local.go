@@ -170,7 +170,8 @@ func (c *localCluster) start(ctx context.Context, config local.Config) (err erro
 }
 
 func (c *localCluster) dial(process *local.Node) (*keelsonNode, error) {
-	if c.smallReaders && process.Role == model.Reader {
+	// Beside pinned writers, the learners share the few other cores with the proxies, which stand for the network.
+	if c.smallReaders && process.Role == model.Reader || c.unpin != nil && process.Role != model.Writer {
 		const niceness = 10
 		// The group holds all of the process's threads.
 		if err := syscall.Setpriority(syscall.PRIO_PGRP, process.PID(), niceness); err != nil {
