@@ -48,6 +48,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Deletes, expiry and collection](deletes.md)
 - [The scheduler of maintenance](scheduler.md)
 - [Measuring maintenance](measuring-maintenance.md)
+- [Measuring the maintenance gap](measuring-the-gap.md)
 - [Folding windows as their files land](folding.md)
 - [What the commands ask, and what they claim](guard-rails.md)
 
@@ -80,6 +81,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [The engine at 2 million points/s](rollup-speed.md)
 - [Summing on vectors](kernel.md)
 - [How fast points can be written and merged](write-speed.md)
+- [Cheaper and quicker writes](ingest-cost.md)
 
 ## Checking
 

@@ -1,0 +1,53 @@
+# Cheaper and quicker writes
+
+## The problem
+
+A profile of 79c5c2f at the customer's peak gave parsing 85 ns a point on feed A and 385 on C, where reading a byte a nanosecond would take 20 and 73.
+Two later changes had also cost something. With [the one budget](budget.md) a writer's highest rate fell by a seventh. With [the archive](archive.md) a write's median rose by 140 ms.
+
+## What each change gained
+
+Each figure here is of one run on a busy machine, which ran at about half of its idle speed.
+
+| Change | Before | After |
+|---|---|---|
+| A template for the parser: ns a point to parse A; C | 104; 441 | 59; 148 |
+| The same, with the sort and the encoding | 162; 618 | 123; 394 |
+| More garbage on a small, busy heap: the collector's share of the writers' time on A; C | 7.9%; 4.8% | 1.0%; 0.8% |
+| Reading a body straight into its buffer: ns a point to receive C | 137 | 125 to 131, which is within the noise |
+| Growing a bucket request's stack once: the share of copying stacks | 3.9% | 0.8% |
+
+**The template** holds a line's names as they were spelled, and compares them sixteen bytes at a time. The search for the end of a tag's value also makes its key in a small cache, and a decimal of up to seven characters is read with no loop.
+It never refuses a line: whatever does not fit goes to the general parser. The prototype had one template for a request, and made it again after each odd line. Now each table keeps its own.
+It also takes tags in any order, long floats and booleans. Lines with strings, escapes or no timestamp gain nothing, and neither does a body whose every line is for another table.
+
+**The collector** was allowed as much garbage as work held, but never more than the live heap. A writer with a small catalog so collected several times a second.
+The budget had given the runtime spare threads, and the collector runs on each idle one. That is the likely cause of the lost seventh. It was not proved, since the build with the budget alone was not timed again.
+
+**The pace of flushes** had two pauses, of 20 and 250 ms. A writer that could afford eight files a second alternated between them, so over nine writes in ten fell in a long one.
+Even pauses halve that wait for the same files. Feed A sends too few bytes to gain by that alone, so the first megabytes now earn more: by the rule, 8 files a second on each of five writers in place of 5.
+That is about $200 a month more at Amazon's list price. A writer with few bytes and many tables still pauses for 500 ms, and gains nothing.
+
+## Results
+
+79c5c2f and e1606f7 ran in turn on an idle machine, three times each. The latter has all of the changes but that of the stack, and no writer but the leader keeps sums.
+Five writers shared 10 cores with the load on A, and 16 on C. [The benchmark](measuring-the-gap.md) had windows of 10 s.
+
+| Range of the runs, in calm | 79c5c2f | With the changes | Target |
+|---|---|---|---|
+| A write's median, ms: A; C | 170 to 186; 154 to 347 | 221 to 231; 209 to 235 | As before the archive |
+| Its p99 | 431 to 485; 516 to 1,772 | 573 to 587; 586 to 645 | 700 |
+| All writers' ns a point: A; C | 954 to 1,199; 1,946 to 4,879 | 957 to 1,124; 1,690 to 1,771 | 200; 500 |
+| Million points a second of C that fit one writer of two cores | 1.7, 1.9 and 2.2 | 2.8, 1.7 and 3.7 | |
+
+The search for what fits is noisy: it ends at the first step that falls short.
+
+## What is left
+
+The median is still about 50 ms above the release's. An answer waits for the segment that is under way and then for its own. Sending each segment twice at once would about halve that,
+and would double the archive's requests. It was not built.
+
+The targets for the writers' time are missed by far, and ingest is no longer the cause. The guess that a writer's time goes with its points was wrong. In a profile of A at 0.56 million points a second on five writers,
+receiving, parsing and encoding were a tenth of it, and reading files for folds and checks another tenth. Most of the rest does not depend on the points: the consensus loop with a tick of 5 ms, heartbeats under TLS,
+Go's scheduler waking for those, syncs, and the SDK's work for each request. It comes to about 0.2 cores a writer, which at the customer's peak is 500 ns a point by itself.
+The benchmark's 20 changes and 4 deletes a second are in that figure. Slower heartbeats would lower it, and lengthen every failover.
