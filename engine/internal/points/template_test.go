@@ -2,6 +2,7 @@ package points
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -93,6 +94,30 @@ func TestATemplateTakesTheLinesOfItsForm(t *testing.T) {
 		}
 		checkTemplates(t, spell(lines), time.Nanosecond)
 	}
+}
+
+func TestValuesWithOneKeyStayApart(t *testing.T) {
+	const first = "the-first-value"
+	key := func(value []byte) uint64 {
+		_, key := keyOf(append(value, " and more"...))
+		return key
+	}
+	// The last seven bytes enter a key as they are, so they can make up for any beginning.
+	var twin []byte
+	for !isPlainValue(twin) {
+		twin = fmt.Appendf(nil, "%08x", rand.Uint32())
+		twin = binary.LittleEndian.AppendUint64(twin, key([]byte(first))^key(twin))[:len(first)]
+	}
+	if key(twin) != key([]byte(first)) {
+		t.Fatalf("%q has another key than %q", twin, first)
+	}
+	checkTemplates(t, bytes.Repeat(fmt.Appendf(nil, "m,a=%s f=1 1\nm,a=%s f=1 1\n", first, twin), templateRows), time.Nanosecond)
+}
+
+func TestATemplateTakesNoKeyThatIsTooLong(t *testing.T) {
+	const form = "m,a=%[1]s,b=%[1]s,c=%[1]s,d=%[1]s,e=%[1]s f=1 1\n"
+	usual := bytes.Repeat(fmt.Appendf(nil, form, "x"), 2*templateRows)
+	checkTemplates(t, slices.Concat(usual, fmt.Appendf(nil, form, strings.Repeat("x", maxKeyBytes/5)), usual), time.Nanosecond)
 }
 
 func FuzzTemplate(f *testing.F) {
