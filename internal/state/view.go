@@ -69,6 +69,14 @@ func (v *View) WholeUntil(table string, span model.Span) (int64, bool) {
 	return v.jobs.WholeUntil(table, span, v.clock.Wall)
 }
 
+// Lineage is as in model.State.
+func (v *View) Lineage(table string) model.Lineage { return v.jobs.Lineage(table) }
+
+// Coverage is as in model.State.
+func (v *View) Coverage(table string, span model.Span) model.Coverage {
+	return v.jobs.Coverage(table, span, v.clock.Wall)
+}
+
 // RememberedIDs returns the number of ids in memory.
 func (v *View) RememberedIDs() int { return v.ids.Len() }
 

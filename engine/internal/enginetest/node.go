@@ -4,7 +4,6 @@ package enginetest
 import (
 	"cmp"
 	"context"
-	"iter"
 	"maps"
 	"math"
 	"net/http"
@@ -80,6 +79,9 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Origins  map[string]string
 	Grains   map[string]time.Duration
 	Objects  map[string][]byte
+	// Sources holds the source of each rollup, and Coverage what is said of a table for any span.
+	Sources  map[string]string
+	Coverage map[string]model.Coverage
 	// Fetched counts bytes.
 	Fetched, Requests int64
 }
@@ -92,6 +94,7 @@ func New[I Ingest, Q api.QueryServiceHandler, E Executor](
 		Budget: budget.New(budget.Config{Cores: runtime.GOMAXPROCS(0)}),
 		Rules:  model.Policy{Cutoff: math.MinInt64}, AtLevel: 4, Unversioned: true,
 		Origins: map[string]string{}, Grains: map[string]time.Duration{}, Objects: map[string][]byte{},
+		Sources: map[string]string{}, Coverage: map[string]model.Coverage{},
 	}
 	n.Ingest, n.Queries, n.Executor = ingest(n, n), queries(n, n), executor(n)
 	return n
@@ -208,16 +211,6 @@ func (n *Node[I, Q, E]) apply(change model.Change) {
 		file.Index = n.Index
 		n.Files = append(n.Files, file)
 	}
-}
-
-// Scan implements host.Catalog.
-func (n *Node[I, Q, E]) Scan(_ context.Context, sel model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
-	if fresh.Linearizable && n.OnConfirm != nil {
-		if err := n.OnConfirm(); err != nil {
-			return nil, model.Read{}, err
-		}
-	}
-	return slices.Values(n.FilesOf(sel.Table, sel.Span)), model.Read{}, nil
 }
 
 // FilesOf returns a table's files that overlap a span.
@@ -377,7 +370,7 @@ func (n *Node[I, Q, E]) MustMerge(t Failer, merge model.Merge, tag string) strin
 // MustRollUp replaces all of one table with the rollup of another.
 func (n *Node[I, Q, E]) MustRollUp(t Failer, task model.RollupTask) {
 	t.Helper()
-	n.Grains[task.Into] = task.Window
+	n.Grains[task.Into], n.Sources[task.Into] = task.Window, task.Table
 	task.Inputs = n.FilesOf(task.Table, task.Span)
 	output, err := n.Executor.Rollup(context.Background(), n, task)
 	if err != nil {

@@ -110,7 +110,7 @@ func checkBounds(g *reading.Group, file *model.File, footer *parquetfile.Reader)
 		return fmt.Errorf("it names the table %q", table)
 	}
 	for name, values := range tagValues(&g.Vectors) {
-		if !footer.MayCarry(g.Number, map[string]string{name: slices.Min(values)}) || !footer.MayCarry(g.Number, map[string]string{name: slices.Max(values)}) {
+		if !footer.MayCarry(g.Number, map[string][]string{name: {slices.Min(values)}}) || !footer.MayCarry(g.Number, map[string][]string{name: {slices.Max(values)}}) {
 			return fmt.Errorf("it holds values of the tag %q outside of the bounds that it states", name)
 		}
 	}

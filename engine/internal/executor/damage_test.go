@@ -41,7 +41,7 @@ func TestReleasedFilesOpenWhole(t *testing.T) {
 // contents spells out what a reading sees of one field, or of all.
 func contents(n *fakeNode, span model.Span, only string) (cells []string, err error) {
 	request := reading.Request{Selection: reading.Selection{Span: span}, Files: []*model.File{&n.Files[0]}}
-	request.Field = only
+	request.Fields = strings.Fields(only)
 	var visiting sync.Mutex // Row groups are visited concurrently.
 	err = reading.NewReader(n.Budget, model.QueryWork, n, 0).Each(context.Background(), request, func(g *reading.Group) error {
 		visiting.Lock()

@@ -15,7 +15,7 @@ import (
 // Match counts stored rows, as a rewrite does: one that was written twice may count twice.
 func (e *Executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (model.Match, error) {
 	tags, fields := map[string]bool{}, map[string]bool{}
-	request := reading.Request{Selection: reading.Selection{Span: d.Span, Tags: d.Tags, Striping: d.Striping}}
+	request := reading.Request{Selection: reading.Selection{Span: d.Span, Tags: reading.Exactly(d.Tags), Striping: d.Striping}}
 	request.NoCells, request.Opened = true, func(file *parquetfile.Reader) {
 		for name := range d.Tags {
 			tag, field := file.Has(name)

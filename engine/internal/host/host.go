@@ -3,7 +3,6 @@ package host
 
 import (
 	"context"
-	"iter"
 	"net/http"
 	"strings"
 	"time"
@@ -19,7 +18,7 @@ const GapLevel = 5
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
 	BeginWrite(*http.Request) *txn.Write
-	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
+	State(context.Context, model.Freshness) (model.State, error)
 	Policy(table string) model.Policy
 	Overloaded() bool
 	Level() int

@@ -138,8 +138,7 @@ func (in *Service) saveLines(client context.Context, w write, turn *cores.Turn, 
 // catchUp returns once this writer's policies are as new as the request. The log catches a line that an
 // old policy has let through, but one that it has turned away would never be sent again.
 func (in *Service) catchUp(client context.Context) error {
-	const anyTable = "any"
-	if _, _, err := in.catalog.Scan(client, model.Selection{Table: anyTable}, model.Freshness{Linearizable: true}); err != nil {
+	if _, err := in.catalog.State(client, model.Freshness{Linearizable: true}); err != nil {
 		return fmt.Errorf("nothing was written: this writer cannot tell whether its policies are current: %w", err)
 	}
 	return nil

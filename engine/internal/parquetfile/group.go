@@ -9,8 +9,8 @@ import (
 
 // Projection picks the cells to read. The zero value is all.
 type Projection struct {
-	// Field is empty to pick every field.
-	Field string
+	// Fields is empty to pick every field.
+	Fields []string
 	// NoCells picks none, and NoTexts leaves out what the Texts say.
 	NoCells, NoTexts bool
 	// NoVersions is for a reader that compares no two copies of a point.
@@ -21,7 +21,11 @@ func (p Projection) wants(c column) bool {
 	if c.Role == versionRole {
 		return !p.NoVersions
 	}
-	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.Field == "" || c.Name == p.Field)
+	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.picks(c.Name))
+}
+
+func (p Projection) picks(field string) bool {
+	return len(p.Fields) == 0 || slices.Contains(p.Fields, field)
 }
 
 // MayHave reports whether the file may have something that the projection asks for.
@@ -68,7 +72,7 @@ func (g *Group) DecodedBytes() (bytes float64) {
 	for _, i := range g.wanted {
 		unpacked := float64(max(g.chunks[i].unpacked, 0))
 		switch column := g.file.columns[i]; {
-		case column == cellsColumn && g.only.Field == "":
+		case column == cellsColumn && len(g.only.Fields) == 0:
 			bytes += perPackedByte * unpacked
 		case column.Role == tagRole:
 			bytes += unpacked + entryBytes*float64(max(g.rows, 0))

@@ -122,7 +122,7 @@ func (u *unpacker) unpack(row uint32, data []byte) {
 		} else {
 			bits, data = cutNumber(rest[1:])
 		}
-		if u.only.Field != "" && u.only.Field != string(name) {
+		if !u.only.picks(string(name)) {
 			continue
 		}
 		i, known := u.columns[string(label)]

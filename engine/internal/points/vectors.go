@@ -45,6 +45,15 @@ func (c *Column) Row(cell int) uint32 {
 	return c.Rows[cell]
 }
 
+// CellAt returns the first cell that is not before a row, or the number of cells if there is none.
+func (c *Column) CellAt(row uint32) int {
+	if len(c.Rows) == 0 {
+		return min(int(row), len(c.Bits))
+	}
+	cell, _ := slices.BinarySearch(c.Rows, row)
+	return cell
+}
+
 // Add appends a cell that is not a Text.
 func (c *Column) Add(row uint32, bits uint64) {
 	c.Rows, c.Bits = append(c.Rows, row), append(c.Bits, bits)

@@ -2,36 +2,35 @@ package query
 
 import (
 	"cmp"
+	"iter"
 	"maps"
-	"math/big"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// shape is how points are gathered into the rows of an answer.
+// shape is how the points of a leg are gathered into rows.
 type shape struct {
+	// Its GroupBy is in order, with no name twice.
+	Aggregation
 	span model.Span
-	// every is zero for one step in all.
-	every time.Duration
 	// grain is the window that a summary stands for. It is 1 ns in a table that is no rollup's.
 	grain time.Duration
-	// groupBy is in order, with no name twice.
-	groupBy []string
 	// roundedUntil is as in model.Policy.
 	roundedUntil int64
 }
 
-func (s *shape) stepOf(at int64) model.Span {
-	if s.every == 0 {
-		return model.AllTime()
+// tagsOf returns the tags of a series' group.
+func (s *shape) tagsOf(series points.Series) points.Series {
+	var tags []byte
+	for _, name := range s.GroupBy {
+		tags = (&points.Tag{Name: name}).AppendSpelling(tags, series.Tag(name))
 	}
-	return model.Span{Min: points.WindowStart(at, s.every), Max: points.WindowEnd(at, s.every)}
+	return points.Series(tags)
 }
 
 // checkUncut refuses a query that would take part of a summary, whose points cannot be told apart.
@@ -39,7 +38,7 @@ func (s *shape) checkUncut(at int64, step model.Span) error {
 	window := model.Span{Min: at, Max: points.WindowEnd(at, s.grain)}
 	switch {
 	case !step.Covers(window):
-		return model.Refuse(model.Invalid, "every is %v, which cuts this rollup's windows of %v: use a multiple of them, or query the table below", s.every, s.grain)
+		return model.Refuse(model.Invalid, "every is %v, which cuts this rollup's windows of %v: use a multiple of them, or query the table below", s.Step.Every, s.grain)
 	case !s.span.Covers(window):
 		return model.Refuse(model.Invalid, "the time range cuts this rollup's window from %s to %s: take all of it or none (minTime and maxTime are both included), or query the table below",
 			points.FormatTime(window.Min), points.FormatTime(window.Max))
@@ -51,16 +50,22 @@ func (s *shape) checkUncut(at int64, step model.Span) error {
 type aggregate struct {
 	shape
 	seriesOf func(slot uint32) points.Series
-	groups   map[points.Series]*answerGroup
-	// bySlot holds nil for the slots that have yet to be seen.
-	bySlot []*answerGroup
-	// groupTagBytes is that of the groups' own tags.
-	rows, groupTagBytes int
+	lines    map[lineKey]*line
+	// bySlot is by field. It holds nil for the slots that have yet to be seen.
+	bySlot map[string][]*line
+	// lineTagBytes is that of the lines' own tags.
+	rows, slots, lineTagBytes int
 	answerSize
 }
 
-// answerGroup holds the rows of the series that agree in the tags to group by.
-type answerGroup struct {
+type lineKey struct {
+	tags  points.Series
+	field string
+}
+
+// line holds the rows of one field of a group.
+type line struct {
+	lineKey
 	steps map[int64]*answerRow
 	last  *answerRow
 	// tagBytes is what each of its rows takes in the answer for its tags.
@@ -68,185 +73,208 @@ type answerGroup struct {
 }
 
 type answerRow struct {
-	step     model.Span
-	earliest int64
-	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
-	old bool
-	points.Summary
+	// Its Start is that of its earliest point or window, until the answer is made.
+	Row
+	step model.Span
+	// windows counts its summaries, of which so many had a first value, and a last one.
+	windows, firsts, lasts uint32
 	// next followed it last time, and is tried before the map.
 	next *answerRow
 }
 
+// ends returns those of its first and last values that are needed.
+func (r *answerRow) ends(needs Needs) (ends [2]Point) {
+	if needs&First != 0 {
+		ends[0] = r.First
+	}
+	if needs&Last != 0 {
+		ends[1] = r.Last
+	}
+	return ends
+}
+
 func newAggregate(s shape, held model.Reservation) *aggregate {
-	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}, answerSize: answerSize{held: held}}
+	return &aggregate{shape: s, lines: map[lineKey]*line{}, bySlot: map[string][]*line{}, answerSize: answerSize{held: held}}
 }
 
 // Add implements tally.Totals.
 func (a *aggregate) Add(c *tally.Cells) error {
+	lines := a.bySlot[c.Field]
 	for _, p := range c.Pieces {
-		group := a.groupOf(p.Slot)
-		var to uint32
-		for from := p.From; from < p.To; from = to {
-			at := c.Times[from]
-			if to = from + 1; at < a.span.Min && c.Kind != points.Count {
-				continue
+		slot := p.Slot
+		if len(a.GroupBy) == 0 {
+			slot = 0
+		}
+		if int(slot) >= len(lines) {
+			a.slots += int(slot) + 1 - len(lines)
+			lines = points.Resize(lines, int(slot)+1)
+			a.bySlot[c.Field] = lines
+		}
+		if lines[slot] == nil {
+			var series points.Series
+			if len(a.GroupBy) > 0 {
+				series = a.seriesOf(slot)
 			}
-			row, err := a.rowOf(group, at)
-			if err != nil {
+			lines[slot] = a.line(lineKey{a.tagsOf(series), c.Field})
+		}
+		if err := a.addCells(lines[slot], c.Kind, c.Times[p.From:p.To], c.Bits[p.From:p.To]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addCells takes cells of one kind, which are in order of time.
+func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []uint64) error {
+	for from, to := 0, 0; from < len(times); from = to {
+		at := times[from]
+		if to = from + 1; at < a.span.Min && kind != points.Count {
+			continue
+		}
+		row, err := a.rowOf(l, at)
+		if err != nil {
+			return err
+		}
+		if times[len(times)-1] <= row.step.Max {
+			to = len(times)
+		}
+		for to < len(times) && times[to] <= row.step.Max {
+			to++
+		}
+		switch {
+		case kind == points.Count: // Those between them are as sound as the two ends.
+			if err := cmp.Or(a.checkUncut(at, row.step), a.checkUncut(times[to-1], row.step)); err != nil {
 				return err
 			}
-			if c.Times[p.To-1] <= row.step.Max {
-				to = p.To
-			}
-			for to < p.To && c.Times[to] <= row.step.Max {
-				to++
-			}
-			if c.Kind == points.Count { // Those between them are as sound as the two ends.
-				if err := cmp.Or(a.checkUncut(at, row.step), a.checkUncut(c.Times[to-1], row.step)); err != nil {
-					return err
-				}
-				row.old = row.old || a.roundedUntil != 0 && at < a.roundedUntil
-			}
-			row.earliest = min(row.earliest, at)
-			row.AddAll(c.Kind, c.Bits[from:to])
+			row.old = row.old || a.roundedUntil != 0 && at < a.roundedUntil
+			row.windows += uint32(to - from)
+		case !kind.Summarises() && a.Needs&(First|Last) != 0:
+			row.First.KeepFirst(Point{Time: at, Kind: kind, Bits: bits[from]})
+			row.Last.KeepLast(Point{Time: times[to-1], Kind: kind, Bits: bits[to-1]})
 		}
+		row.Start = min(row.Start, at)
+		row.AddAll(kind, bits[from:to])
 	}
 	return nil
 }
 
 // Size implements tally.Totals.
 func (a *aggregate) Size() int64 {
-	const rowBytes, groupBytes = 128, 256
-	return int64(a.rows*rowBytes + len(a.groups)*groupBytes + a.groupTagBytes + len(a.bySlot)*8)
+	const rowBytes, lineBytes = 256, 256
+	return int64(a.rows*rowBytes + len(a.lines)*lineBytes + a.lineTagBytes + a.slots*8)
 }
 
-func (a *aggregate) groupOf(slot uint32) *answerGroup {
-	if len(a.groupBy) == 0 {
-		slot = 0
-	}
-	if int(slot) >= len(a.bySlot) {
-		a.bySlot = points.Resize(a.bySlot, int(slot)+1)
-	}
-	if a.bySlot[slot] == nil {
-		var tags []byte
-		for _, name := range a.groupBy {
-			tags = (&points.Tag{Name: name}).AppendSpelling(tags, a.seriesOf(slot).Tag(name))
+func (a *aggregate) line(key lineKey) *line {
+	l := a.lines[key]
+	if l == nil {
+		l = &line{lineKey: key, steps: map[int64]*answerRow{}, tagBytes: len(key.tags)}
+		for _, name := range a.GroupBy {
+			l.tagBytes += len(name)
 		}
-		a.bySlot[slot] = a.group(points.Series(tags))
+		a.lines[key], a.lineTagBytes = l, a.lineTagBytes+len(key.tags)
 	}
-	return a.bySlot[slot]
+	return l
 }
 
-func (a *aggregate) group(tags points.Series) *answerGroup {
-	if a.groups[tags] == nil {
-		g := &answerGroup{steps: map[int64]*answerRow{}, tagBytes: len(tags)}
-		for _, name := range a.groupBy {
-			g.tagBytes += len(name)
-		}
-		a.groups[tags], a.groupTagBytes = g, a.groupTagBytes+len(tags)
-	}
-	return a.groups[tags]
-}
-
-func (a *aggregate) rowOf(g *answerGroup, at int64) (*answerRow, error) {
-	last := g.last
+func (a *aggregate) rowOf(l *line, at int64) (*answerRow, error) {
+	last := l.last
 	switch {
 	case last != nil && last.step.Holds(at):
 	case last != nil && last.next != nil && last.next.step.Holds(at):
-		g.last = last.next
+		l.last = last.next
 	default:
-		step := a.stepOf(at)
-		if g.steps[step.Min] == nil {
-			if err := a.addRow(g); err != nil {
+		step := a.Step.Of(at)
+		if l.steps[step.Min] == nil {
+			if err := a.addRow(l); err != nil {
 				return nil, err
 			}
-			g.steps[step.Min] = &answerRow{step: step, earliest: at}
+			l.steps[step.Min] = &answerRow{step: step, Row: Row{Start: at}}
 		}
-		if g.last = g.steps[step.Min]; last != nil {
-			last.next = g.last
+		if l.last = l.steps[step.Min]; last != nil {
+			last.next = l.last
 		}
 	}
-	return g.last, nil
+	return l.last, nil
 }
 
-// addRow counts a row of a group, before it is made.
-func (a *aggregate) addRow(g *answerGroup) error {
-	const rowBytes, tagsBytes, advice = 512, 512, "narrow the time range, raise every, or group by less"
+// addRow counts a row of a line, before it is made.
+func (a *aggregate) addRow(l *line) error {
+	const rowBytes, tagsBytes, advice = 640, 512, "narrow the time range, raise every, or group by less"
 	if a.rows++; a.rows > maxQueryRows {
 		return model.Refuse(model.Invalid, "the answer has over %d rows: %s", maxQueryRows, advice)
 	}
 	memory := rowBytes
-	if len(g.steps) == 0 {
-		memory += tagsBytes + g.tagBytes
+	if len(l.steps) == 0 {
+		memory += tagsBytes + l.tagBytes
 	}
-	return a.grow(memory, g.tagBytes, advice)
+	return a.grow(memory, l.tagBytes, advice)
 }
 
-// include adds the rows of other series.
-func (a *aggregate) include(other *aggregate) error {
-	for tags, group := range other.groups {
-		for _, from := range group.steps {
-			row, err := a.rowOf(a.group(tags), from.earliest)
-			if err != nil {
-				return err
+// all yields the rows in no order.
+func (a *aggregate) all() iter.Seq2[*line, *answerRow] {
+	return func(yield func(*line, *answerRow) bool) {
+		for _, l := range a.lines {
+			for _, row := range l.steps {
+				if !yield(l, row) {
+					return
+				}
 			}
-			row.earliest, row.old = min(row.earliest, from.earliest), row.old || from.old
+		}
+	}
+}
+
+// endless returns the parts of its span in which a window lacks a first or last value that is needed.
+func (a *aggregate) endless() (parts []model.Span) {
+	for _, row := range a.all() {
+		if a.Needs&First != 0 && row.firsts != row.windows || a.Needs&Last != 0 && row.lasts != row.windows {
+			parts = append(parts, model.Span{Min: max(row.step.Min, a.span.Min), Max: min(row.step.Max, a.span.Max)})
+		}
+	}
+	return parts
+}
+
+// include adds rows that count other points.
+func (a *aggregate) include(other *aggregate) error {
+	for l, from := range other.all() {
+		row, err := a.rowOf(a.line(l.lineKey), from.Start)
+		if err != nil {
+			return err
+		}
+		row.Start, row.old = min(row.Start, from.Start), row.old || from.old
+		row.windows, row.firsts, row.lasts = row.windows+from.windows, row.firsts+from.firsts, row.lasts+from.lasts
+		row.First.KeepFirst(from.First)
+		row.Last.KeepLast(from.Last)
+		if row.Count == 0 {
+			row.Summary = from.Summary
+		} else {
 			from.Parts(row.Add)
 		}
 	}
 	return nil
 }
 
-// answer returns the rows in order of their tags, and then of time.
-func (a *aggregate) answer(exact, rounded bool) (rows []*api.Row, err error) {
-	for _, series := range slices.SortedFunc(maps.Keys(a.groups), a.compareGroups) {
-		var tags map[string]string
-		if len(a.groupBy) > 0 {
-			tags = map[string]string{}
+// result returns the groups in order of their tags.
+func (a *aggregate) result() (groups []Group) {
+	for _, l := range slices.SortedFunc(maps.Values(a.lines), func(x, y *line) int { return a.compareGroups(x.tags, y.tags) }) {
+		if len(groups) == 0 || groups[len(groups)-1].Tags != l.tags {
+			groups = append(groups, Group{l.tags, map[string][]Row{}})
 		}
-		for _, name := range a.groupBy {
-			tags[name] = series.Tag(name)
-		}
-		steps := a.groups[series].steps
-		for _, start := range slices.Sorted(maps.Keys(steps)) {
-			s := steps[start]
-			if a.every == 0 {
-				start = s.earliest
+		rows := make([]Row, len(l.steps))
+		for i, start := range slices.Sorted(maps.Keys(l.steps)) {
+			if rows[i] = l.steps[start].Row; a.Step.Every != 0 {
+				rows[i].Start = start
 			}
-			sum, least, most := s.Exact()
-			switch doubtful := s.old && s.MayBeRounded(); {
-			case doubtful && !rounded:
-				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more: "+
-					"set rounded (--rounded) to take it as doubles", points.FormatTime(start))
-			case s.old && s.HidesTexts() && !rounded:
-				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings: "+
-					"set rounded (--rounded) to take it with those as zeros in its mean", points.FormatTime(start))
-			case doubtful:
-				sum, least, most = nil, nil, nil
-			case !exact && (sum != nil || least != nil || most != nil):
-				return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", points.FormatTime(start))
-			}
-			rows = append(rows, &api.Row{
-				Time: api.TimeOf(start), Tags: tags, Count: s.Count, Strings: s.Strings(), Sum: s.Total(), Min: s.Min, Max: s.Max,
-				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most), StringsUnknown: s.old && s.MayHideTexts(),
-			})
 		}
+		groups[len(groups)-1].Fields[l.field] = rows
 	}
-	return rows, nil
+	return groups
 }
 
-func (a *aggregate) compareGroups(x, y points.Series) int {
-	for _, name := range a.groupBy {
+func (s *shape) compareGroups(x, y points.Series) int {
+	for _, name := range s.GroupBy {
 		if order := strings.Compare(x.Tag(name), y.Tag(name)); order != 0 {
 			return order
 		}
 	}
 	return 0
-}
-
-func digits(number *big.Int) string {
-	if number == nil {
-		return ""
-	}
-	return number.String()
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
@@ -20,9 +21,8 @@ func (s *Service) ListFields(ctx context.Context, request *connect.Request[api.L
 	if err != nil {
 		return nil, api.ErrorOf(err)
 	}
-	q.NoTexts = true
 	var fields, tags nameSet
-	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+	label, err := s.serveNames(ctx, q, parquetfile.Projection{NoTexts: true}, func(ctx context.Context, l listed) error {
 		size := namesSize{answerSize: answerSize{held: l.held}}
 		fields, tags = nameSet{}, nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
@@ -46,9 +46,8 @@ func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[ap
 	if err != nil {
 		return nil, api.ErrorOf(err)
 	}
-	q.NoCells = true
 	var values nameSet
-	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+	label, err := s.serveNames(ctx, q, parquetfile.Projection{NoCells: true}, func(ctx context.Context, l listed) error {
 		size := namesSize{answerSize: answerSize{held: l.held}}
 		values = nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
@@ -62,6 +61,15 @@ func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[ap
 		return nil, api.ErrorOf(err)
 	}
 	return connect.NewResponse(&api.ListTagValuesResponse{Values: values.sorted(), Read: api.ReadOf(label)}), nil
+}
+
+func (s *Service) serveNames(ctx context.Context, q question, only parquetfile.Projection, answer answerer) (model.Read, error) {
+	selection := q.within(q.Span)
+	selection.Projection = only
+	return s.serve(ctx, q, func(snapshot *Snapshot) error {
+		selection.Span.Min = points.WindowStart(q.Span.Min, snapshot.tier(q.Table).Grain)
+		return snapshot.read(ctx, q.Table, selection, answer)
+	})
 }
 
 // inTurn visits row groups one at a time. An overwrite changes no name, so it needs no tally.

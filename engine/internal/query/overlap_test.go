@@ -23,7 +23,7 @@ func TestARepeatedBackfillIsCountedWithMoreMemoryAndNotInManyPasses(t *testing.T
 	}
 
 	n.Queries.small = 128 << 10
-	l := listed{grain: 1, memory: n.Queries.small, files: []*model.File{&n.Files[0], &n.Files[1]}}
+	l := listed{memory: n.Queries.small, files: []*model.File{&n.Files[0], &n.Files[1]}}
 	l.selection.Span, l.reader = model.AllTime(), reading.NewReader(n.Budget, model.QueryWork, n, queryAheadBytes)
 	if _, err := aggregateOf(t.Context(), l, shape{span: model.AllTime(), grain: 1}); !errors.Is(err, model.ErrTooLarge) {
 		t.Errorf("the small query got %v", err)

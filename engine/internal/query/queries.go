@@ -80,8 +80,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 
 // question says which points a call is about.
 type question struct {
-	table string
-	reading.Selection
+	Selector
 	freshness model.Freshness
 }
 
@@ -94,8 +93,8 @@ type questionRequest interface {
 }
 
 func parseQuestion(request questionRequest) (q question, err error) {
-	q.table, q.Tags = request.GetTable(), request.GetTags()
-	if err := model.ValidateTable(q.table); err != nil {
+	q.Table, q.Tags = request.GetTable(), reading.Exactly(request.GetTags())
+	if err := model.ValidateTable(q.Table); err != nil {
 		return q, err
 	}
 	if q.Span, err = api.ParseSpan(request.GetMinTime(), request.GetMaxTime()); err != nil {
@@ -107,9 +106,7 @@ func parseQuestion(request questionRequest) (q question, err error) {
 
 // listed is the files that bear on a question, and the means to read them.
 type listed struct {
-	files []*model.File
-	// grain is as in a shape, and the selection begins with the window that holds the question's start.
-	grain     time.Duration
+	files     []*model.File
 	selection reading.Selection
 	reader    reading.Reader
 	memory    int64
@@ -121,55 +118,69 @@ type listed struct {
 // answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.
 type answerer func(context.Context, listed) error
 
-func (s *Service) serve(ctx context.Context, q question, answer answerer) (model.Read, error) {
-	if !s.admitted.TryAcquire(1) {
-		return model.Read{}, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
-	}
-	defer s.admitted.Release(1)
+var errNoRoom = model.Refuse(model.Overloaded, "this node has too little memory free for the answer: ask for fewer rows, or give it more")
+
+// serve answers a call from one snapshot, and returns its label.
+func (s *Service) serve(ctx context.Context, q question, answer func(*Snapshot) error) (model.Read, error) {
 	label, err := s.attempt(ctx, q, answer)
-	if errors.Is(err, model.ErrNoObject) {
-		label, err = s.attempt(ctx, q, answer) // a newer listing may name the file's successor
-	}
-	if errors.Is(err, model.ErrNoObject) {
-		err = model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
+	if model.ReasonOf(err) == ObjectGone {
+		return s.attempt(ctx, q, answer) // A newer listing may name the file's successor.
 	}
 	return label, err
 }
 
-func (s *Service) attempt(ctx context.Context, q question, answer answerer) (model.Read, error) {
-	grain := s.catalog.Policy(q.table).Grain
-	l := listed{grain: max(grain, 1), selection: q.Selection, memory: s.small}
-	l.selection.Span.Min = points.WindowStart(q.Span.Min, l.grain)
-	listing, label, err := s.catalog.Scan(ctx, model.Selection{Table: q.table, Span: l.selection.Span}, q.freshness)
+func (s *Service) attempt(ctx context.Context, q question, answer func(*Snapshot) error) (model.Read, error) {
+	snapshot, err := s.Snapshot(ctx, q.freshness)
 	if err != nil {
-		return label, err
+		return model.Read{}, err
 	}
-	if s.catalog.Policy(q.table).Grain != grain { // the node has caught up with a new rollup
-		return s.attempt(ctx, q, answer)
+	defer snapshot.Close()
+	if err := answer(snapshot); err != nil {
+		return model.Read{}, err
 	}
-	began := time.Now()
+	label, err := snapshot.Label()
+	q.Span.Min = points.WindowStart(q.Span.Min, snapshot.tier(q.Table).Grain)
+	label.WholeUntil = snapshot.state.Coverage(q.Table, q.Span).WholeUntil
+	return label, err
+}
+
+// read lists the files of a selection, and gives them to an answerer with the memory that it needs.
+func (s *Snapshot) read(ctx context.Context, table string, selection reading.Selection, answer answerer) error {
+	listing, err := s.state.Files(ctx, model.Selection{Table: table, Span: selection.Span})
+	if err != nil {
+		return err
+	}
+	return s.service.readListing(ctx, listing, selection, answer)
+}
+
+func (s *Service) readListing(ctx context.Context, listing iter.Seq[model.File], selection reading.Selection, answer answerer) error {
+	l := listed{selection: selection, memory: s.small}
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
 	found, err := cores.Do(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles*listedFileBytes) })
 	if err != nil {
-		return label, err
+		return err
 	}
 	if err = s.read(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
 		size := s.memory.Size()
 		l.memory, l.large = cmp.Or(s.large, max(size/5, min(size/2, ampleQueryBytes))), true
 		err = s.read(ctx, l, found, answer)
 	}
-	if errors.Is(err, model.ErrTooLarge) {
-		err = model.Refuse(model.Overloaded, "this node has too little memory free for the answer: ask for fewer rows, or give it more")
+	switch {
+	case errors.Is(err, model.ErrTooLarge):
+		return errNoRoom
+	case errors.Is(err, model.ErrNoObject):
+		return model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
 	}
-	if err != nil {
-		return label, err
-	}
-	return aged(label, time.Since(began), q.freshness)
+	return err
+}
+
+func (s *Service) reader(objects model.Objects) reading.Reader {
+	return reading.NewReader(s.catalog.Resources(), model.QueryWork, objects, min(queryAheadBytes, s.memory.Size()/4))
 }
 
 func (s *Service) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
-	l.reader = reading.NewReader(s.catalog.Resources(), model.QueryWork, s.objects, min(queryAheadBytes, s.memory.Size()/4))
+	l.reader = s.reader(s.objects)
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
 	if found.stored <= s.cache.Size()/2 { // A larger one would push out all else, and its own start too.
@@ -240,16 +251,4 @@ func allHidden(file *model.File) bool {
 	return slices.ContainsFunc(file.Expired, covers) || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool {
 		return len(d.Tags) == 0 && d.Striping.All() && covers(d.Span)
 	})
-}
-
-// aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
-func aged(label model.Read, spent time.Duration, demand model.Freshness) (model.Read, error) {
-	if label.Staleness == model.UnknownStaleness {
-		return label, nil
-	}
-	label.Staleness += spent
-	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
-		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", spent, label.Staleness, *demand.MaxStaleness)
-	}
-	return label, nil
 }

@@ -2,14 +2,14 @@ package query
 
 import (
 	"context"
-	"errors"
+	"math/big"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
-	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,12 +30,13 @@ func (s *Service) Query(ctx context.Context, request *connect.Request[api.QueryR
 	if err != nil {
 		return nil, api.ErrorOf(err)
 	}
-	q.Field = m.Field
+	q.Fields = []string{m.Field}
+	how := Aggregation{GroupBy: m.GroupBy, Step: Step{Every: m.Every.AsDuration()}, Needs: Sums}
 	var rows []*api.Row
-	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
-		result, err := aggregateOf(ctx, l, shape{q.Span, m.Every.AsDuration(), l.grain, slices.Compact(slices.Sorted(slices.Values(m.GroupBy))), s.catalog.Policy(q.table).RoundedUntil})
+	label, err := s.serve(ctx, q, func(snapshot *Snapshot) error {
+		groups, err := snapshot.aggregate(ctx, q.Selector, how, []planner.Tier{snapshot.tier(q.Table)})
 		if err == nil {
-			rows, err = result.answer(m.Exact, m.Rounded)
+			rows, err = rowsOf(groups, m)
 		}
 		return err
 	})
@@ -64,42 +65,42 @@ func checkQuery(m *api.QueryRequest) error {
 	return nil
 }
 
-// aggregateOf returns model.ErrTooLarge only if the query can be given more memory.
-func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
-	var result *aggregate
-	for shares := []tally.Share{{}}; len(shares) > 0; shares = shares[1:] {
-		part, err := aggregateShare(ctx, l, s, shares[0])
-		switch large, ok := errors.AsType[*tally.TooLarge](err); {
-		case ok && l.large:
-			shares, err = append(shares, large.Halves[:]...), nil
-		case err != nil:
-		case result == nil:
-			result = part
-		default:
-			err = result.include(part)
+// rowsOf returns the rows of an answer, in order of their tags and then of time.
+func rowsOf(groups []Group, m *api.QueryRequest) (rows []*api.Row, _ error) {
+	for _, group := range groups {
+		var tags map[string]string
+		if len(m.GroupBy) > 0 {
+			tags = map[string]string{}
 		}
-		if err != nil {
-			return nil, err
+		for _, name := range m.GroupBy {
+			tags[name] = group.Tags.Tag(name)
+		}
+		for _, s := range group.Fields[m.Field] {
+			sum, least, most := s.Exact()
+			switch doubtful := s.old && s.MayBeRounded(); {
+			case doubtful && !m.Rounded:
+				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more: "+
+					"set rounded (--rounded) to take it as doubles", points.FormatTime(s.Start))
+			case s.old && s.HidesTexts() && !m.Rounded:
+				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings: "+
+					"set rounded (--rounded) to take it with those as zeros in its mean", points.FormatTime(s.Start))
+			case doubtful:
+				sum, least, most = nil, nil, nil
+			case !m.Exact && (sum != nil || least != nil || most != nil):
+				return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", points.FormatTime(s.Start))
+			}
+			rows = append(rows, &api.Row{
+				Time: api.TimeOf(s.Start), Tags: tags, Count: s.Count, Strings: s.Strings(), Sum: s.Total(), Min: s.Min, Max: s.Max,
+				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most), StringsUnknown: s.old && s.MayHideTexts(),
+			})
 		}
 	}
-	return result, nil
+	return rows, nil
 }
 
-// aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
-func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
-	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}, nil)
-	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
-		result, sources := newAggregate(s, l.held), make([]*tally.Source, len(l.files))
-		result.seriesOf = t.Series
-		for i, file := range l.files {
-			sources[i] = &tally.Source{File: *file}
-		}
-		t.Restart(result)
-		if err := t.Add(ctx, l.reader, sources); err != nil {
-			return nil, err
-		}
-		if len(t.Spoiled()) == spoiled {
-			return result, t.Repair(ctx, l.reader, sources)
-		}
+func digits(number *big.Int) string {
+	if number == nil {
+		return ""
 	}
+	return number.String()
 }

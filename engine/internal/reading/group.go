@@ -106,6 +106,9 @@ func (g *Group) findRuns(selection *Selection) {
 	for _, t := range tests {
 		g.Runs = slices.DeleteFunc(g.Runs, func(r Run) bool { return !t.passes[t.of[r.From]] })
 	}
+	if selection.Match != nil {
+		g.keepMatches(selection.Match)
+	}
 	hider := g.hider.in(&g.Vectors, g.Span)
 	if hider == nil && selection.Span.Covers(g.Span) {
 		return
@@ -116,6 +119,15 @@ func (g *Group) findRuns(selection *Selection) {
 		g.appendVisible(r, selection.Span)
 	}
 	g.Runs = slices.Delete(g.Runs, 0, whole)
+}
+
+// keepMatches drops the runs whose series is not accepted.
+func (d *Decoded) keepMatches(match func(points.Series) bool) {
+	var series []byte
+	d.Runs = slices.DeleteFunc(d.Runs, func(r Run) bool {
+		series = d.AppendSeries(series[:0], r.From)
+		return !match(points.Series(series))
+	})
 }
 
 // cut makes runs of all of the rows.
@@ -188,7 +200,7 @@ func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
 		return slices.Contains(t.passes, true)
 	}
 	for name, wanted := range s.Tags {
-		if !add(name, func(value string) bool { return value == wanted }) {
+		if !add(name, func(value string) bool { return slices.Contains(wanted, value) }) {
 			return nil, false
 		}
 	}

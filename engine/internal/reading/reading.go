@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -49,15 +50,31 @@ func NewReader(resources model.Resources, work model.Work, objects model.Objects
 
 // Selection picks points.
 type Selection struct {
-	Span     model.Span
-	Tags     map[string]string
+	Span model.Span
+	// Tags holds, for some tags, the values of which a series must have one. The empty value stands for a series without the tag.
+	Tags map[string][]string
+	// Match, if set, must accept the series too. It is called from several goroutines at once.
+	Match    func(points.Series) bool
 	Striping model.Striping
 	parquetfile.Projection
 }
 
+// Exactly returns the Tags of a selection that allows one value for each.
+func Exactly(tags map[string]string) map[string][]string {
+	sets := make(map[string][]string, len(tags))
+	for name, value := range tags {
+		sets[name] = []string{value}
+	}
+	return sets
+}
+
 // MayPick reports whether the catalog leaves it open that a file has such a point.
 func (s *Selection) MayPick(file *model.File) bool {
-	return file.Span.Overlaps(s.Span) && file.Striping.Overlaps(s.Striping) && file.Striping.Admits(s.Tags)
+	if !file.Span.Overlaps(s.Span) || !file.Striping.Overlaps(s.Striping) {
+		return false
+	}
+	values, named := s.Tags[file.Striping.Tag]
+	return !named || file.Striping.All() || slices.ContainsFunc(values, func(value string) bool { return file.Striping.Stripes.Overlaps(model.StripeOf(value)) })
 }
 
 // Request is what to read.

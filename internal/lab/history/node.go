@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -121,14 +120,6 @@ func (n *node) BeginWrite(r *http.Request) *txn.Write {
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {
 	n.server.Handle(pattern, right, handler)
-}
-
-func (n *node) Scan(ctx context.Context, selection model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
-	view, read, err := n.Select(ctx, selection, fresh)
-	if err != nil {
-		return nil, read, err
-	}
-	return view.Files(selection), read, nil
 }
 
 // pipes is a listener with no socket, since fake time stands still while a goroutine waits on one.

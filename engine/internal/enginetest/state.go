@@ -1,0 +1,64 @@
+package enginetest
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// State implements host.Catalog.
+func (n *Node[I, Q, E]) State(_ context.Context, fresh model.Freshness) (model.State, error) {
+	if fresh.Linearizable && n.OnConfirm != nil {
+		if err := n.OnConfirm(); err != nil {
+			return nil, err
+		}
+	}
+	n.Mu.Lock()
+	defer n.Mu.Unlock()
+	return &state{slices.Clone(n.Files), maps.Clone(n.Origins), maps.Clone(n.Sources), maps.Clone(n.Grains), maps.Clone(n.Coverage), n.Rules.RoundedUntil}, nil
+}
+
+// state is a copy of a node's catalog.
+type state struct {
+	files            []model.File
+	origins, sources map[string]string
+	grains           map[string]time.Duration
+	coverage         map[string]model.Coverage
+	roundedUntil     int64
+}
+
+func (s *state) Read() model.Read { return model.Read{} }
+
+func (s *state) Files(_ context.Context, selection model.Selection) (iter.Seq[model.File], error) {
+	return func(yield func(model.File) bool) {
+		for _, file := range s.files {
+			if file.Table == selection.Table && file.Span.Overlaps(selection.Span) && !yield(file) {
+				return
+			}
+		}
+	}, nil
+}
+
+func (s *state) Tables(context.Context) (tables []string, _ error) {
+	for _, file := range s.files {
+		tables = append(tables, file.Table)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), nil
+}
+
+func (s *state) Lineage(table string) model.Lineage {
+	lineage := model.Lineage{Source: s.sources[table], Grain: s.grains[table], RoundedUntil: s.roundedUntil, Origin: s.origins[table]}
+	for _, rollup := range slices.Sorted(maps.Keys(s.sources)) {
+		if s.sources[rollup] == table && rollup != table {
+			lineage.Rollups = append(lineage.Rollups, rollup)
+		}
+	}
+	return lineage
+}
+
+func (s *state) Coverage(table string, _ model.Span) model.Coverage { return s.coverage[table] }

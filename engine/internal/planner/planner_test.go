@@ -1,0 +1,124 @@
+package planner
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func between(from, to int64) []model.Span { return []model.Span{{Min: from, Max: to - 1}} }
+
+func TestPlans(t *testing.T) {
+	t.Parallel()
+	// Raw rows have expired before 300, and windows of 10 before 200. A late point has yet to be rolled up at 420.
+	tiers := []Tier{
+		{Table: "raw", Grain: 1, Whole: between(300, 1000)},
+		{Table: "fine", Grain: 10, Whole: append(between(200, 420), between(430, 650)...), Sole: between(200, 300)},
+		{Table: "wide", Grain: 100, Whole: append(between(0, 400), between(500, 600)...), Sole: between(100, 200)},
+	}
+	for _, c := range []struct {
+		from, to int64
+		step     Step
+		points   bool
+		want     string
+	}{
+		{from: 305, to: 700, want: "raw 305-309, fine 310-419, raw 420-429, fine 430-499, wide 500-599, fine 600-649, raw 650-699"},
+		{from: 500, to: 600, step: Step{Every: 50}, want: "fine 500-599"},
+		{from: 500, to: 600, step: Step{Every: 100, Offset: 10}, want: "fine 500-599"},
+		{from: 500, to: 600, step: Step{Every: 15}, want: "raw 500-599"},
+		{from: 205, to: 315, want: "fine 200-209, fine 210-309, raw 310-314"},
+		{from: 150, to: 300, want: "wide 100-199, wide 200-299"},
+		{from: 0, to: 100, points: true, want: "raw 0-99"},
+		{from: 300, to: 700, points: true, want: "raw 300-699"},
+		{from: 299, to: 700, points: true, want: `rollup "fine", in windows of 10ns: use count`},
+		{from: 200, to: 700, step: Step{Every: 15}, want: "a multiple of 10ns"},
+		{from: 100, to: 700, step: Step{Every: 50}, want: "a multiple of 100ns"},
+		{from: 100, to: 700, step: Step{Every: 15}, want: "a multiple of 100ns"},
+	} {
+		legs, err := Plan(Query{between(c.from, c.to)[0], c.step, c.points}, tiers)
+		var parts []string
+		for _, leg := range legs {
+			parts = append(parts, fmt.Sprintf("%s %d-%d", leg.Table, leg.Span.Min, leg.Span.Max))
+		}
+		if got := strings.Join(parts, ", "); got != c.want && (model.ReasonOf(err) != Expired || !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%+v: got %s, %v", c, got, err)
+		}
+	}
+}
+
+func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		span := rapid.Custom(func(t *rapid.T) model.Span {
+			from := rapid.Int64Range(-60, 60).Draw(t, "from")
+			return model.Span{Min: from, Max: from + rapid.Int64Range(0, 120).Draw(t, "length")}
+		})
+		var tiers []Tier
+		for i, grain := range append([]time.Duration{1}, rapid.SliceOfN(rapid.SampledFrom([]time.Duration{2, 3, 4, 12}), 0, 3).Draw(t, "grains")...) {
+			windows := func(name string) spanSet { return spanSet(rapid.SliceOfN(span, 0, 2).Draw(t, name)).widened(grain) }
+			if tiers = append(tiers, Tier{Table: fmt.Sprint(i), Grain: grain, Whole: windows("whole")}); i > 0 {
+				tiers[i].Sole, tiers[i].Endless = windows("sole"), windows("endless")
+			}
+		}
+		q := Query{Span: span.Draw(t, "span"), Step: rapid.SampledFrom([]Step{{}, {Every: 12}, {Every: 6}, {Every: 12, Offset: 4}}).Draw(t, "step")}
+		legs, err := Plan(q, tiers)
+		lost := false
+		for at := q.Span.Min; at <= q.Span.Max; at++ {
+			holds := func(s spanSet) bool { return len(s.intersect(between(at, at+1))) > 0 }
+			sole, counted := false, 0
+			for _, tier := range tiers {
+				sole = sole || holds(tier.Sole) && !holds(tiers[0].Whole)
+			}
+			lost = lost || sole
+			for _, leg := range legs {
+				if !leg.Span.Holds(at) {
+					continue
+				}
+				counted++
+				tier, window := tiers[leg.Table[0]-'0'], spanSet(between(at, at+1)).widened(leg.Grain)[0]
+				if !leg.Span.Covers(window) || !q.Step.Of(at).Covers(window) || holds(tier.Endless) ||
+					leg.Grain == 1 && sole || leg.Grain > 1 && !holds(tier.Whole) && !holds(tier.Sole) {
+					t.Fatalf("%v cannot answer for %d", leg, at)
+				}
+			}
+			if err == nil && counted != 1 {
+				t.Fatalf("%d is in %d of %v", at, counted, legs)
+			}
+		}
+		if err != nil && !lost {
+			t.Fatalf("the raw table has every point: %v", err)
+		}
+	})
+}
+
+func TestStepsFollowLocalTime(t *testing.T) {
+	t.Parallel()
+	zone := func(name string) *time.Location {
+		location, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return location
+	}
+	days := Step{Every: 24 * time.Hour, Location: zone("Europe/Berlin")}
+	for _, day := range []time.Time{time.Date(2026, 3, 29, 0, 0, 0, 0, days.Location), time.Date(2026, 10, 25, 0, 0, 0, 0, days.Location)} {
+		want := between(day.UnixNano(), day.AddDate(0, 0, 1).UnixNano())[0]
+		if early, late := days.Of(want.Min), days.Of(want.Max); early != want || late != want {
+			t.Errorf("the day of %v is %v or %v, not %v", day, early, late, want)
+		}
+	}
+	since1970 := model.Span{Max: model.AllTime().Max}
+	if got := days.fitting(time.Hour, since1970); len(got) != 1 || got[0] != since1970 {
+		t.Errorf("hours fit Berlin's days in %v", got)
+	}
+	days.Location = zone("Asia/Kolkata")
+	if got := days.fitting(time.Hour, since1970); len(got) != 0 {
+		t.Errorf("hours fit India's days in %v", got)
+	}
+}

@@ -1,0 +1,85 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Step divides time into the rows of an answer. The zero value is one step for all time.
+type Step struct {
+	// Steps begin at multiples of Every, plus Offset.
+	Every, Offset time.Duration
+	// Location, if set, counts those multiples in local time, so that a day follows a change of the clocks.
+	Location *time.Location
+}
+
+// Of returns the step that holds an instant.
+func (s Step) Of(at int64) model.Span {
+	if s.Every == 0 {
+		return model.AllTime()
+	}
+	every := int64(s.Every)
+	zone, _ := s.zone(plus(at, -int64(s.Offset)))
+	shifted := plus(at, (zone-int64(s.Offset))%every)
+	start := plus(at, points.WindowStart(shifted, s.Every)-shifted)
+	last := plus(at, points.WindowEnd(shifted, s.Every)-shifted)
+	if s.Location == nil {
+		return model.Span{Min: start, Max: last}
+	}
+	// An edge beyond a change of the clocks moves with them, unless the change is as long as a step.
+	moved := func(edge int64) int64 {
+		if other, _ := s.zone(edge); max(zone-other, other-zone) < every {
+			return zone - other
+		}
+		return 0
+	}
+	return model.Span{Min: min(at, plus(start, moved(start))), Max: max(at, plus(last, moved(plus(last, 1))))}
+}
+
+// zone returns how far local time is ahead of UTC at an instant, and the last instant for which that holds.
+func (s Step) zone(at int64) (ahead, until int64) {
+	if s.Location == nil {
+		return 0, math.MaxInt64
+	}
+	local := time.Unix(0, at).In(s.Location)
+	_, seconds := local.Zone()
+	until = math.MaxInt64
+	if _, end := local.ZoneBounds(); !end.IsZero() && end.Before(time.Unix(0, until)) {
+		until = max(at, end.UnixNano()-1)
+		if !end.After(local) { // Past a zone's recorded changes, Go ends a leap year a day early.
+			until = plus(at, int64(24*time.Hour))
+		}
+	}
+	return int64(seconds) * int64(time.Second), until
+}
+
+// fitting returns the parts of a span in which no edge of a step cuts a window of the given width.
+func (s Step) fitting(window time.Duration, span model.Span) (parts spanSet) {
+	if s.Every == 0 {
+		return spanSet{span}
+	}
+	if s.Every%window != 0 {
+		return nil
+	}
+	for at := span.Min; ; {
+		ahead, until := s.zone(at)
+		if (ahead-int64(s.Offset))%int64(window) == 0 {
+			parts = parts.union(spanSet{{Min: at, Max: min(until, span.Max)}})
+		}
+		if until >= span.Max {
+			return parts
+		}
+		at = until + 1
+	}
+}
+
+// plus adds without overflow.
+func plus(a, b int64) int64 {
+	if b > 0 {
+		return min(a, math.MaxInt64-b) + b
+	}
+	return max(a, math.MinInt64-b) + b
+}

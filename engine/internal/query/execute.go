@@ -1,0 +1,200 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/planner"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
+)
+
+// legsAtOnce is how many legs of one query are read side by side.
+const legsAtOnce = 6
+
+// Step divides time into the rows of an answer.
+type Step = planner.Step
+
+// Needs says which parts of a Row a query uses. The others may be incomplete.
+type Needs uint8
+
+// The parts of a Row.
+const (
+	Sums Needs = 1 << iota // The Summary, with its count and its bounds.
+	First
+	Last
+)
+
+// Aggregation says how points are gathered into rows.
+type Aggregation struct {
+	GroupBy []string
+	Step    Step
+	Needs   Needs
+}
+
+// Group holds the rows of the series that agree in the tags to group by.
+type Group struct {
+	Tags points.Series
+	// Fields holds each field's steps that have a point, in order.
+	Fields map[string][]Row
+}
+
+// Row aggregates one field of a group over one step.
+type Row struct {
+	// Start is that of the step. With one step for all time, it is that of the earliest point or window.
+	Start int64
+	points.Summary
+	First, Last Point
+	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
+	old bool
+}
+
+// Aggregate returns the groups in order of their tags. It reads each part of the range from the widest rollup
+// that can answer for it, and refuses the query if that would leave out points which a rollup still counts.
+func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
+	tiers, err := s.tiers(ctx, selector.Table, selector.Span)
+	if err != nil {
+		return nil, err
+	}
+	return s.aggregate(ctx, selector, how, tiers)
+}
+
+// aggregate plans again whenever windows prove to lack a first or last value, which only their files can tell.
+func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggregation, tiers []planner.Tier) ([]Group, error) {
+	how.GroupBy = slices.Compact(slices.Sorted(slices.Values(how.GroupBy)))
+	for {
+		legs, err := planner.Plan(planner.Query{Span: selector.Span, Step: how.Step}, tiers)
+		if err != nil {
+			return nil, err
+		}
+		total, complete := newAggregate(shape{Aggregation: how}, nil), true
+		err = s.eachPart(ctx, selector, how, legs, func(leg Leg, part *aggregate) error {
+			if endless := part.endless(); len(endless) > 0 {
+				t := &tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == leg.Table })]
+				t.Endless, complete = append(t.Endless, endless...), false
+			}
+			before := total.memory
+			if err := total.include(part); err != nil {
+				return err
+			}
+			return s.Grow(total.memory - before)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if complete {
+			return total.result(), nil
+		}
+	}
+}
+
+// eachPart aggregates the legs, and hands on their rows one part at a time.
+func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregation, legs []Leg, take func(Leg, *aggregate) error) error {
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(legsAtOnce)
+	for _, leg := range legs {
+		reads.Go(func() error {
+			part, err := s.aggregateLeg(ctx, selector, how, leg)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			return take(leg, part)
+		})
+	}
+	return reads.Wait()
+}
+
+func (s *Snapshot) aggregateLeg(ctx context.Context, selector Selector, how Aggregation, leg Leg) (part *aggregate, err error) {
+	selection := selector.within(leg.Span)
+	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
+	err = s.read(ctx, leg.Table, selection, func(ctx context.Context, l listed) (err error) {
+		if part, err = aggregateOf(ctx, l, shape{how, leg.Span, leg.Grain, s.state.Lineage(leg.Table).RoundedUntil}); err != nil {
+			return err
+		}
+		return s.readTexts(ctx, l, part)
+	})
+	return part, err
+}
+
+// readTexts completes the first and last values that are strings, since a tally counts those without reading them.
+func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error {
+	type end struct {
+		tags  points.Series
+		field string
+		at    int64
+	}
+	rows, times := map[end]*answerRow{}, map[int64]bool{}
+	for line, row := range a.all() {
+		for _, p := range row.ends(a.Needs) {
+			if p.Kind == points.Text {
+				rows[end{line.tags, line.field, p.Time}], times[p.Time] = row, true
+			}
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	rowOf := func(series points.Series, field string, at int64) *answerRow {
+		return rows[end{a.tagsOf(series), field, at}]
+	}
+	found, err := collectPoints(ctx, l, s.Grow, func(series points.Series, field string, at int64) bool {
+		return times[at] && rowOf(series, field, at) != nil
+	})
+	for _, series := range found {
+		for field, candidates := range series.Fields {
+			for _, p := range candidates {
+				row := rowOf(series.Series, field, p.Time)
+				row.First.KeepFirst(p) // Any string is greater than the empty one that stood for it.
+				row.Last.KeepLast(p)
+			}
+		}
+	}
+	return err
+}
+
+// aggregateOf returns model.ErrTooLarge only if the query can be given more memory.
+func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
+	var result *aggregate
+	for shares := []tally.Share{{}}; len(shares) > 0; shares = shares[1:] {
+		part, err := aggregateShare(ctx, l, s, shares[0])
+		switch large, ok := errors.AsType[*tally.TooLarge](err); {
+		case ok && l.large:
+			shares, err = append(shares, large.Halves[:]...), nil
+		case err != nil:
+		case result == nil:
+			result = part
+		default:
+			err = result.include(part)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
+func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
+	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}, nil)
+	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
+		result, sources := newAggregate(s, l.held), make([]*tally.Source, len(l.files))
+		result.seriesOf = t.Series
+		for i, file := range l.files {
+			sources[i] = &tally.Source{File: *file}
+		}
+		t.Restart(result)
+		if err := t.Add(ctx, l.reader, sources); err != nil {
+			return nil, err
+		}
+		if len(t.Spoiled()) == spoiled {
+			return result, t.Repair(ctx, l.reader, sources)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Snapshot answers all parts of one request from one index of the catalog. It is safe for concurrent use.
+type Snapshot struct {
+	service   *Service
+	state     model.State
+	freshness model.Freshness
+	taken     time.Time
+
+	mu sync.Mutex
+	// kept counts the memory that the request holds until it ends.
+	kept answerSize
+}
+
+// Selector picks the points of a table.
+type Selector struct {
+	Table  string
+	Span   model.Span
+	Fields []string
+	// Tags and Match are as in a reading.Selection.
+	Tags  map[string][]string
+	Match func(points.Series) bool
+	// MatchKey stands for Match in the cache, so two functions with one key must agree. Without it no result is cached.
+	MatchKey string
+}
+
+func (s *Selector) within(span model.Span) reading.Selection {
+	return reading.Selection{Span: span, Tags: s.Tags, Match: s.Match, Projection: parquetfile.Projection{Fields: s.Fields}}
+}
+
+// Snapshot admits a request, and holds a state that is as fresh as demanded. The caller must close it.
+func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Snapshot, error) {
+	if !s.admitted.TryAcquire(1) {
+		return nil, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
+	}
+	state, err := s.catalog.State(ctx, freshness)
+	if err != nil {
+		s.admitted.Release(1)
+		return nil, err
+	}
+	return &Snapshot{service: s, state: state, freshness: freshness, taken: time.Now(), kept: answerSize{held: s.memory.Empty()}}, nil
+}
+
+// Close gives back the request's place and memory.
+func (s *Snapshot) Close() {
+	s.kept.held.Release()
+	s.service.admitted.Release(1)
+}
+
+// State returns the catalog that it reads.
+func (s *Snapshot) State() model.State { return s.state }
+
+// Reader returns the means to read files through the node's cache.
+func (s *Snapshot) Reader() reading.Reader { return s.service.reader(s.service.cache) }
+
+// Grow counts memory against the node's budget until Close, or refuses the request.
+func (s *Snapshot) Grow(bytes int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.kept.grow(int(bytes), 0, "") != nil {
+		return errNoRoom
+	}
+	return nil
+}
+
+// Label returns the label of an answer that is given now. The time spent reading adds to its staleness,
+// and the answer is refused if that makes it staler than was demanded.
+func (s *Snapshot) Label() (model.Read, error) {
+	return aged(s.state.Read(), time.Since(s.taken), s.freshness)
+}
+
+func aged(label model.Read, spent time.Duration, demand model.Freshness) (model.Read, error) {
+	if label.Staleness == model.UnknownStaleness {
+		return label, nil
+	}
+	label.Staleness += spent
+	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
+		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", spent, label.Staleness, *demand.MaxStaleness)
+	}
+	return label, nil
+}

@@ -1,0 +1,46 @@
+package model
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// State is the catalog at one index. It never changes, so an answer that reads several tables from it sees every
+// change in all of them or in none. Holding it keeps that version of the catalog in memory.
+type State interface {
+	// Read labels the state as of the time when it was taken.
+	Read() Read
+	// Files lists a selection. Whatever can fail does so before it returns.
+	Files(context.Context, Selection) (iter.Seq[File], error)
+	// Tables names, in order, the tables that have a file.
+	Tables(context.Context) ([]string, error)
+	// Lineage places a table among its rollups.
+	Lineage(table string) Lineage
+	// Coverage says how much a table holds of the points that were saved for a span.
+	Coverage(table string, span Span) Coverage
+}
+
+// Lineage links a table to its source and its rollups.
+type Lineage struct {
+	// Source is the table of which this one is a rollup, with windows of Grain. Both are zero for raw rows.
+	Source string
+	Grain  time.Duration
+	// Rollups names the tables whose source this one is.
+	Rollups []string
+	// RoundedUntil and Origin are as in a Policy.
+	RoundedUntil int64
+	Origin       string
+	// Schema is that of the raw table at the foot of the chain, or nil.
+	Schema *Schema
+}
+
+// Coverage describes a span of a table. Its lists are in order, and those of a rollup hold whole windows.
+type Coverage struct {
+	// Whole holds the parts in which the table counts every point that was saved and has not been deleted.
+	Whole []Span
+	// Frozen holds the windows of a rollup that are never made again, as when their source has expired.
+	Frozen []Span
+	// WholeUntil is as in a Read.
+	WholeUntil time.Time
+}
