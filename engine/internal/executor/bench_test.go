@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -18,7 +19,10 @@ const postsPerFlush = turbines.FullGateways / 5 / 4
 
 func eachFeed(b *testing.B, gateways int, run func(*testing.B, turbines.Feed)) {
 	for _, shape := range turbines.Shapes() {
-		b.Run(shape.Name, func(b *testing.B) { run(b, turbines.Feed{Shape: shape, Table: "m", Gateways: gateways, Start: 1.8e18}) })
+		for _, values := range []string{"random", "smooth"} {
+			feed := turbines.Feed{Shape: shape, Table: "m", Gateways: gateways, Start: 1.8e18, Smooth: values == "smooth"}
+			b.Run(shape.Name+"/"+values, func(b *testing.B) { run(b, feed) })
+		}
 	}
 }
 
@@ -32,7 +36,7 @@ func textsOf(feed turbines.Feed, posts []turbines.Post) (texts []string) {
 // flushedNode has so many seconds of a feed, in files of so many posts.
 func flushedNode(b *testing.B, feed turbines.Feed, seconds, postsPerFile int) *fakeNode {
 	n := newFakeNode()
-	n.Rules.StripeTag, n.Rules.Window = turbines.TurbineTag, time.Hour
+	n.AtLevel, n.Rules.StripeTag, n.Rules.Window = 5, turbines.TurbineTag, time.Hour
 	var posts []turbines.Post
 	for second := range seconds {
 		posts = append(posts, feed.Posts(second)...)
@@ -101,6 +105,18 @@ func BenchmarkMergeSecond(b *testing.B) {
 	eachFeed(b, stripeGateways, func(b *testing.B, feed turbines.Feed) {
 		n := flushedNode(b, feed, 600, 10*stripeGateways)
 		timeRewrite(b, n, 600*stripeGateways, model.RewriteTask{Inputs: n.Files, StripeTag: turbines.TurbineTag})
+	})
+}
+
+// BenchmarkReadMerged decodes all of the file that BenchmarkMergeSecond makes.
+func BenchmarkReadMerged(b *testing.B) {
+	eachFeed(b, stripeGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 600, 10*stripeGateways)
+		n.MustMerge(b, model.Merge{Inputs: slices.Clone(n.Files)}, turbines.TurbineTag)
+		reader := reading.NewReader(n.Resources(), model.RollupWork, n, scanAheadBytes)
+		enginetest.TimePerPoint(b, 600*stripeGateways*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
+			return reader.Each(b.Context(), everyRowOf(n.Files), func(*reading.Group) error { return nil })
+		})
 	})
 }
 
