@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"math"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -14,24 +12,33 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Compare merges the inputs again, but only as far as a digest, and takes the outputs' as they are stored. So
-// an output that kept an overwritten point differs too: a read takes a file to hold each point once.
+// Compare passes outputs that hold just the cells that a merge of the inputs would. So one that kept an overwritten
+// point is refused too: a read takes a file to hold each point once.
+//
+// Mostly nothing was overwritten, which shows as both sides stream by: the outputs hold no point twice, and have every
+// cell of the inputs. Only otherwise are the inputs merged again, as far as a digest.
 func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, outputs []model.File) error {
-	seed := maphash.MakeSeed()
-	merged, stored := &digest{seed: seed}, &digest{seed: seed}
 	r := e.newRewrite(objects, inputs, model.Budget{})
 	held, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
 	if err != nil {
 		return err
 	}
 	defer held.Release()
-	if err := r.copyTo(ctx, merged); err != nil {
+	key := newDigestKey()
+	stored, given, merged := key.newDigest(), key.newDigest(), key.newDigest()
+	distinct, err := e.digestOutputs(ctx, r, outputs, stored)
+	if err != nil {
 		return err
 	}
-	if err := stored.addFiles(ctx, r.reader, outputs); err != nil {
+	if distinct {
+		if err := digestInputs(ctx, r.reader, inputs, given); err != nil || stored.equals(given) {
+			return err
+		}
+	}
+	if err := r.copyTo(ctx, &digestDestination{digest: merged}); err != nil {
 		return err
 	}
-	if stored.sum != merged.sum {
+	if !stored.equals(merged) {
 		return fmt.Errorf("its %d points differ from the %d of its inputs", stored.cells, merged.cells)
 	}
 	return nil
@@ -46,7 +53,11 @@ func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []mo
 	if err := r.reader.Each(ctx, request, nil); err != nil {
 		return nil, err
 	}
-	return r.reserve(ctx, e.resources.Memory(model.CheckMemory), x, bytesOf(files)/2)
+	var kept uint64
+	for i := range files {
+		kept += min(files[i].Bytes, mostTailBytes)
+	}
+	return r.reserve(ctx, e.resources.Memory(model.CheckMemory), x, max(kept, bytesOf(files)/2))
 }
 
 func everyRowOf(files []model.File) reading.Request {
@@ -57,48 +68,63 @@ func everyRowOf(files []model.File) reading.Request {
 	return request
 }
 
-// digest sums a hash of each cell with its series, time and version, so it depends on no order and no layout.
-// Its seed is drawn once the outputs are stored, so they cannot have been made to fit.
-type digest struct {
-	seed       maphash.Seed
-	sum, cells uint64
-	// rows holds the hash of each row that is being added, or zero for one that is left out.
-	rows     []uint64
-	spelling []byte
+// digestDestination takes the rows of a merge that is made again.
+type digestDestination struct {
+	*digest
+	runs []reading.Run
 }
 
-func (*digest) orderOf(_ *points.Pile, within model.Span) points.Order {
+func (*digestDestination) orderOf(_ *points.Pile, within model.Span) points.Order {
 	return points.Order{Within: within}
 }
 
-func (d *digest) write(_ context.Context, sorted *points.Sorted) error {
-	d.begin(&sorted.Vectors)
-	d.addRows(&sorted.Vectors, 0, uint32(len(sorted.Times)))
-	d.addCells(&sorted.Vectors)
+func (d *digestDestination) write(_ context.Context, sorted *points.Sorted) error {
+	d.runs = d.runs[:0]
+	for row := range uint32(len(sorted.Times)) {
+		if row == 0 || !sameSeries(&sorted.Vectors, row-1, row) {
+			d.runs = append(d.runs, reading.Run{From: row})
+		}
+		d.runs[len(d.runs)-1].To = row + 1
+	}
+	d.add(&sorted.Vectors, d.runs)
 	return nil
 }
 
-func (d *digest) addFiles(ctx context.Context, reader reading.Reader, files []model.File) error {
-	request := everyRowOf(files)
+// digestInputs adds every visible cell, whether or not another overwrites it.
+func digestInputs(ctx context.Context, reader reading.Reader, files []model.File, d *digest) error {
+	return reader.Each(ctx, everyRowOf(files), func(g *reading.Group) error {
+		if err := g.AwaitTurn(); err != nil {
+			return err
+		}
+		if len(g.Versions) == 0 {
+			g.Versions = slices.Repeat([]uint64{files[g.File].Index}, len(g.Times))
+		}
+		d.add(&g.Vectors, g.Runs)
+		return nil
+	})
+}
+
+// digestOutputs checks the files' bounds too, and reports whether they are proved to hold no point twice. The proof
+// has the memory of the rewrite's piles, which are not in use yet.
+func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.File, d *digest) (distinct bool, _ error) {
+	request, proof := everyRowOf(files), newDistinctProof(files, rowCopies*r.memory)
 	footers, opened := make([]*parquetfile.Reader, len(files)), 0
 	request.Opened = func(footer *parquetfile.Reader) { footers[opened], opened = footer, opened+1 }
-	return reader.Each(ctx, request, func(g *reading.Group) error {
+	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
 		if err := checkBounds(g, &files[g.File], footers[g.File]); err != nil {
 			return reading.Blame(&files[g.File], err)
 		}
-		d.begin(&g.Vectors)
-		for _, run := range g.Runs {
-			d.addRows(&g.Vectors, run.From, run.To)
-		}
-		d.addCells(&g.Vectors)
+		d.add(&g.Vectors, g.Runs)
+		proof.add(g, d.series)
 		if g.File > 0 {
 			footers[g.File-1] = nil // It holds the end of its file.
 		}
 		return nil
 	})
+	return !proof.failed, err
 }
 
 // checkBounds returns an error if a read that goes by the catalog or the footer would pass over a row of a group.
@@ -154,26 +180,6 @@ func usedValues(tag *points.Tag) (values []string) {
 	return values
 }
 
-func (d *digest) begin(v *points.Vectors) {
-	d.rows = points.Resize(d.rows, len(v.Times))
-	clear(d.rows)
-}
-
-func (d *digest) addRows(v *points.Vectors, from, to uint32) {
-	var series uint64
-	for row := from; row < to; row++ {
-		if row == from || !sameSeries(v, row-1, row) {
-			d.spelling = v.AppendSeries(d.spelling[:0], row)
-			series = maphash.Bytes(d.seed, d.spelling)
-		}
-		version := uint64(math.MaxUint64) // A row with none would outrank all that are there when its file lands.
-		if len(v.Versions) > 0 {
-			version = v.Versions[row]
-		}
-		d.rows[row] = maphash.Comparable(d.seed, [3]uint64{series, uint64(v.Times[row]), version}) | 1
-	}
-}
-
 func sameSeries(v *points.Vectors, a, b uint32) bool {
 	for i := range v.Tags {
 		if of := v.Tags[i].Of; of[a] != of[b] {
@@ -181,19 +187,4 @@ func sameSeries(v *points.Vectors, a, b uint32) bool {
 		}
 	}
 	return true
-}
-
-func (d *digest) addCells(v *points.Vectors) {
-	for i := range v.Columns {
-		c := &v.Columns[i]
-		field := maphash.String(d.seed, c.Field) + uint64(c.Kind)
-		for cell, bits := range c.Bits {
-			if c.Kind == points.Text {
-				bits = maphash.String(d.seed, c.Texts[cell])
-			}
-			if row := d.rows[c.Row(cell)]; row != 0 {
-				d.sum, d.cells = d.sum+maphash.Comparable(d.seed, [3]uint64{row, field, bits}), d.cells+1
-			}
-		}
-	}
 }

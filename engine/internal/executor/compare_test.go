@@ -106,20 +106,20 @@ func TestAComparisonOfLongSeriesKeepsToItsReservation(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer held.Release()
-	piles := &largestPile{}
+	piles := &largestPile{digestDestination: digestDestination{digest: newDigestKey().newDigest()}}
 	if err := r.copyTo(t.Context(), piles); err != nil || piles.cells != 40_000+1 || held.Bytes() <= int64(piles.bytes) {
 		t.Errorf("a pile of %d bytes was not reserved, or %d points are too few: %v", piles.bytes, piles.cells, err)
 	}
 }
 
 type largestPile struct {
-	digest
+	digestDestination
 	bytes int
 }
 
 func (l *largestPile) orderOf(pile *points.Pile, within model.Span) points.Order {
-	l.bytes, l.seed = max(l.bytes, pile.Size()), seriesSeed
-	return l.digest.orderOf(pile, within)
+	l.bytes = max(l.bytes, pile.Size())
+	return l.digestDestination.orderOf(pile, within)
 }
 
 func TestRowsOutsideTheBoundsOfTheirFooterAreFound(t *testing.T) {

@@ -32,7 +32,7 @@ func tagBytes(v *points.Vectors) (bytes int) {
 
 // scale is a destination that weighs what it is given.
 type scale struct {
-	digest
+	digestDestination
 	rows, heaviest int
 }
 

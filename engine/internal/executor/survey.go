@@ -62,6 +62,9 @@ func (s *survey) countHidden(g *reading.Group, file *model.File, hider *reading.
 	}
 }
 
+// mostTailBytes allows for a tail being widened to whole blocks of its seal.
+const mostTailBytes = parquetfile.TailBytes + 32<<10
+
 // tails keeps the end of each of some files, which is the whole of a small one, so that it is fetched once.
 type tails struct {
 	objects model.Objects
@@ -78,10 +81,10 @@ func newTails(objects model.Objects, files []model.File) *tails {
 }
 
 func (t *tails) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if size := t.sizes[key]; offset+length != size || length != min(size, parquetfile.TailBytes) {
+	if offset+length != t.sizes[key] || length > mostTailBytes {
 		return t.objects.GetRange(ctx, key, offset, length)
 	}
-	if data, ok := t.kept.Load(key); ok {
+	if data, ok := t.kept.Load(key); ok && int64(len(data.([]byte))) == length {
 		return data.([]byte), nil
 	}
 	data, err := t.objects.GetRange(ctx, key, offset, length)
