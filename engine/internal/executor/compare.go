@@ -109,7 +109,10 @@ func digestInputs(ctx context.Context, reader reading.Reader, files []model.File
 func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.File, d *digest) (distinct bool, _ error) {
 	request, proof := everyRowOf(files), newDistinctProof(files, rowCopies*r.memory)
 	footers, opened := make([]*parquetfile.Reader, len(files)), 0
-	request.Opened = func(footer *parquetfile.Reader) { footers[opened], opened = footer, opened+1 }
+	var dense bool
+	request.Opened = func(footer *parquetfile.Reader) {
+		footers[opened], opened, dense = footer, opened+1, dense || footer.Dense()
+	}
 	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
@@ -124,6 +127,9 @@ func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.
 		}
 		return nil
 	})
+	if dense && e.catalog.Level() < parquetfile.DenseLevel {
+		return false, fmt.Errorf("its files are of a format that is allowed only from level %d", parquetfile.DenseLevel)
+	}
 	return !proof.failed, err
 }
 

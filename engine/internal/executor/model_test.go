@@ -52,6 +52,7 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 		w := twin{newFakeNode(), map[point]float64{}}
 		w.Rules.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
 		w.Rules.StripeTag = rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "stripe tag")
+		w.AtLevel = rapid.IntRange(4, 5).Draw(t, "level")
 		// With little memory, every merge settles and narrows its passes.
 		w.Executor.pileBytes = rapid.SampledFrom([]int64{200, 1500, mostPileBytes}).Draw(t, "memory")
 		t.Repeat(map[string]func(*rapid.T){

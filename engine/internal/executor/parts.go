@@ -21,10 +21,10 @@ const (
 
 // parts shares a rewrite's rows out among its outputs, each of which takes a run of stripes.
 type parts struct {
-	inputs []model.File
-	schema parquetfile.Schema
-	turn   *cores.Turn
-	sink   model.Sink
+	inputs  []model.File
+	newFile fileMaker
+	turn    *cores.Turn
+	sink    model.Sink
 	// tag is left to the first rows if the task names none and allows several files.
 	tag   string
 	begun bool
@@ -33,14 +33,14 @@ type parts struct {
 	outputs []*output
 }
 
-func newParts(task model.RewriteTask, schema parquetfile.Schema, turn *cores.Turn, sink model.Sink) *parts {
+func newParts(task model.RewriteTask, schema parquetfile.Schema, newFile fileMaker, turn *cores.Turn, sink model.Sink) *parts {
 	var stripes uint64
 	for i := range task.Inputs {
 		stripes |= stripesOf(&task.Inputs[i], task.StripeTag).Bits()
 	}
 	b := blockOf(model.Stripes(stripes))
 	return &parts{
-		inputs: task.Inputs, schema: schema, turn: turn, sink: sink, tag: task.StripeTag,
+		inputs: task.Inputs, newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
 		block: b, outputs: make([]*output, min(max(task.Budget.Files, 1), b.count, schema.MostAtOnce())),
 	}
 }
@@ -93,7 +93,7 @@ func (p *parts) write(ctx context.Context, sorted *points.Sorted) error {
 
 func (p *parts) output(i int) (*output, error) {
 	if p.outputs[i] == nil {
-		file, err := parquetfile.NewWriter(p.inputs[0].Table, p.schema)
+		file, err := p.newFile()
 		if err != nil {
 			return nil, err
 		}

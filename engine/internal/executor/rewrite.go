@@ -46,7 +46,11 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if !schema.Packed() {
 		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
 	}
-	parts := newParts(task, schema, &r.turn, sink)
+	newFile, err := e.chooseFormat(ctx, r.reader, task.Inputs, schema)
+	if err != nil {
+		return account, err
+	}
+	parts := newParts(task, schema, newFile, &r.turn, sink)
 	if err := r.copyTo(ctx, parts); err != nil {
 		return account, err
 	}

@@ -65,6 +65,7 @@ func (g *Group) decodeChunk(p *page, position int, fetched extent, take pageSink
 	c, bytes := g.file.columns[position], g.chunks[position].bytes
 	p.rest = slices.Clip(fetched.data)[bytes.start-fetched.offset : bytes.end-fetched.offset]
 	p.optional, p.sealed = c.optional(), g.file.object.seal.length > 0
+	p.storage = g.chunks[position].storage
 	for row := 0; row < g.rows; row += p.rows {
 		p.next()
 		check(row+p.rows <= g.rows && (p.rows > 0 || row == 0 && c.Role == tagRole), "the pages do not match their row group")
@@ -146,6 +147,10 @@ func intoColumn(c *points.Column, noTexts bool) pageSink {
 		case c.Kind == points.Text:
 			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !noTexts {
 				c.Texts = p.appendTexts(c.Texts)
+			}
+		case p.differences(c.Kind):
+			if c.Bits = cast[uint64](p.appendDeltas(cast[int64](c.Bits))); p.decimal != nil {
+				p.decimal.scaler().restore(c.Bits[before:])
 			}
 		case c.Kind == points.Boolean:
 			c.Bits = p.appendBooleans(c.Bits)

@@ -39,13 +39,13 @@ func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
 		tags, fields = vectors.SplitTags(), fieldsOf(vectors)
 	}
 	for i, c := range w.columns {
-		e.begin(&w.footer.Schema[i+1])
+		e.begin(&w.footer.Schema[i+1], w.layout.storageOf(c))
 		switch c.Role {
 		case timeRole:
-			e.deltas(vectors.Times)
+			e.deltas(nil, vectors.Times)
 			e.bound(cast[byte]([]int64{group.span.Min}), cast[byte]([]int64{group.span.Max}))
 		case versionRole:
-			e.deltas(cast[int64](vectors.Versions))
+			e.deltas(nil, cast[int64](vectors.Versions))
 		case seriesRole:
 			e.texts(nil, spelledSeries(vectors))
 		case cellsRole:
@@ -84,10 +84,26 @@ func spelledSeries(vectors *points.Vectors) []string {
 	return series
 }
 
-func (e *encoder) deltas(numbers []int64) {
-	e.pages(format.DeltaBinaryPacked, nil, len(numbers), func(into []byte, from, to int) ([]byte, error) {
-		return parquet.DeltaBinaryPacked.EncodeInt64(into, numbers[from:to])
+func (e *encoder) deltas(rows []uint32, numbers []int64) {
+	e.pages(format.DeltaBinaryPacked, rows, len(numbers), func(into []byte, from, to int) ([]byte, error) {
+		return e.encodeDeltas(into, numbers[from:to])
 	})
+}
+
+func (e *encoder) decimals(c *points.Column) {
+	e.pages(format.DeltaBinaryPacked, c.Rows, len(c.Bits), func(into []byte, from, to int) (_ []byte, err error) {
+		if e.scaled, err = e.decimal.scaler().appendScaled(e.scaled[:0], c.Bits[from:to]); err != nil {
+			return into, err
+		}
+		return e.encodeDeltas(into, e.scaled)
+	})
+}
+
+func (e *encoder) encodeDeltas(into []byte, numbers []int64) ([]byte, error) {
+	if e.dense {
+		return appendByteDeltas(into, numbers), nil
+	}
+	return parquet.DeltaBinaryPacked.EncodeInt64(into, numbers)
 }
 
 func (e *encoder) texts(rows []uint32, texts []string) {
@@ -109,6 +125,10 @@ func (e *encoder) field(c *points.Column) {
 		e.texts(nil, nil)
 	case c.Kind == points.Text:
 		e.texts(c.Rows, c.Texts)
+	case e.decimal != nil:
+		e.decimals(c)
+	case e.differences(c.Kind):
+		e.deltas(c.Rows, cast[int64](c.Bits))
 	case c.Kind == points.Boolean:
 		e.pages(format.Plain, c.Rows, len(c.Bits), func(into []byte, from, to int) ([]byte, error) {
 			into = append(into, make([]byte, (to-from+7)/8)...)

@@ -27,6 +27,7 @@ type chunk struct {
 	values int
 	// least and most bound a tag's values, unless they are empty.
 	least, most string
+	storage
 }
 
 // footerParser reuses its memory, and the last layout, which the next file mostly shares.
@@ -54,7 +55,7 @@ func parseFooter(tail []byte) (layout, []rowGroup, error) {
 	}
 	groups := make([]rowGroup, len(meta.RowGroups))
 	for i := range groups {
-		if groups[i], err = groupOf(&meta.RowGroups[i], p.layout.Columns); err != nil {
+		if groups[i], err = groupOf(&meta.RowGroups[i], &p.layout); err != nil {
 			return layout{}, nil, err
 		}
 	}
@@ -74,11 +75,16 @@ func (p *footerParser) parseLayout(meta *format.FileMetaData) error {
 	if err := json.Unmarshal(data, &l); err != nil {
 		return fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
 	}
-	if l.Version < plainVersion || l.Version > exactVersion {
-		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, exactVersion)
+	if l.Version < plainVersion || l.Version > level5Version {
+		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, level5Version)
 	}
 	if len(l.Columns) == 0 || l.Columns[0].Role != timeRole || slices.ContainsFunc(l.Columns, func(c column) bool { return !c.known() }) {
 		return errMismatch
+	}
+	for field, digits := range l.Decimals {
+		if digits == nil || !digits.Exact() {
+			return fmt.Errorf("the decimals of %q have impossible digits", field)
+		}
 	}
 	p.text, p.layout = string(data), l
 	return nil
@@ -86,7 +92,8 @@ func (p *footerParser) parseLayout(meta *format.FileMetaData) error {
 
 var errMismatch = fmt.Errorf("the footer's %q key does not match the schema", footerKey)
 
-func groupOf(stored *format.RowGroup, columns []column) (rowGroup, error) {
+func groupOf(stored *format.RowGroup, l *layout) (rowGroup, error) {
+	columns := l.Columns
 	if len(stored.Columns) != len(columns) {
 		return rowGroup{}, errMismatch
 	}
@@ -97,7 +104,7 @@ func groupOf(stored *format.RowGroup, columns []column) (rowGroup, error) {
 		if meta.DictionaryPageOffset != 0 {
 			offset = meta.DictionaryPageOffset
 		}
-		g.chunks[i].unpacked = meta.TotalUncompressedSize
+		g.chunks[i].unpacked, g.chunks[i].storage = meta.TotalUncompressedSize, l.storageOf(columns[i])
 		g.chunks[i].values = g.rows - min(max(int(meta.Statistics.NullCount), 0), g.rows)
 		if g.chunks[i].bytes = (byteRange{offset, offset + meta.TotalCompressedSize}); columns[i].Role == tagRole {
 			g.chunks[i].least, g.chunks[i].most = string(meta.Statistics.MinValue), string(meta.Statistics.MaxValue)

@@ -22,6 +22,7 @@ import (
 type page struct {
 	rest             []byte
 	optional, sealed bool
+	storage
 
 	header format.PageHeader
 	// rows is zero for a dictionary. Of the rows, so many are present, and have a 1 in levels.
@@ -87,6 +88,10 @@ func (p *page) unpackInto(values []byte) {
 		copy(values, p.stored)
 		return
 	}
+	if p.dense {
+		decompressZstd(values, p.stored)
+		return
+	}
 	check(must(s2.DecodedLen(p.stored)) == len(values), "a page has the wrong size")
 	must(s2.Decode(values, p.stored))
 }
@@ -107,10 +112,10 @@ func (p *page) appendNumbers(numbers []uint64) []uint64 {
 }
 
 func (p *page) appendDeltas(numbers []int64) []int64 {
-	check(p.encoding == format.DeltaBinaryPacked, "a page of times is misdescribed")
-	numbers = slices.Grow(numbers, p.rows)
+	check(p.encoding == format.DeltaBinaryPacked, "a page of differences is misdescribed")
+	numbers = slices.Grow(numbers, p.present)
 	decoded := must(parquet.DeltaBinaryPacked.DecodeInt64(numbers[len(numbers):], p.values()))
-	check(len(decoded) == p.rows, "a page has the wrong number of rows")
+	check(len(decoded) == p.present, "a page has the wrong number of rows")
 	return append(numbers, decoded...) // which are mostly in place already
 }
 

@@ -19,7 +19,7 @@ import (
 // pageRows numbers take 64 KiB, which stay in the processor's cache while they are compressed.
 const pageRows = 8192
 
-// compressor writes Snappy's format, into out if that is long enough.
+// compressor writes Snappy's format, or Zstandard's in a dense file, into out if that is long enough.
 type compressor func(out, data []byte) []byte
 
 // encoder writes the column chunks of a row group, and keeps its first error.
@@ -29,7 +29,8 @@ type encoder struct {
 	out      []byte
 	chunk    format.ColumnMetaData
 	optional bool
-	err      error
+	storage
+	err error
 
 	header  bytes.Buffer
 	headers *thrift.Encoder
@@ -37,6 +38,7 @@ type encoder struct {
 	present, levels, values, compressed []byte
 	tagRows                             []uint32
 	indexes                             []int32
+	scaled                              []int64
 }
 
 var encoders = sync.Pool{New: func() any {
@@ -53,8 +55,11 @@ func newEncoder(rows int, compress compressor) *encoder {
 
 func (e *encoder) release() { encoders.Put(e) }
 
-func (e *encoder) begin(element *format.SchemaElement) {
+func (e *encoder) begin(element *format.SchemaElement, s storage) {
 	e.chunk = format.ColumnMetaData{Type: element.Type.V, PathInSchema: []string{element.Name}, Codec: format.Snappy, NumValues: int64(e.rows)}
+	if e.storage = s; s.dense {
+		e.chunk.Codec = format.Zstd
+	}
 	if e.optional = element.RepetitionType.V == format.Optional; e.optional {
 		e.chunk.Encoding = append(e.chunk.Encoding, format.RLE)
 	}

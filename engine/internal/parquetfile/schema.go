@@ -21,6 +21,7 @@ const (
 	plainVersion  = 1
 	packedVersion = 2
 	exactVersion  = 3 // has a part of a summary that only an exact one has
+	level5Version = 4 // is written only from level 5
 )
 
 // Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
@@ -36,6 +37,9 @@ type layout struct {
 	// Table and Sealed are absent from the files of the first two releases, which ignore them.
 	Table  string `json:"table,omitempty"`
 	Sealed bool   `json:"sealed,omitempty"`
+	// Dense marks a dense file, and Decimals has the fields whose floats that stores as decimals.
+	Dense    bool               `json:"dense,omitempty"`
+	Decimals map[string]*Digits `json:"decimals,omitempty"`
 }
 
 // column is a leaf of the Parquet schema: a tag, one kind of a field's values, or a part of a Row.
@@ -49,6 +53,7 @@ const (
 	// versionRole is found in rewritten files, and from level 4 in a flush's. The rows of others have the file's log index.
 	versionRole = "version"
 	tagRole     = "tag"
+	floatRole   = "float"
 )
 
 // fieldRole is how one kind of cell is stored.
@@ -59,7 +64,7 @@ type fieldRole struct {
 }
 
 var fieldRoles = [...]fieldRole{
-	points.Float:    {"float", "", parquet.Leaf(parquet.DoubleType)},
+	points.Float:    {floatRole, "", parquet.Leaf(parquet.DoubleType)},
 	points.Integer:  {"integer", "", parquet.Int(64)},
 	points.Unsigned: {"unsigned", "", parquet.Uint(64)},
 	points.Boolean:  {"boolean", "", parquet.Leaf(parquet.BooleanType)},

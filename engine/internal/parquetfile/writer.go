@@ -23,6 +23,7 @@ const magic = "PAR1"
 // Writer makes one file. It holds the bytes that have not been taken.
 type Writer struct {
 	columns  []column
+	layout   layout
 	compress compressor
 	footer   format.FileMetaData
 	held     []byte
@@ -32,17 +33,29 @@ type Writer struct {
 
 // NewWriter starts a file of a table.
 func NewWriter(table string, schema Schema) (*Writer, error) {
+	return newWriter(layout{Version: schema.version(), Table: table}, schema)
+}
+
+func newWriter(l layout, schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
 		return nil, fmt.Errorf("a file cannot have %d columns", len(schema))
 	}
-	w := &Writer{columns: schema.sorted(), compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
-	text, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})
+	l.Columns, l.Sealed = schema.sorted(), true
+	w := &Writer{columns: l.Columns, layout: l, compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
+	if l.Dense {
+		w.compress = compressZstd
+	}
+	text, err := json.Marshal(l)
 	w.footer = format.FileMetaData{
 		Version: 2, CreatedBy: "keelson", KeyValueMetadata: []format.KeyValue{{Key: footerKey, Value: string(text)}},
 		Schema: []format.SchemaElement{{Name: "points", NumChildren: thrift.New(int32(len(w.columns)))}},
 	}
 	for i, name := range parquetNames(w.columns) {
-		w.footer.Schema = append(w.footer.Schema, elementOf(name, w.columns[i].node()))
+		element := elementOf(name, w.columns[i].node())
+		if digits := l.storageOf(w.columns[i]).decimal; digits != nil {
+			element = decimalElement(name, *digits)
+		}
+		w.footer.Schema = append(w.footer.Schema, element)
 		w.footer.ColumnOrders = append(w.footer.ColumnOrders, format.ColumnOrder{Value: new(format.TypeDefinedOrder)})
 	}
 	return w, err

@@ -1,0 +1,92 @@
+package executor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestDenseFilesAreMadeAndAcceptedOnlyFromTheirLevel(t *testing.T) {
+	const before, from = parquetfile.DenseLevel - 1, parquetfile.DenseLevel
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1.5 1")
+	for _, level := range []int{before, from} {
+		n.AtLevel = level
+		output, err := n.Executor.Rewrite(t.Context(), n, n.Files)
+		if err != nil {
+			t.Fatal(err)
+		}
+		outputs := n.Stored("m", output)
+		if footer, err := reading.Open(t.Context(), n, &outputs[0]); err != nil || footer.Dense() != (level == from) {
+			t.Errorf("the file of level %d is of the wrong format: %v", level, err)
+		}
+		for _, n.AtLevel = range []int{before, from} {
+			if err := n.Executor.Compare(t.Context(), n, n.Files, outputs); (err == nil) != (n.AtLevel >= level) {
+				t.Errorf("made at level %d, and compared at %d: %v", level, n.AtLevel, err)
+			}
+		}
+	}
+}
+
+func TestSmoothReadingsAreMergedIntoFewBytes(t *testing.T) {
+	const seconds = 30
+	for shape, most := range map[int]float64{0: 0.55, 2: 1.5} {
+		n, feed := newFakeNode(), turbines.Feed{Shape: turbines.Shapes()[shape], Table: "m", Gateways: 1, Start: 1.8e18, Smooth: true}
+		for second := range seconds {
+			n.MustLoad(t, textsOf(feed, feed.Posts(second))...)
+		}
+		n.AtLevel = parquetfile.DenseLevel
+		n.MustMerge(t, model.Merge{Inputs: slices.Clone(n.Files)}, turbines.TurbineTag)
+		if each := float64(bytesOf(n.Files)) / (seconds * turbines.PointsPerPost); each > most {
+			t.Errorf("a point of feed %s takes %.2f bytes", feed.Name, each)
+		}
+	}
+}
+
+// The script has no line for dense files, so a copy that was saved before them gives these answers too.
+func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
+	need.Program(t, "duckdb")
+	n, random := newFakeNode(), rand.New(rand.NewPCG(1, 2))
+	for write, scale := range []int{0, 1, 3, 6, 2} {
+		var text strings.Builder
+		for row := range 9000 {
+			fmt.Fprintf(&text, "m,t=t%d power=%de-%d,long=%de-%d,odd=%v,wide=%di,top=%du,mixed=%d%s", row/3000, random.Int64N(2e6)-1e6, scale,
+				random.Int64N(1e15), 3*write, random.Float64(), int64(random.Uint64())>>(row/128%64), random.Uint64(), row, []string{"i", ".25"}[row%2])
+			if row%1000 == 7 && row < 8000 {
+				fmt.Fprintf(&text, ",rare=%d.5", row)
+			}
+			fmt.Fprintf(&text, " %d\n", (write*2000+row%3000)*1000)
+		}
+		n.MustWrite(t, text.String())
+	}
+	var query string
+	for field, as := range map[string]string{"power": "double", "long": "double", "odd": "double", "mixed": "double", "rare": "double", "wide": "bigint", "top": "ubigint"} {
+		query += fmt.Sprintf("select '%s', count(*), bit_xor(hash(time, t, %[1]s::%s)) from points('%[1]s');", field, as)
+	}
+	want := askDuckDB(t, n, "m", query)
+	expect := func(when string) {
+		if got := askDuckDB(t, n, "m", query); got != want {
+			t.Errorf("%s:\n%swant\n%s", when, got, want)
+		}
+	}
+	n.AtLevel = parquetfile.DenseLevel
+	for i, file := range slices.Clone(n.Files) {
+		if n.MustRewrite(t, []model.File{file}); i == 2 {
+			expect("with decimals beside doubles")
+		}
+	}
+	expect("with decimals of several scales")
+	n.MustRewrite(t, slices.Clone(n.Files))
+	expect("in one file")
+	if got := askDuckDB(t, n, "m", "select distinct type from stored where name = 'power'"); got != "INT64\n" {
+		t.Errorf("power is stored as %s", got)
+	}
+}

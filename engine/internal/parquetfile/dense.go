@@ -1,0 +1,147 @@
+package parquetfile
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// A dense file is for raw points that stay. Its floats are decimals where that is exact, its decimals and integers
+// are stored as differences, and its pages are compressed with Zstandard.
+
+// DenseLevel is the level from which every node reads dense files.
+const DenseLevel = 5
+
+// NewDenseWriter starts a dense file. The digits must cover every float of each field that they name.
+func NewDenseWriter(table string, schema Schema, digits map[string]Digits) (*Writer, error) {
+	l := layout{Version: max(schema.version(), level5Version), Table: table, Dense: true, Decimals: map[string]*Digits{}}
+	for field, d := range digits {
+		if d.Exact() && schema[column{field, floatRole}] {
+			l.Decimals[field] = &d
+		}
+	}
+	return newWriter(l, schema)
+}
+
+// Summarises reports whether the schema has a column of a rollup.
+func (s Schema) Summarises() bool {
+	for c := range s {
+		if c.kind().Summarises() {
+			return true
+		}
+	}
+	return false
+}
+
+// Dense reports whether the file is a dense one.
+func (r *Reader) Dense() bool { return len(r.groups) > 0 && r.groups[0].chunks[0].dense }
+
+// storage is how a column's pages are to be read.
+type storage struct {
+	dense bool
+	// decimal is set if its floats are stored as decimals.
+	decimal *Digits
+}
+
+func (l *layout) storageOf(c column) storage {
+	if l.Dense && c.Role == floatRole {
+		return storage{true, l.Decimals[c.Name]}
+	}
+	return storage{dense: l.Dense}
+}
+
+// differences reports whether cells of a kind are stored as those.
+func (s storage) differences(kind points.Kind) bool {
+	return s.decimal != nil || s.dense && (kind == points.Integer || kind == points.Unsigned)
+}
+
+func decimalElement(name string, d Digits) format.SchemaElement {
+	const precision = 18 // which leaves other tools room to calculate
+	element := elementOf(name, parquet.Optional(parquet.Decimal(d.Scale, precision, parquet.Int64Type)))
+	element.Scale, element.Precision = thrift.New(int32(d.Scale)), thrift.New(int32(precision))
+	return element
+}
+
+// Each holds the tables for one page at a time. The seal makes a frame's checksum needless.
+var (
+	zstdEncoders = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1)))
+	}}
+	zstdDecoders = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(1)))
+	}}
+)
+
+func compressZstd(out, data []byte) []byte {
+	e := zstdEncoders.Get().(*zstd.Encoder)
+	defer zstdEncoders.Put(e)
+	return e.EncodeAll(data, out[:0])
+}
+
+// decompressZstd panics unless the data fills the buffer exactly. It may write up to the buffer's capacity.
+func decompressZstd(into, data []byte) {
+	d := zstdDecoders.Get().(*zstd.Decoder)
+	defer zstdDecoders.Put(d)
+	decoded := must(d.DecodeAll(data, into[:0]))
+	check(len(decoded) == len(into), "a page has the wrong size")
+	copy(into, decoded) // which is mostly in place already
+}
+
+const deltaBlock, deltaMiniblock = 128, 32
+
+// appendByteDeltas writes Parquet's DELTA_BINARY_PACKED, with widths of whole bytes and a fixed base for each width.
+// The tightest packing, which the library makes, shifts equal differences into unequal bytes. These stay equal, so
+// that Zstandard can give the common ones a short code.
+func appendByteDeltas(into []byte, numbers []int64) []byte {
+	for _, n := range [...]int{deltaBlock, deltaBlock / deltaMiniblock, len(numbers)} {
+		into = binary.AppendUvarint(into, uint64(n))
+	}
+	if len(numbers) == 0 {
+		return binary.AppendVarint(into, 0)
+	}
+	into = binary.AppendVarint(into, numbers[0])
+	var block [deltaBlock]int64
+	for len(numbers) > 1 {
+		deltas := block[:min(deltaBlock, len(numbers)-1)]
+		for i := range deltas {
+			deltas[i] = numbers[i+1] - numbers[i]
+		}
+		into, numbers = appendDeltaBlock(into, deltas), numbers[len(deltas):]
+	}
+	return into
+}
+
+func appendDeltaBlock(into []byte, deltas []int64) []byte {
+	base, width := deltaBase(slices.Min(deltas), slices.Max(deltas))
+	into = binary.AppendVarint(into, base)
+	miniblocks := (len(deltas) + deltaMiniblock - 1) / deltaMiniblock
+	var widths [deltaBlock / deltaMiniblock]byte
+	for i := range miniblocks {
+		widths[i] = byte(8 * width)
+	}
+	var packed [8 * (deltaBlock + 1)]byte
+	for i, delta := range deltas {
+		binary.LittleEndian.PutUint64(packed[i*width:], uint64(delta-base))
+	}
+	return append(append(into, widths[:]...), packed[:miniblocks*deltaMiniblock*width]...)
+}
+
+// deltaBase returns a base under which a difference of zero is all bytes of 0x80, so that a small one changes only the
+// lowest. The width is in bytes.
+func deltaBase(least, most int64) (base int64, width int) {
+	for width = 1; width < 8 && least != most; width++ {
+		if base = base<<8 - 0x80; base <= least && most < base+1<<(8*width) {
+			return base, width
+		}
+	}
+	return least, (bits.Len64(uint64(most-least)) + 7) / 8
+}
