@@ -24,7 +24,7 @@ const DenseLevel = 5
 func NewDenseWriter(table string, schema Schema, digits map[string]Digits) (*Writer, error) {
 	l := layout{Version: max(schema.version(), level5Version), Table: table, Dense: true, Decimals: map[string]*Digits{}}
 	for field, d := range digits {
-		if !noDecimals && d.Exact() && schema[column{field, floatRole}] {
+		if d.Exact() && schema[column{field, floatRole}] {
 			l.Decimals[field] = &d
 		}
 	}

@@ -100,7 +100,7 @@ func (e *encoder) decimals(c *points.Column) {
 }
 
 func (e *encoder) encodeDeltas(into []byte, numbers []int64) ([]byte, error) {
-	if e.dense && !noBytes {
+	if e.dense {
 		return appendByteDeltas(into, numbers), nil
 	}
 	return parquet.DeltaBinaryPacked.EncodeInt64(into, numbers)

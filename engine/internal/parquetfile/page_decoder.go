@@ -88,7 +88,7 @@ func (p *page) unpackInto(values []byte) {
 		copy(values, p.stored)
 		return
 	}
-	if p.dense && !noZstd {
+	if p.dense {
 		decompressZstd(values, p.stored)
 		return
 	}

@@ -42,7 +42,7 @@ func newWriter(l layout, schema Schema) (*Writer, error) {
 	}
 	l.Columns, l.Sealed = schema.sorted(), true
 	w := &Writer{columns: l.Columns, layout: l, compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
-	if l.Dense && !noZstd {
+	if l.Dense {
 		w.compress = compressZstd
 	}
 	text, err := json.Marshal(l)
