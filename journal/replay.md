@@ -67,3 +67,19 @@ It now skips only the jobs of the tables that rollups join to the mistake, and r
 Still open: to make those windows during the undo, so that it need not refuse.
 
 The sweep's hold alone did not keep the way forward after `--to`, since merged files go by their tombstones. `--to` now places a hold, which the sweep's release ends.
+
+## What became of the cases against take-back and the old rolls
+
+Testers (models) had left 35 cases on real processes that use `take-back`, or roll from the first two releases. They were run again with three changes: no `take-back`, a restore to the end of the archive
+in place of one from the backup, and `--convert` in place of a roll. Six needed a further change to their set-up, where they waited for a checkpoint, spoiled a listing, or read a part of the report that is gone.
+The one with a damaged object now counts the points around that object, since a query that covers it fails and names it.
+
+33 pass. Two no longer apply:
+
+| Case | Why |
+|---|---|
+| A delete is saved while `take-back` uploads | Nothing is added after the writers start. |
+| 256 backups that were taken at level 2 on this build crowd out the last one | This build does not serve at level 2, and at level 4 it refuses the 257th with the reason. |
+
+`TestTwoRestoresKeepEveryHistoryThatFollowedABackup` keeps the histories on which `take-back` guessed wrongly: corrections beside a held object, after a backfill and after a lost reply; rows loaded after a delete;
+a writer that slept through one; an erasure from a rollup alone; and a table's bucket. It loses every disk twice, and compares every point.
