@@ -69,24 +69,14 @@ func everyRowOf(files []model.File) reading.Request {
 }
 
 // digestDestination takes the rows of a merge that is made again.
-type digestDestination struct {
-	*digest
-	runs []reading.Run
-}
+type digestDestination struct{ *digest }
 
 func (*digestDestination) orderOf(_ *points.Pile, within model.Span) points.Order {
 	return points.Order{Within: within}
 }
 
 func (d *digestDestination) write(_ context.Context, sorted *points.Sorted) error {
-	d.runs = d.runs[:0]
-	for row := range uint32(len(sorted.Times)) {
-		if row == 0 || !sameSeries(&sorted.Vectors, row-1, row) {
-			d.runs = append(d.runs, reading.Run{From: row})
-		}
-		d.runs[len(d.runs)-1].To = row + 1
-	}
-	d.add(&sorted.Vectors, d.runs)
+	d.add(&sorted.Vectors, []reading.Run{{To: uint32(len(sorted.Times))}})
 	return nil
 }
 
@@ -141,6 +131,11 @@ func checkBounds(g *reading.Group, file *model.File, footer *parquetfile.Reader)
 	if table := footer.Table(); table != "" && table != file.Table {
 		return fmt.Errorf("it names the table %q", table)
 	}
+	for i := 1; i < len(g.Tags); i++ {
+		if g.Tags[i-1].Name >= g.Tags[i].Name {
+			return errors.New("its tags are not in order of name")
+		}
+	}
 	for name, values := range tagValues(&g.Vectors) {
 		if !footer.MayCarry(g.Number, map[string][]string{name: {slices.Min(values)}}) || !footer.MayCarry(g.Number, map[string][]string{name: {slices.Max(values)}}) {
 			return fmt.Errorf("it holds values of the tag %q outside of the bounds that it states", name)
@@ -184,13 +179,4 @@ func usedValues(tag *points.Tag) (values []string) {
 		}
 	}
 	return values
-}
-
-func sameSeries(v *points.Vectors, a, b uint32) bool {
-	for i := range v.Tags {
-		if of := v.Tags[i].Of; of[a] != of[b] {
-			return false
-		}
-	}
-	return true
 }

@@ -131,10 +131,11 @@ func TestRowsOutsideTheBoundsOfTheirFooterAreFound(t *testing.T) {
 		t.Fatal(err)
 	}
 	for forgery, spoil := range map[string]func(*points.Vectors){
-		"":           func(*points.Vectors) {},
-		"a time":     func(v *points.Vectors) { v.Times[0] = 3 },
-		"a low tag":  func(v *points.Vectors) { v.Tags[0].Values[v.Tags[0].Of[0]] = "a" },
-		"a high tag": func(v *points.Vectors) { v.Tags[0].Values[v.Tags[0].Of[0]] = "d" },
+		"":            func(*points.Vectors) {},
+		"a time":      func(v *points.Vectors) { v.Times[0] = 3 },
+		"a tag twice": func(v *points.Vectors) { v.Tags = append(v.Tags, v.Tags[0]) },
+		"a low tag":   func(v *points.Vectors) { v.Tags[0].Values[v.Tags[0].Of[0]] = "a" },
+		"a high tag":  func(v *points.Vectors) { v.Tags[0].Values[v.Tags[0].Of[0]] = "d" },
 	} {
 		g := &reading.Group{Span: footer.Spans()[0], Decoded: new(reading.Decoded)}
 		if err := footer.Group(0, parquetfile.Projection{}).Read(t.Context(), &g.Vectors); err != nil {

@@ -19,9 +19,9 @@ import (
 type digest struct {
 	key            *digestKey
 	product, cells uint64
-	// rows holds each row's share of its cells' factors, or skippedRow. tags holds a hash of each dictionary entry.
-	rows []uint64
-	tags [][]uint64
+	// For each row of the vectors that were last added, series holds a hash of its tags, and rows its share of
+	// its cells' factors or skippedRow. entries is scratch.
+	series, rows, entries []uint64
 }
 
 const (
@@ -35,13 +35,13 @@ const (
 // digestKey must be drawn after the outputs are stored, so that they cannot have been made to fit it.
 type digestKey struct {
 	seed                             maphash.Seed
-	tag, time, version               uint64
+	time, version                    uint64
 	timeTops, versionTops, valueTops [1 << (64 - lowBits)]uint64
 }
 
 func newDigestKey() *digestKey {
 	draw := func() uint64 { return rand.Uint64N(prime) } // The generator is ChaCha8, seeded by the system.
-	k := &digestKey{seed: maphash.MakeSeed(), tag: draw(), time: draw(), version: draw()}
+	k := &digestKey{seed: maphash.MakeSeed(), time: draw(), version: draw()}
 	for i := range k.valueTops {
 		k.timeTops[i], k.versionTops[i], k.valueTops[i] = draw(), draw(), draw()
 	}
@@ -63,13 +63,15 @@ func (k *digestKey) hashTag(name, value string) uint64 {
 	return reduce(maphash.Comparable(k.seed, [2]uint64{maphash.String(k.seed, name), maphash.String(k.seed, value)}))
 }
 
-// hashSpelling gives a whole series the hash that its tags would have in columns of their own.
+// hashSpelling gives a whole series the hash that its tags would have in columns of their own, which is the sum of theirs.
+// A read takes any other spelling of the same tags for another series, so that gets another hash.
 func (k *digestKey) hashSpelling(spelling string) (series uint64) {
-	if spelling != "" && !strings.HasSuffix(spelling, "\x00") { // It has the tags of a series that it does not equal.
-		return k.hashTag("", spelling)
-	}
+	var previous string
 	for name, value := range points.Series(spelling).Tags() {
-		series = reduce(multiply(series, k.tag) + k.hashTag(name, value))
+		if name <= previous || !strings.HasSuffix(spelling, "\x00") {
+			return k.hashTag("", spelling)
+		}
+		series, previous = reduce(series+k.hashTag(name, value)), name
 	}
 	return series
 }
@@ -80,9 +82,9 @@ func (d *digest) equals(other *digest) bool {
 
 // add takes in the cells of some runs.
 func (d *digest) add(v *points.Vectors, runs []reading.Run) {
-	d.hashDictionaries(v)
+	d.hashSeries(v)
 	d.rows = points.Resize(d.rows, len(v.Times))
-	k, rows := d.key, d.rows
+	k, series, rows := d.key, d.series, d.rows
 	for row := range rows {
 		rows[row] = skippedRow
 	}
@@ -90,14 +92,13 @@ func (d *digest) add(v *points.Vectors, runs []reading.Run) {
 	version := uint64(math.MaxUint64)
 	ofVersion := multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
 	for _, run := range runs {
-		series := d.series(v, run.From)
 		for row := run.From; row < run.To; row++ {
 			if len(v.Versions) > 0 && v.Versions[row] != version {
 				version = v.Versions[row]
 				ofVersion = multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
 			}
 			time := uint64(v.Times[row])
-			rows[row] = reduce(series + ofVersion + multiply(time&lowMask, k.time) + k.timeTops[time>>lowBits])
+			rows[row] = reduce(series[row] + ofVersion + multiply(time&lowMask, k.time) + k.timeTops[time>>lowBits])
 		}
 	}
 	for i := range v.Columns {
@@ -105,28 +106,24 @@ func (d *digest) add(v *points.Vectors, runs []reading.Run) {
 	}
 }
 
-func (d *digest) hashDictionaries(v *points.Vectors) {
-	d.tags = points.Resize(d.tags, len(v.Tags))
-	for i, tag := range v.Tags {
-		d.tags[i] = points.Resize(d.tags[i], len(tag.Values))
+// hashSeries hashes each entry of a dictionary once. The tags must be in order of name.
+func (d *digest) hashSeries(v *points.Vectors) {
+	d.series = points.Resize(d.series, len(v.Times))
+	clear(d.series)
+	for _, tag := range v.Tags {
+		d.entries = points.Resize(d.entries, len(tag.Values))
+		series, entries := d.series[:len(tag.Of)], d.entries
 		for entry, value := range tag.Values {
 			if v.Whole() || value == "" {
-				d.tags[i][entry] = d.key.hashSpelling(value)
+				entries[entry] = d.key.hashSpelling(value)
 			} else {
-				d.tags[i][entry] = d.key.hashTag(tag.Name, value)
+				entries[entry] = d.key.hashTag(tag.Name, value)
 			}
 		}
-	}
-}
-
-// series returns a hash of a row's tags, in their order. The vectors are those that were last added.
-func (d *digest) series(v *points.Vectors, row uint32) (series uint64) {
-	for i, hashes := range d.tags {
-		if hash := hashes[v.Tags[i].Of[row]]; hash != 0 {
-			series = reduce(multiply(series, d.key.tag) + hash)
+		for row, entry := range tag.Of {
+			series[row] = reduce(series[row] + entries[entry])
 		}
 	}
-	return series
 }
 
 func (d *digest) addColumn(c *points.Column) {

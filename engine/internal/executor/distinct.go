@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -13,26 +14,32 @@ import (
 // that share a hash can only make it fail.
 type distinctProof struct {
 	failed bool
-	// latest holds the last time of each series by its hash, for up to mostSeries.
-	latest     map[uint64]int64
-	mostSeries int
+	// slots is a hash table with linear probing, within so much memory. Its keys are random already, and Go's map
+	// would take most of the time of a comparison of many short series.
+	slots        []seriesSlot
+	used, memory int
 	// apart is set if the files share no stripe, so that only the series of the current file need be kept.
 	apart bool
 	file  int
 }
 
+// seriesSlot holds the last time of a series. Its key is zero if it is empty.
+type seriesSlot struct {
+	key    uint64
+	latest int64
+}
+
 // newDistinctProof trusts the files' stripes, which the caller must check against their rows.
 func newDistinctProof(files []model.File, memory int) *distinctProof {
-	const entryBytes = 48 // in a map that is growing
-	p := &distinctProof{latest: map[uint64]int64{}, mostSeries: memory / entryBytes, apart: true}
+	p := &distinctProof{memory: memory, apart: true}
 	for i := range files {
 		p.apart = p.apart && !slices.ContainsFunc(files[:i], func(f model.File) bool { return f.Striping.Overlaps(files[i].Striping) })
 	}
 	return p
 }
 
-// add takes the files' row groups in order, each with the means to hash a row's series.
-func (p *distinctProof) add(g *reading.Group, seriesOf func(*points.Vectors, uint32) uint64) {
+// add takes the files' row groups in order, each with the hashes of its rows' series.
+func (p *distinctProof) add(g *reading.Group, series []uint64) {
 	raw := map[string][]*points.Column{}
 	for i := range g.Columns {
 		if c := &g.Columns[i]; !c.Kind.Summarises() { // Nothing overwrites a summary.
@@ -46,16 +53,50 @@ func (p *distinctProof) add(g *reading.Group, seriesOf func(*points.Vectors, uin
 		p.failed = p.failed || len(columns) > 1 && shareARow(columns, len(g.Times))
 	}
 	if p.apart && g.File != p.file {
-		clear(p.latest)
-		p.file = g.File
+		clear(p.slots)
+		p.file, p.used = g.File, 0
 	}
-	for i := 0; i < len(g.Runs) && !p.failed; i++ {
-		run := g.Runs[i]
-		series := seriesOf(&g.Vectors, run.From)
-		latest, seen := p.latest[series]
-		p.failed = seen && g.Times[run.From] <= latest || len(p.latest) > p.mostSeries
-		p.latest[series] = g.Times[run.To-1]
+	if p.failed = p.failed || !p.makeRoom(len(g.Runs)); p.failed {
+		return
 	}
+	for _, run := range g.Runs {
+		key := series[run.From]%prime + 1
+		slot := p.find(key)
+		if slot.key == 0 {
+			p.used++
+		} else if g.Times[run.From] <= slot.latest {
+			p.failed = true
+		}
+		*slot = seriesSlot{key, g.Times[run.To-1]}
+	}
+}
+
+// find returns the key's slot, or the empty one that it would take.
+func (p *distinctProof) find(key uint64) *seriesSlot {
+	for i := key; ; i++ {
+		if slot := &p.slots[i&uint64(len(p.slots)-1)]; slot.key == key || slot.key == 0 {
+			return slot
+		}
+	}
+}
+
+// makeRoom keeps the table under three quarters full with so many more series, unless it lacks the memory.
+func (p *distinctProof) makeRoom(more int) bool {
+	const slotBytes = 16
+	old, size := p.slots, 1<<bits.Len(uint(p.used+more)*4/3)
+	if size <= len(old) {
+		return true
+	}
+	if slotBytes*(size+len(old)) > p.memory {
+		return false
+	}
+	p.slots = make([]seriesSlot, size)
+	for _, slot := range old {
+		if slot.key != 0 {
+			*p.find(slot.key) = slot
+		}
+	}
+	return true
 }
 
 func shareARow(columns []*points.Column, rows int) bool {

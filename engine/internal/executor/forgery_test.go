@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -187,5 +188,14 @@ func TestAComparisonWithNothingOverwrittenFetchesEachByteOnce(t *testing.T) {
 	err := n.Executor.Compare(t.Context(), n, inputs, n.Files)
 	if stored := bytesOf(inputs) + bytesOf(n.Files); err != nil || inputs[0].Bytes <= parquetfile.TailBytes || float64(n.Fetched) > 1.2*float64(stored) {
 		t.Errorf("it fetched %d bytes of %d: %v", n.Fetched, stored, err)
+	}
+}
+
+func TestOnlyTheUsualSpellingOfASeriesHasItsHash(t *testing.T) {
+	key := newDigestKey()
+	for _, other := range []string{"b|y|a|x|", "a|x|b|y", "a|x|b|y|c||", "a|x|b|y||", "||a|x|b|y|"} {
+		if key.hashSpelling(strings.ReplaceAll(other, "|", "\x00")) == key.hashSpelling("a\x00x\x00b\x00y\x00") {
+			t.Errorf("%q passes for it", other)
+		}
 	}
 }
