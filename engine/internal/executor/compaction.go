@@ -22,6 +22,8 @@ const (
 	mergeFiles = 1000
 	// partBytes is the least that a merge splits off. One request reads such a file whole.
 	partBytes = 512 << 10
+	// denseGain is about how many times smaller a dense file is than the flushes that it was made of.
+	denseGain = 4
 
 	// quietPeriod without a new file suggests that a slot has all it will get.
 	quietPeriod = 2 * time.Second
@@ -46,6 +48,8 @@ type picker struct {
 	plain bool
 	// mostBytes, if set, is the most that a merge has the memory to read.
 	mostBytes uint64
+	// dense is set if merges of raw points make dense files.
+	dense bool
 }
 
 func (p picker) mergeBytes() uint64 { return min(cmp.Or(p.mostBytes, mergeBytes), mergeBytes) }
@@ -59,7 +63,7 @@ func (p picker) pick() model.Merge {
 	// Sparse history goes straight to its widest slot.
 	for _, width := range slices.Backward(widths) {
 		for _, slot := range slots(files, width) {
-			if len(slot) > 1 && len(slot) <= mergeFiles && bytesOf(slot) < partBytes && p.ended(slot, width, 0) && p.quiet(slot) {
+			if len(slot) > 1 && len(slot) <= mergeFiles && p.weight(slot...) < partBytes && p.ended(slot, width, 0) && p.quiet(slot) {
 				return model.Merge{Inputs: slot}
 			}
 		}
@@ -102,7 +106,7 @@ func slots(files []model.File, width time.Duration) (groups [][]model.File) {
 func (p picker) within(b block, files []model.File, width time.Duration) model.Merge {
 	var own []model.File
 	var halves [2][]model.File
-	small := bytesOf(files) < partBytes
+	small := p.weight(files...) < partBytes
 	for _, file := range files {
 		if inner := p.blockOf(&file); inner == b || small {
 			own = append(own, file)
@@ -127,7 +131,7 @@ func (p picker) within(b block, files []model.File, width time.Duration) model.M
 
 func (p picker) among(b block, files []model.File, width time.Duration) model.Merge {
 	if b != allStripes && len(files) > 0 && (width < partWidth || !p.ended(files, width, settlePeriod)) {
-		files = slices.DeleteFunc(files, func(f model.File) bool { return f.Bytes >= partBytes/2 })
+		files = slices.DeleteFunc(files, func(f model.File) bool { return p.weight(f) >= partBytes/2 })
 	}
 	if len(files) == 0 || !p.ripe(files, width) {
 		return model.Merge{}
@@ -141,6 +145,19 @@ func (p picker) among(b block, files []model.File, width time.Duration) model.Me
 		merge.Files = min(1<<(bits.Len64(parts)-1), b.count)
 	}
 	return merge
+}
+
+// weight returns the bytes by which files are judged too small to stay apart. A merge splits by the size of its inputs,
+// so parts that have shrunk since count as they did then. Otherwise the next merge would join them at once.
+func (p picker) weight(files ...model.File) (bytes uint64) {
+	for i := range files {
+		if f := &files[i]; p.dense && !f.Striping.All() && f.Shard != model.RollupShard {
+			bytes += denseGain * f.Bytes
+		} else {
+			bytes += f.Bytes
+		}
+	}
+	return bytes
 }
 
 func (p picker) blockOf(file *model.File) block {

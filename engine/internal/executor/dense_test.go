@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -48,6 +49,35 @@ func TestSmoothReadingsAreMergedIntoFewBytes(t *testing.T) {
 		if each := float64(bytesOf(n.Files)) / (seconds * turbines.PointsPerPost); each > most {
 			t.Errorf("a point of feed %s takes %.2f bytes", feed.Name, each)
 		}
+	}
+}
+
+func TestPartsThatShrankAreNotJoinedAtOnce(t *testing.T) {
+	n := newFakeNode()
+	start := time.Unix(1.8e9, 0)
+	offer := model.Offer{Now: start.Add(2 * time.Minute), StripeTag: "t"}
+	for slot := range 6 {
+		at := start.Add(time.Duration(slot) * 10 * time.Second)
+		for stripe := range model.StripeCount { // as the first merges of the full feed A leave them
+			offer.Files = append(offer.Files, model.File{
+				ID: model.NewIDAt(at), Table: "m", Bytes: 176_000, Rows: 30_000,
+				Span: model.Span{Min: at.UnixNano(), Max: at.UnixNano() + 9e9}, Striping: model.Striping{Tag: "t", Stripes: 1 << stripe},
+			})
+		}
+	}
+	for _, n.AtLevel = range []int{parquetfile.DenseLevel - 1, parquetfile.DenseLevel} {
+		if picked := len(n.Executor.PickMerge(offer).Inputs); (picked == 0) != (n.AtLevel == parquetfile.DenseLevel) {
+			t.Errorf("at level %d, %d files are merged", n.AtLevel, picked)
+		}
+	}
+}
+
+func TestTenDenseMinutesOfAStripeAreKeptByTheMinute(t *testing.T) {
+	const minute = int64(time.Minute)
+	task := model.RewriteTask{Inputs: []model.File{{Bytes: 10 << 20, Span: model.Span{Max: 10*minute - 1}}}}
+	cuts := newParts(task, 18e6, parquetfile.RewriteSchema(), nil, nil, nil).cuts([]int64{0, minute / 2, minute, 9 * minute})
+	if !slices.Contains(cuts, minute) || slices.Contains(cuts, minute/2) {
+		t.Errorf("they are cut at %v", cuts)
 	}
 }
 

@@ -13,18 +13,21 @@ import (
 )
 
 const (
-	// An output's rows are kept together by the narrowest slot that has pieceBytes of them, so that a
-	// query or a late point reads little more than its own time. A row group has up to groupRows.
-	pieceBytes = 2 << 20
-	groupRows  = 1 << 18
+	// An output's rows are kept together by the narrowest slot that has pieceBytes or piecePoints of them, so
+	// that a query or a late point reads little more than its own time. A row group has up to groupRows.
+	pieceBytes  = 2 << 20
+	piecePoints = 1 << 20
+	groupRows   = 1 << 18
 )
 
 // parts shares a rewrite's rows out among its outputs, each of which takes a run of stripes.
 type parts struct {
-	inputs  []model.File
-	newFile fileMaker
-	turn    *cores.Turn
-	sink    model.Sink
+	inputs []model.File
+	// inputPoints is how many those hold.
+	inputPoints uint64
+	newFile     fileMaker
+	turn        *cores.Turn
+	sink        model.Sink
 	// tag is left to the first rows if the task names none and allows several files.
 	tag   string
 	begun bool
@@ -33,14 +36,14 @@ type parts struct {
 	outputs []*output
 }
 
-func newParts(task model.RewriteTask, schema parquetfile.Schema, newFile fileMaker, turn *cores.Turn, sink model.Sink) *parts {
+func newParts(task model.RewriteTask, inputPoints uint64, schema parquetfile.Schema, newFile fileMaker, turn *cores.Turn, sink model.Sink) *parts {
 	var stripes uint64
 	for i := range task.Inputs {
 		stripes |= stripesOf(&task.Inputs[i], task.StripeTag).Bits()
 	}
 	b := blockOf(model.Stripes(stripes))
 	return &parts{
-		inputs: task.Inputs, newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
+		inputs: task.Inputs, inputPoints: inputPoints, newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
 		block: b, outputs: make([]*output, min(max(task.Budget.Files, 1), b.count, schema.MostAtOnce())),
 	}
 }
@@ -61,7 +64,7 @@ func (p *parts) cuts(times []int64) []int64 {
 	for _, file := range p.inputs {
 		hull = model.Span{Min: min(hull.Min, file.Span.Min), Max: max(hull.Max, file.Span.Max)}
 	}
-	pieces := bytesOf(p.inputs) / uint64(len(p.outputs)) / pieceBytes
+	pieces := max(bytesOf(p.inputs)/pieceBytes, p.inputPoints/piecePoints) / uint64(len(p.outputs))
 	for _, width := range host.AllSlotWidths {
 		if pieces > 1 && uint64(hull.Max-hull.Min)/uint64(width) < pieces {
 			return points.WindowStarts(times, width, int(pieces)+1)

@@ -50,7 +50,7 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if err != nil {
 		return account, err
 	}
-	parts := newParts(task, schema, newFile, &r.turn, sink)
+	parts := newParts(task, found.points, schema, newFile, &r.turn, sink)
 	if err := r.copyTo(ctx, parts); err != nil {
 		return account, err
 	}

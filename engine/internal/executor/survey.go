@@ -14,10 +14,10 @@ import (
 
 // survey is what a rewrite must know before it writes: the columns of its inputs, and which rows are hidden.
 type survey struct {
-	schema      parquetfile.Schema
-	rows, cells uint64
-	account     model.Rewritten
-	extent      extent
+	schema              parquetfile.Schema
+	rows, cells, points uint64
+	account             model.Rewritten
+	extent              extent
 }
 
 // surveyOf reads the footers, and the tags and times of the files in which something may be hidden.
@@ -33,7 +33,7 @@ func surveyOf(ctx context.Context, reader reading.Reader, files []model.File) (s
 	request.Wants = func(file, _ int) bool { return hiders[file] != nil }
 	request.Opened = func(file *parquetfile.Reader) {
 		s.schema.Grow(func() { s.schema.Include(file) })
-		s.rows, s.cells = s.rows+file.Rows(), s.cells+file.Cells()
+		s.rows, s.cells, s.points = s.rows+file.Rows(), s.cells+file.Cells(), s.points+file.Points()
 		s.extent.include(file)
 	}
 	err := reader.Each(ctx, request, func(g *reading.Group) error {

@@ -44,6 +44,19 @@ func (s Schema) Summarises() bool {
 // Dense reports whether the file is a dense one.
 func (r *Reader) Dense() bool { return len(r.groups) > 0 && r.groups[0].chunks[0].dense }
 
+// Points returns how many values the columns of its fields have. A dense file's size says little of that.
+func (r *Reader) Points() (count uint64) {
+	for i, c := range r.columns {
+		if !c.holdsCells() {
+			continue
+		}
+		for _, group := range r.groups {
+			count += uint64(group.chunks[i].values)
+		}
+	}
+	return count
+}
+
 // storage is how a column's pages are to be read.
 type storage struct {
 	dense bool
