@@ -76,6 +76,8 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Backfills: few files, and no window twice](backfill.md)
 - [A narrower face for an embedding database](embedding-face.md)
 - [The engine's files](file-layout.md)
+- [Dense files](dense-files.md)
+- [A cheap check of merges](merge-check.md)
 - [A point written twice](duplicates.md)
 - [Partial writes, and writes that come late](partial-writes.md)
 - [The engine at 2 million points/s](rollup-speed.md)
