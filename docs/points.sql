@@ -51,13 +51,14 @@ from (
 window alike as (partition by lower(name));
 
 -- One read for each set of files with the same columns. A field's columns take its widest type, as they do across files.
--- Its strings would make text of its numbers, so a field that has both gives them a column of their own: "kw::string".
+-- Floats that are stored as decimals become doubles again.
+-- A field's strings would make text of its numbers, so a field that has both gives them a column of their own: "kw::string".
 -- Its floats would round its integers, so a field that has both repeats those in "kw::integer".
 create macro quoted(text, mark) as mark || replace(text, mark, mark || mark) || mark;
 set variable reads = (
     with parts as (
         select path, footer, format('coalesce({}) as {}', array_to_string([
-            '#' || p || case when bool_or(type = 'BYTE_ARRAY') then '::varchar' when bool_or(type = 'DOUBLE') then '::double' else '' end
+            '#' || p || case when bool_or(type = 'BYTE_ARRAY') then '::varchar' when bool_or(type = 'DOUBLE' or role = 'float') then '::double' else '' end
             for p in list(position order by position)], ', '), quoted(any_value(label) || suffix, '"')) as part
         from (
             select stored.*, label, unnest(case when mixed and role = 'string' then ['::string']

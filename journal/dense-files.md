@@ -52,4 +52,6 @@ one piece of time and not ten, so a query of a minute would have decoded all ten
 
 ## DuckDB
 
-`points.sql` did not change. It reads files with different footers apart, and DuckDB widens their types when it unites them, so a saved copy stays right.
+`points.sql` reads files with different footers apart, and DuckDB widens their types when it unites them, so a saved copy gives the right values.
+We first thought that it needed no change. But DuckDB refuses to combine a field's decimals with its booleans, so the script now casts decimals to doubles.
+A plain `read_parquet` of several files rounds all to the first one's scale, in silence. That is the price of the format, and the changelog lists it as a break.

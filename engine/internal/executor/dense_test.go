@@ -3,6 +3,8 @@ package executor
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -81,7 +83,17 @@ func TestTenDenseMinutesOfAStripeAreKeptByTheMinute(t *testing.T) {
 	}
 }
 
-// The script has no line for dense files, so a copy that was saved before them gives these answers too.
+// savedScript returns the path of the script as it was before dense files, when it cast no decimal.
+func savedScript(t *testing.T) string {
+	text, err := os.ReadFile(documentedScript)
+	before, after, found := strings.Cut(string(text), " or role = 'float'")
+	path := filepath.Join(t.TempDir(), "points.sql")
+	if err != nil || !found || os.WriteFile(path, []byte(before+after), 0o600) != nil {
+		t.Fatal("cannot make the earlier script", err)
+	}
+	return path
+}
+
 func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	need.Program(t, "duckdb")
 	n, random := newFakeNode(), rand.New(rand.NewPCG(1, 2))
@@ -103,8 +115,10 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	}
 	want := askDuckDB(t, n, "m", query)
 	expect := func(when string) {
-		if got := askDuckDB(t, n, "m", query); got != want {
-			t.Errorf("%s:\n%swant\n%s", when, got, want)
+		for _, script := range []string{documentedScript, savedScript(t)} {
+			if got, err := runScript(t, n, script, "m", query); err != nil || got != want {
+				t.Errorf("%s, %s: %v\n%swant\n%s", script, when, err, got, want)
+			}
 		}
 	}
 	n.AtLevel = parquetfile.DenseLevel
@@ -118,5 +132,16 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	expect("in one file")
 	if got := askDuckDB(t, n, "m", "select distinct type from stored where name = 'power'"); got != "INT64\n" {
 		t.Errorf("power is stored as %s", got)
+	}
+}
+
+func TestTheDocumentedScriptGivesDecimalsAsDoubles(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1.25,g=true 1000\nm f=2,g=0.5 2000")
+	n.AtLevel = parquetfile.DenseLevel
+	n.MustRewrite(t, slices.Clone(n.Files))
+	if got := askDuckDB(t, n, "m", "select typeof(f), f, g from visible order by time"); got != "DOUBLE,1.25,1.0\nDOUBLE,2.0,0.5\n" {
+		t.Errorf("got %s", got)
 	}
 }
