@@ -25,6 +25,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/rpc"
 )
 
+// base is the URL of every request, until the router replaces its host with that of the attempt's node.
+const base = "http://keelson"
+
 // Config says where the cluster is and who calls.
 type Config struct {
 	// URLs are nodes of one cluster, in order of preference. A bare host:port is allowed.
@@ -48,6 +51,7 @@ type Client struct {
 
 	catalog   api.CatalogServiceClient
 	transport *rpc.Transport
+	routed    *router
 	// given holds the nodes of Config.URLs. Changes go to the same route, until a node names the writers.
 	given   *route
 	changes atomic.Pointer[route]
@@ -68,8 +72,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{given: &route{}, transport: rpc.NewTransport(cfg.TLS)}
 	routed := &router{c.transport, strings.TrimSpace(cfg.Token), c.addWriters}
-	// The router replaces this host with that of each attempt's node.
-	const base = "http://keelson"
+	c.routed = routed
 	// Nodes are near, and gzip would cost more time than it saves.
 	plain := connect.WithAcceptCompression("gzip", nil, nil)
 	retrying := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.retrying))

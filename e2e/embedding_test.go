@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
@@ -27,6 +28,19 @@ func TestTheLastReleasesExampleDatabaseRunsOnThisTree(t *testing.T) {
 		cmd.Dir = example
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v\n%s", argv, err, out)
+		}
+	}
+}
+
+// A replace line would have to be repeated by every database, and would rule out `go install` of a version.
+func TestADatabaseThatEmbedsKeelsonNeedsNoReplaceLineAndNoneOfInfluxDB(t *testing.T) {
+	const module = "github.com/tidewell-grid/keelson"
+	program := need.Program(t, "go")
+	run(t, nil, program, "mod", "edit", "-json", "../go.mod").expect(t, 0, `"Replace": null`)
+	linked := run(t, nil, program, "list", "-deps", module, module+"/engine", module+"/client", module+"/txn").expect(t, 0, module+"/model")
+	for _, unwanted := range []string{"influxdata/influxdb/", "influxdata/influxql", "influxdata/flux"} {
+		if strings.Contains(linked.out, unwanted) {
+			t.Errorf("a database would link %s", unwanted)
 		}
 	}
 }

@@ -38,7 +38,7 @@ type commands struct {
 	Delete   deleteCommand   `cmd:"" group:"Operate" help:"Delete the rows of a table in a time range."`
 	Drop     dropCommand     `cmd:"" group:"Operate" help:"Delete a table with its rows and its policies."`
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
-	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
+	Query    queryCommand    `cmd:"" group:"Operate" help:"Run InfluxQL, or aggregate a field of a table."`
 	Fields   fieldsCommand   `cmd:"" group:"Operate" help:"List the fields and tags of a table."`
 	Values   valuesCommand   `cmd:"" group:"Operate" help:"List the values of a tag."`
 

@@ -12,8 +12,8 @@ import (
 )
 
 type queryCommand struct {
-	Table   string         `arg:"" help:"The table."`
-	Field   string         `arg:"" help:"The field to aggregate."`
+	Table   string         `arg:"" help:"The table. With no field, statements of InfluxQL."`
+	Field   string         `arg:"" optional:"" help:"The field to aggregate."`
 	Every   *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
 	GroupBy []string       `placeholder:"TAG" help:"Rows of their own for each value of these tags."`
 	Rounded bool           `help:"Take a rollup's old windows though they may have rounded integers of 2^53 or more, or count strings as numbers."`
@@ -26,6 +26,9 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 	tags, err := c.tags()
 	if err != nil {
 		return err
+	}
+	if c.Field == "" {
+		return c.runInfluxQL(ctx, s, len(tags) > 0)
 	}
 	request := &api.QueryRequest{
 		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Exact: true, Rounded: c.Rounded, Every: optionalDuration(c.Every),

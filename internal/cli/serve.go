@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/engine/influx"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,7 +55,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, engine.Attach(node))
+	return node.Run(ctx, engine.Attach(node, influx.On(node)))
 }
 
 // byteSize is a flag's number of bytes, as people, Kubernetes and Go write it: 8GiB, 8Gi, 8 GB or 8589934592.

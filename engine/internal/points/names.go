@@ -6,7 +6,7 @@ func ColumnName(name string, kind Kind) string { return string('0'+rune(kind)) +
 
 // ParseColumnName is the inverse of ColumnName. It reports false for a column that another database has named.
 func ParseColumnName(column string) (name string, kind Kind, ok bool) {
-	if len(column) < 2 || Kind(column[0]-'0') > Text {
+	if len(column) < 2 || Kind(column[0]-'0') >= Kinds {
 		return "", 0, false
 	}
 	return column[1:], Kind(column[0] - '0'), true

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// InfluxResult is the answer to one statement of InfluxQL.
+type InfluxResult struct {
+	Series []InfluxSeries `json:"series,omitempty"`
+	// Error says why the statement was refused. Those behind it were not run.
+	Error string `json:"error,omitempty"`
+}
+
+// InfluxSeries is the rows of one table and group. A number is a json.Number, so that an integer keeps every digit.
+type InfluxSeries struct {
+	Name    string            `json:"name,omitempty"`
+	Tags    map[string]string `json:"tags,omitempty"`
+	Columns []string          `json:"columns"`
+	Values  [][]any           `json:"values"`
+}
+
+// InfluxQL runs statements on the tables of every database, and returns a result for each. Times are in RFC 3339.
+func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Freshness) (results []InfluxResult, read model.Read, err error) {
+	form := url.Values{"q": {statements}}.Encode()
+	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/query", strings.NewReader(form))
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		api.SetFreshnessHeaders(request.Header, fresh)
+		response, err := c.routed.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		read = api.ParseReadHeaders(response.Header)
+		results, err = parseInfluxResponse(response)
+		return err
+	})
+	return results, read, err
+}
+
+func parseInfluxResponse(response *http.Response) ([]InfluxResult, error) {
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	// An error from /query itself is in Error, and one from the node's check of the caller in Message.
+	var body struct {
+		Results        []InfluxResult
+		Error, Message string
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	switch err, reason := decoder.Decode(&body), response.Header.Get(api.RefusedHeader); {
+	case response.StatusCode == http.StatusOK:
+		return body.Results, err
+	case response.StatusCode == http.StatusNotFound:
+		return nil, model.Refuse(model.NotFound, "the node does not serve InfluxQL")
+	case err != nil:
+		return nil, fmt.Errorf("the node answered %s", response.Status)
+	case response.StatusCode == http.StatusUnauthorized:
+		return nil, model.Refuse(model.Unauthenticated, "%s", body.Error+body.Message)
+	case reason != "":
+		return nil, model.Refuse(model.Reason(reason), "%s", body.Error)
+	}
+	return nil, errors.New(body.Error + body.Message)
+}

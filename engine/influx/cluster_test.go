@@ -1,0 +1,257 @@
+package influx_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/engine/influx"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/s3server"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var testStore = local.Store{Name: "keelson", AccessKey: "test-key", SecretKey: "test-secret", Region: "us-east-1"}
+
+func TestMain(m *testing.M) {
+	for key, value := range testStore.Env() {
+		if err := os.Setenv(key, value); err != nil {
+			panic(err)
+		}
+	}
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t testing.TB, holds func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	check(t, local.Poll(ctx, holds))
+}
+
+// server is anything that speaks InfluxDB's protocol.
+type server struct {
+	t   testing.TB
+	url string
+}
+
+type reply struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// send takes headers as pairs of a name and a value.
+func (s server) send(method, path, body string, headers ...string) reply {
+	s.t.Helper()
+	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+path, strings.NewReader(body))
+	check(s.t, err)
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	check(s.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(s.t, err)
+	return reply{response.StatusCode, response.Header, string(text)}
+}
+
+func (s server) write(lines ...string) { s.writeTo("db=grid", lines...) }
+
+// writeTo sends its lines again while the server is busy, as a client does.
+func (s server) writeTo(parameters string, lines ...string) {
+	s.t.Helper()
+	var r reply
+	eventually(s.t, func(context.Context) error {
+		if r = s.send(http.MethodPost, "/write?precision=ms&"+parameters, strings.Join(lines, "\n")); r.status == http.StatusServiceUnavailable {
+			return errors.New(r.body)
+		}
+		return nil
+	})
+	if r.status != http.StatusNoContent {
+		s.t.Fatalf("a write got %d %s", r.status, r.body)
+	}
+}
+
+// ask returns the result of one statement, which sees all that was saved.
+func (s server) ask(statement string) client.InfluxResult {
+	s.t.Helper()
+	r := s.send(http.MethodPost, "/query?db=grid&epoch=ms", "q="+url.QueryEscape(statement), api.LinearizableHeader, "true")
+	var body struct{ Results []client.InfluxResult }
+	decoder := json.NewDecoder(strings.NewReader(r.body))
+	decoder.UseNumber()
+	if err := decoder.Decode(&body); err != nil || r.status != http.StatusOK || len(body.Results) != 1 {
+		s.t.Fatalf("%s\ngot %d %.500s", statement, r.status, r.body)
+	}
+	return body.Results[0]
+}
+
+// spell writes a result as "name map[tag:value] [row] [row]; name ...", or as its error.
+func spell(result client.InfluxResult) string {
+	var all []string
+	for _, series := range result.Series {
+		text := series.Name
+		if series.Tags != nil {
+			text += " " + fmt.Sprint(series.Tags)
+		}
+		for _, row := range series.Values {
+			text += " " + fmt.Sprint(row)
+		}
+		all = append(all, strings.TrimSpace(text))
+	}
+	return result.Error + strings.Join(all, "; ")
+}
+
+func (s server) answers(statement, want string) {
+	s.t.Helper()
+	if got := spell(s.ask(statement)); got != want {
+		s.t.Errorf("%s\n got %.1000s\nwant %s", statement, got, want)
+	}
+}
+
+func (s server) refuses(statement, phrase string) {
+	s.t.Helper()
+	if got := s.ask(statement); !strings.Contains(got.Error, phrase) || got.Series != nil {
+		s.t.Errorf("%s\n got %.1000s\nwant an error with %q", statement, spell(got), phrase)
+	}
+}
+
+// cluster is a writer, a compactor and a reader in this process. Its server is the reader.
+type cluster struct {
+	server
+	*client.Client
+	writer, reader *keelson.Node
+	// gets counts the reader's requests for data files, and onGet sees each.
+	gets  *atomic.Int64
+	onGet *atomic.Pointer[func(*http.Request)]
+}
+
+func startCluster(t testing.TB) cluster {
+	t.Helper()
+	s3, err := s3server.Open(s3server.Config{
+		Dir: t.TempDir(), Buckets: []string{testStore.Name},
+		Credentials: bucket.Credentials{AccessKeyID: testStore.AccessKey, SecretAccessKey: testStore.SecretKey},
+	})
+	check(t, err)
+	t.Cleanup(func() { s3.Close() })
+	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)])}
+	c.writer = startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
+	startNode(t, keelson.Config{Role: model.Compactor}, s3)
+	c.reader = startNode(t, keelson.Config{Role: model.Reader}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".parquet") {
+			c.gets.Add(1)
+			if see := c.onGet.Load(); see != nil {
+				(*see)(r)
+			}
+		}
+		s3.ServeHTTP(w, r)
+	}))
+	c.server = server{t, c.reader.URL()}
+	c.Client, err = client.New(client.Config{URLs: []string{c.writer.URL()}})
+	check(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func startNode(t testing.TB, config keelson.Config, s3 http.Handler) *keelson.Node {
+	t.Helper()
+	endpoint := httptest.NewServer(s3)
+	t.Cleanup(endpoint.Close)
+	config.Name, config.Listen, config.Dir = string(config.Role), "127.0.0.1:0", t.TempDir()
+	config.Bucket, config.S3Endpoint = "s3://keelson/test", endpoint.URL
+	node, err := keelson.Open(t.Context(), config)
+	check(t, err)
+	executor, stopped := engine.Attach(node, influx.On(node)), make(chan error)
+	ctx, stop := context.WithCancel(context.Background())
+	go func() { stopped <- node.Run(ctx, executor) }()
+	t.Cleanup(func() {
+		stop()
+		check(t, <-stopped)
+	})
+	eventually(t, node.AwaitReady)
+	return node
+}
+
+func (c cluster) rollUp(table, into string, window time.Duration) {
+	c.t.Helper()
+	_, err := c.Maintenance.SetRollup(c.t.Context(), connect.NewRequest(&api.SetRollupRequest{
+		Id: model.NewID().String(), Table: table, Into: into, Window: durationpb.New(window),
+	}))
+	check(c.t, err)
+}
+
+func (c cluster) list(ctx context.Context, table string, span model.Span) model.Listing {
+	listing, err := c.List(ctx, model.Selection{Table: table, Span: span}, model.Freshness{Linearizable: true})
+	check(c.t, err)
+	return listing
+}
+
+func (c cluster) awaitWhole(rollup string, until time.Time) {
+	c.t.Helper()
+	eventually(c.t, func(ctx context.Context) error {
+		if whole := c.list(ctx, rollup, model.Span{Min: 0, Max: until.UnixNano()}).Read.WholeUntil; whole.Before(until) {
+			return fmt.Errorf("%s is whole until %v", rollup, whole)
+		}
+		return nil
+	})
+}
+
+// expire takes a table's rows from before about some time, and waits until that is done.
+func (c cluster) expire(table string, before time.Time) {
+	c.t.Helper()
+	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
+		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(before).Round(time.Second)),
+	}))
+	check(c.t, err)
+	eventually(c.t, func(ctx context.Context) error {
+		for _, file := range c.list(ctx, table, model.AllTime()).Files {
+			if file.Span.Max < before.Add(-time.Hour).UnixNano() {
+				return fmt.Errorf("%s still has %s", table, file.Key)
+			}
+		}
+		return nil
+	})
+}
+
+func (c cluster) delete(table string, tags map[string]string, span model.Span) {
+	c.t.Helper()
+	_, err := c.Maintenance.Delete(c.t.Context(), connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: table, Tags: tags, MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max),
+	}))
+	check(c.t, err)
+}
+
+func (c cluster) pause(table, kind string) {
+	c.t.Helper()
+	_, err := c.Maintenance.PausePolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: kind}))
+	check(c.t, err)
+}

@@ -1,0 +1,133 @@
+package influx_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// modelFunctions say what each function means for the values of a step, which are in order of time.
+var modelFunctions = map[string]func([]float64) float64{
+	"count": func(v []float64) float64 { return float64(len(v)) },
+	"sum":   total,
+	"mean":  func(v []float64) float64 { return total(v) / float64(len(v)) },
+	"min":   slices.Min[[]float64],
+	"max":   slices.Max[[]float64],
+	"median": func(v []float64) float64 {
+		slices.Sort(v)
+		return (v[len(v)/2] + v[(len(v)-1)/2]) / 2
+	},
+}
+
+func total(values []float64) (sum float64) {
+	for _, v := range values {
+		sum += v
+	}
+	return sum
+}
+
+// panel asks for a function of the power by site.
+type panel struct {
+	function    string
+	from, until time.Time
+	step        time.Duration
+}
+
+func (p panel) String() string {
+	return fmt.Sprintf("SELECT %s(power) FROM turbines WHERE time >= %dms AND time < %dms GROUP BY time(%.0fs), site fill(none)",
+		p.function, p.from.UnixMilli(), p.until.UnixMilli(), p.step.Seconds())
+}
+
+// of answers the panel from every point that was ever saved and not deleted.
+func (p panel) of(readings []reading) (result client.InfluxResult) {
+	sites := map[string]map[int64][]float64{}
+	for _, r := range readings {
+		if site, step := siteOf(r.turbine), r.at.Truncate(p.step).UnixMilli(); !r.at.Before(p.from) && r.at.Before(p.until) {
+			if sites[site] == nil {
+				sites[site] = map[int64][]float64{}
+			}
+			sites[site][step] = append(sites[site][step], r.power)
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		series := client.InfluxSeries{Name: "turbines", Tags: map[string]string{"site": site}, Columns: []string{"time", p.function}}
+		for _, step := range slices.Sorted(maps.Keys(sites[site])) {
+			series.Values = append(series.Values, []any{json.Number(fmt.Sprint(step)), json.Number(fmt.Sprint(modelFunctions[p.function](sites[site][step])))})
+		}
+		result.Series = append(result.Series, series)
+	}
+	return result
+}
+
+// The history ends up in three ages: one with only hours, one with windows of 5 minutes too, and one with raw points too.
+func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
+	const fine = 5 * time.Minute
+	for seed := range need.Seeds(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, d := startCluster(t), newDraws(seed)
+			fineFrom, rawFrom := d.start.Add(100*24*time.Hour), d.start.Add(200*24*time.Hour)
+			var readings []reading
+			for _, start := range []time.Time{d.start, fineFrom, rawFrom} {
+				age := draws{d.Rand, start}.readings()
+				c.write(linesOf("turbines", age)...)
+				readings = append(readings, age...)
+			}
+			c.rollUp("turbines", "turbines_fine", fine)
+			c.rollUp("turbines_fine", "turbines_1h", time.Hour)
+			c.awaitWhole("turbines_1h", rawFrom.Add(historyHours*time.Hour))
+			c.expire("turbines", rawFrom.Add(-40*24*time.Hour))
+			c.expire("turbines_fine", fineFrom.Add(-40*24*time.Hour))
+			c.delete("turbines", map[string]string{"turbine": "t3"}, model.AllTime())
+			readings = slices.DeleteFunc(readings, func(r reading) bool { return r.turbine == 3 })
+
+			// narrowest returns the window that is left at a time.
+			narrowest := func(at time.Time) time.Duration {
+				switch {
+				case at.Before(fineFrom):
+					return time.Hour
+				case at.Before(rawFrom):
+					return fine
+				}
+				return time.Millisecond
+			}
+			instant := func() time.Time { return draws{d.Rand, []time.Time{d.start, fineFrom, rawFrom}[d.IntN(3)]}.instant() }
+			for range 300 {
+				edges := []time.Time{instant(), instant()}
+				if slices.SortFunc(edges, time.Time.Compare); edges[1].Sub(edges[0]) < 2*time.Hour {
+					continue
+				}
+				steps := []time.Duration{90 * time.Second, 10 * time.Minute, time.Hour, 6 * time.Hour}
+				p := panel{d.oneOf(slices.Sorted(maps.Keys(modelFunctions))...), edges[0], edges[1], steps[d.IntN(len(steps))]}
+				got := c.ask(p.String())
+				if p.step%narrowest(p.from) != 0 || p.function == "median" && p.from.Before(rawFrom) {
+					if !strings.Contains(got.Error, "turbines_") {
+						t.Errorf("%s\ngot %.200s, want a refusal that names a rollup", p, spell(got))
+					}
+					continue
+				}
+				widened := p
+				widened.from, widened.until = p.from.Truncate(narrowest(p.from)), p.until.Add(narrowest(p.until)-1).Truncate(narrowest(p.until))
+				if wrong := difference(got, widened.of(readings)); wrong != "" {
+					t.Errorf("%s\n%s", p, wrong)
+				}
+			}
+			for _, columns := range []string{"integral(power)", "power", "count(distinct(state))"} {
+				c.refuses("SELECT "+columns+" FROM turbines", "turbines_")
+			}
+			c.refuses("SELECT mean(power) FROM turbines WHERE wind > 3", "turbines_")
+			c.refuses("SELECT power FROM turbines LIMIT 1", "turbines_")
+			latest := readings[len(readings)-1]
+			c.answers("SELECT power FROM turbines ORDER BY time DESC LIMIT 1", fmt.Sprintf("turbines [%d %v]", latest.at.UnixMilli(), latest.power))
+			c.answers("SHOW TAG VALUES WITH KEY = turbine WHERE site = 's0'", "turbines [turbine t0] [turbine t6]")
+		})
+	}
+}

@@ -1,0 +1,138 @@
+// Package influx serves InfluxDB 1's /query from the built-in engine.
+//
+// InfluxDB's own packages parse and evaluate each statement, and the engine's planner reads the points. This package
+// joins the two. Only the keelson program imports it, so a database that embeds Keelson links none of InfluxDB.
+package influx
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/engine/internal/ingest"
+	"github.com/tidewell-grid/keelson/engine/internal/names"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Node is the part of a *keelson.Node that /query uses.
+type Node interface {
+	Handle(pattern string, right model.Right, handler http.Handler)
+	Demand(r *http.Request, right model.Right, action string) error
+	Resources() model.Resources
+}
+
+// On returns the front end that serves /query on a node. Pass it to engine.Attach.
+func On(node Node) engine.FrontEnd {
+	return func(planner *query.Service) {
+		resources := node.Resources()
+		h := &handler{
+			node: node, planner: planner, names: names.NewIndex(resources),
+			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
+		}
+		// Telegraf sends CREATE DATABASE with a token that cannot read, so the statements decide the right.
+		node.Handle("GET /query", model.AnyRight, h)
+		node.Handle("POST /query", model.AnyRight, h)
+	}
+}
+
+type handler struct {
+	node    Node
+	planner *query.Service
+	names   *names.Index
+	cores   model.Cores
+	memory  model.Memory
+}
+
+// ServeHTTP sends nothing until the whole answer is made, even if it is chunked. So the status and the label are true
+// of all of it, and a slow client holds neither a core nor the points that were read.
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ingest.SetVersion(w.Header())
+	held := h.memory.Empty()
+	defer held.Release()
+	req, err := h.parseRequest(w, r, held)
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	out := newResponse(req.format, held)
+	if err := h.answer(r, req, out, w.Header()); err != nil {
+		writeError(w, err)
+		return
+	}
+	out.send(w)
+}
+
+// answer runs the statements on one snapshot. Like InfluxDB, it reports a statement's own fault in its result, and
+// runs none after that. It returns the errors for which the client should try again, or ask another node.
+func (h *handler) answer(r *http.Request, req request, out *response, header http.Header) error {
+	s := &session{handler: h, database: req.database, retentionPolicy: req.retentionPolicy, now: time.Now(), out: out}
+	if req.reads() {
+		err := h.node.Demand(r, model.ReadRight, "a query")
+		if err == nil {
+			s.snapshot, err = h.planner.Snapshot(r.Context(), req.freshness)
+		}
+		if err != nil {
+			return err
+		}
+		defer s.snapshot.Close()
+	}
+	var failure error
+	for id, statement := range req.statements {
+		out.beginStatement(id)
+		if failure != nil {
+			failure = errNotExecuted
+		} else if failure = s.execute(r.Context(), statement); failure != nil && statusOf(failure) != http.StatusBadRequest {
+			return failure
+		}
+		out.endStatement(failure)
+	}
+	if s.snapshot == nil {
+		return nil
+	}
+	label, err := s.snapshot.Label()
+	api.SetReadHeaders(header, label)
+	return err
+}
+
+var errNotExecuted = errors.New("not executed")
+
+// session runs the statements of one request.
+type session struct {
+	*handler
+	database, retentionPolicy string
+	now                       time.Time
+	snapshot                  *query.Snapshot
+	out                       *response
+}
+
+func (s *session) execute(ctx context.Context, statement influxql.Statement) error {
+	switch statement := statement.(type) {
+	case *influxql.SelectStatement:
+		if statement.Target == nil {
+			return s.selectRows(ctx, statement)
+		}
+	case *influxql.CreateDatabaseStatement:
+		return createDatabase(statement)
+	case *influxql.ShowDatabasesStatement:
+		return s.showDatabases(ctx)
+	case *influxql.ShowRetentionPoliciesStatement:
+		return s.showRetentionPolicies(ctx, statement)
+	case *influxql.ShowMeasurementsStatement:
+		return s.showMeasurements(ctx, statement)
+	case *influxql.ShowFieldKeysStatement:
+		return s.showFieldKeys(ctx, statement)
+	case *influxql.ShowTagKeysStatement:
+		return s.showTagKeys(ctx, statement)
+	case *influxql.ShowTagValuesStatement:
+		return s.showTagValues(ctx, statement)
+	case *influxql.ShowSeriesStatement:
+		return s.showSeries(ctx, statement)
+	}
+	return refuseStatement(statement)
+}

@@ -1,0 +1,182 @@
+package influx_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// influxdConfig listens only on loopback and reports to nobody. Debian's build and InfluxData's spell that differently.
+const influxdConfig = `reporting-disabled = true
+reporting-enabled = false
+bind-address = "127.0.0.1:%[2]d"
+[meta]
+dir = "%[1]s/meta"
+[data]
+dir = "%[1]s/data"
+wal-dir = "%[1]s/wal"
+[monitor]
+store-enabled = false
+[http]
+bind-address = "127.0.0.1:%[3]d"
+`
+
+func startInfluxDB(t *testing.T) server {
+	program, dir := need.Program(t, "influxd"), t.TempDir()
+	ports, release, err := local.ReservePorts(2)
+	check(t, err)
+	t.Cleanup(release)
+	config := filepath.Join(dir, "influxdb.conf")
+	check(t, os.WriteFile(config, fmt.Appendf(nil, influxdConfig, dir, ports[0], ports[1]), 0o600))
+	cmd := exec.CommandContext(t.Context(), program, "run", "-config", config)
+	cmd.Env = []string{"HOME=" + dir} // Variables would override the file.
+	check(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	address := fmt.Sprint("127.0.0.1:", ports[1])
+	eventually(t, func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	s := server{t, "http://" + address}
+	s.answers("CREATE DATABASE grid", "")
+	return s
+}
+
+// difference describes the first place at which two results differ. Only a float may be off, by its rounding.
+func difference(got, want client.InfluxResult) string {
+	if (got.Error == "") != (want.Error == "") || len(got.Series) != len(want.Series) {
+		return fmt.Sprintf("got %d series: %.300s\nwant %d: %.300s", len(got.Series), spell(got), len(want.Series), spell(want))
+	}
+	for i, w := range want.Series {
+		g := got.Series[i]
+		if g.Name != w.Name || !maps.Equal(g.Tags, w.Tags) || !slices.Equal(g.Columns, w.Columns) {
+			return fmt.Sprint("got series ", g.Name, g.Tags, g.Columns, ", want ", w.Name, w.Tags, w.Columns)
+		}
+		for row := range min(len(g.Values), len(w.Values)) {
+			if !slices.EqualFunc(g.Values[row], w.Values[row], sameValue) {
+				return fmt.Sprint("row ", row, " of ", w.Name, w.Tags, " is ", g.Values[row], ", want ", w.Values[row])
+			}
+		}
+		if len(g.Values) != len(w.Values) {
+			return fmt.Sprint(w.Name, w.Tags, " has ", len(g.Values), " rows, want ", len(w.Values))
+		}
+	}
+	return ""
+}
+
+func sameValue(got, want any) bool {
+	g, _ := got.(json.Number)
+	w, _ := want.(json.Number)
+	if g == "" || w == "" || !strings.ContainsAny(string(g+w), ".e") && len(w) < 17 {
+		return got == want
+	}
+	a, _ := g.Float64()
+	b, _ := w.Float64()
+	return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b))
+}
+
+func TestDifferenceSeesEachKindOfWrongAnswer(t *testing.T) {
+	const right = `{"series":[{"name":"m","tags":{"a":"b"},"columns":["time","v"],"values":[[1700000000000,1.5],[1700000060000,null]]}]}`
+	parse := func(text string) (result client.InfluxResult) {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		check(t, decoder.Decode(&result))
+		return result
+	}
+	for from, to := range map[string]string{
+		"1.5": "1.500001", "null": "0", "60000": "60001", `"b"`: `"c"`, `"v"`: `"w"`, ",[1700000060000,null]": "", `{"series"`: `{"error":"no","series"`,
+	} {
+		if difference(parse(strings.Replace(right, from, to, 1)), parse(right)) == "" {
+			t.Errorf("%s in place of %s went unnoticed", to, from)
+		}
+	}
+}
+
+// playHistory gives both the same points and deletes. Some points are late, repeated or corrected, and the last
+// come while a rollup is paused, so that it has stale windows among its whole ones.
+func playHistory(d draws, c cluster, influxDB server) {
+	write := func(table string, readings []reading) {
+		for batch := range slices.Chunk(linesOf(table, readings), 500+d.IntN(3000)) {
+			c.write(batch...)
+			influxDB.write(batch...)
+		}
+	}
+	erase := func(turbine int, span model.Span) {
+		c.delete("turbines", map[string]string{"turbine": fmt.Sprint("t", turbine)}, span)
+		influxDB.answers(fmt.Sprintf("DELETE FROM turbines WHERE turbine = 't%d' AND time >= %d AND time <= %d", turbine, span.Min, span.Max), "")
+	}
+	someHours := func() model.Span {
+		from := d.instant()
+		return model.Span{Min: from.UnixNano(), Max: from.Add(200 * time.Minute).UnixNano()}
+	}
+	var first, late []reading
+	lateFrom := d.instant()
+	for _, r := range d.readings() {
+		switch mayBeLate := r.at.After(lateFrom) && r.at.Sub(lateFrom) < 5*time.Hour; {
+		case d.end().Sub(r.at) < 2*time.Hour || mayBeLate && d.IntN(200) == 0:
+			late = append(late, r)
+		case mayBeLate && d.IntN(200) == 0:
+			first, late = append(first, r, r), append(late, reading{r.turbine, r.at, r.power / 2, ""})
+		default:
+			first = append(first, r)
+		}
+	}
+	write("masts", slices.DeleteFunc(d.readings(), func(r reading) bool { return r.turbine < 5 }))
+	write("turbines", first)
+	c.rollUp("turbines", "turbines_fine", []time.Duration{time.Minute, 5 * time.Minute, 30 * time.Minute}[d.IntN(3)])
+	c.rollUp("turbines_fine", "turbines_1h", time.Hour)
+	c.awaitWhole("turbines_1h", d.end())
+	erase(d.IntN(turbineCount), someHours())
+	c.awaitWhole("turbines_1h", d.end())
+	c.pause(d.oneOf("turbines", "turbines_fine"), "rollup")
+	write("turbines", late)
+	erase(d.IntN(turbineCount), someHours())
+	erase(2+d.IntN(3), model.Span{Min: 0, Max: d.end().Add(time.Hour).UnixNano() - 1})
+}
+
+func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
+	for seed := range need.Seeds(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			influxDB, c, d := startInfluxDB(t), startCluster(t), newDraws(seed)
+			playHistory(d, c, influxDB)
+			const queries = 400
+			answered := 0
+			for range queries {
+				statement := d.statement()
+				got, want := c.ask(statement), influxDB.ask(statement)
+				if strings.Contains(statement, "integral") { // InfluxDB gives its series in another order each time.
+					for _, series := range [][]client.InfluxSeries{got.Series, want.Series} {
+						slices.SortFunc(series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
+					}
+				}
+				if wrong := difference(got, want); wrong != "" {
+					t.Errorf("%s\n%s", statement, wrong)
+				}
+				answered += min(1, len(want.Series))
+			}
+			if answered < queries*2/3 {
+				t.Errorf("only %d of %d queries have rows", answered, queries)
+			}
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package influx
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	eval "github.com/influxdata/influxdb/query"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// readLimited serves a LIMIT on raw rows, so that the latest ten rows of years of points cost little. It reads ever
+// wider slices of time from the end at which the rows begin, for the groups that do not have enough yet.
+func (s *store) readLimited(ctx context.Context, r *read, selector query.Selector) error {
+	in := r.inputs[0]
+	extent, err := s.extent(ctx, r.table, selector.Span)
+	if err != nil {
+		return err
+	}
+	lacking := map[string]eval.Tags{"": {}}
+	if len(r.dimensions) > 0 {
+		if lacking, err = s.groupsOf(ctx, r, selector); err != nil {
+			return err
+		}
+	}
+	members, rows := map[points.Series]*member{}, map[string]int{}
+	for _, span := range widening(selector.Span, extent, r.opt.Ascending) {
+		if len(lacking) == 0 {
+			break
+		}
+		slice := r.narrowed(selector, maps.Clone(lacking))
+		slice.Span = span
+		found, err := s.snapshot.Points(ctx, slice)
+		if err != nil {
+			return err
+		}
+		for _, series := range found {
+			m := members[series.Series]
+			if m == nil {
+				m = r.addMember(series.Series)
+				members[series.Series], m.points = m, map[string][]points.Point{}
+			}
+			m.extend(series.Fields, r.opt.Ascending)
+			id := m.tags.ID()
+			for c := s.newRowCursor(r.table, series.Series, series.Fields, in); rows[id] < in.rowsWanted() && c.advance(); {
+				if c.passes() {
+					rows[id]++
+				}
+			}
+			if rows[id] == in.rowsWanted() {
+				delete(lacking, id)
+			}
+		}
+	}
+	return nil
+}
+
+// extend adds points that are all later than the member's, or else all earlier.
+func (m *member) extend(fields map[string][]points.Point, later bool) {
+	for field, some := range fields {
+		if later {
+			m.points[field] = slices.Concat(m.points[field], some)
+		} else {
+			m.points[field] = slices.Concat(some, m.points[field])
+		}
+	}
+}
+
+// extent returns the part of a span in which a table has files. It ends before it begins if there is none.
+func (s *store) extent(ctx context.Context, table string, span model.Span) (model.Span, error) {
+	extent := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	files, err := s.snapshot.State().Files(ctx, model.Selection{Table: table, Span: span})
+	if err != nil {
+		return extent, err
+	}
+	for file := range files {
+		extent = model.Span{Min: min(extent.Min, file.Span.Min), Max: max(extent.Max, file.Span.Max)}
+	}
+	return model.Span{Min: max(extent.Min, span.Min), Max: min(extent.Max, span.Max)}, nil
+}
+
+// widening cuts all of a span into slices, in the order in which to read them. They grow from one end of the extent.
+func widening(span, extent model.Span, ascending bool) (cut []model.Span) {
+	const growth = 4
+	for width := int64(time.Second); width < math.MaxInt64/growth && float64(width) < float64(extent.Max)-float64(extent.Min)-float64(time.Second); width *= growth {
+		if ascending {
+			cut, span.Min = append(cut, model.Span{Min: span.Min, Max: extent.Min + width - 1}), extent.Min+width
+		} else {
+			cut, span.Max = append(cut, model.Span{Min: extent.Max - width + 1, Max: span.Max}), extent.Max-width
+		}
+	}
+	return append(cut, span)
+}

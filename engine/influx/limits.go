@@ -1,0 +1,164 @@
+package influx
+
+import (
+	"context"
+	"time"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The evaluator knows no budget. This file bounds what it can be made to do, and charges that to the node's.
+const (
+	// maxTerms bounds the syntax of a request, and maxColumnTerms that of one column, whose cost grows with the cube.
+	maxTerms       = 20_000
+	maxColumnTerms = 500
+	// maxInputs bounds a statement's columns times its tables.
+	maxInputs = 20_000
+	// maxFilled bounds the values that GROUP BY time fills in, which no point pays for.
+	maxFilled = 10_000_000
+	maxCount  = 100_000
+	// holt_winters cannot be stopped once it has its points, so these keep it to seconds.
+	maxForecastCount = 400
+	maxForecastSteps = 10_000
+
+	// seriesBytes is the evaluator's memory for each series of each input, and heldPointBytes for a point that a function holds.
+	seriesBytes    = 768
+	heldPointBytes = 256
+	// turnLength is how many points and rows the evaluator handles before it lets other work have the core.
+	turnLength = 4096
+)
+
+func checkSize(query *influxql.Query) (err error) {
+	count := func(n influxql.Node) (terms int) {
+		influxql.WalkFunc(n, func(influxql.Node) { terms++ })
+		return terms
+	}
+	if count(query) > maxTerms {
+		return model.Refuse(model.Invalid, "the query has over %d terms: match many values with one regular expression", maxTerms)
+	}
+	influxql.WalkFunc(query, func(n influxql.Node) {
+		if column, ok := n.(*influxql.Field); ok && count(column) > maxColumnTerms {
+			err = model.Refuse(model.Invalid, "a column has over %d terms", maxColumnTerms)
+		}
+	})
+	return err
+}
+
+func (t traits) check() error {
+	switch {
+	case t.forecasts && t.count > maxForecastCount:
+		return model.Refuse(model.Invalid, "holt_winters takes numbers of points up to %d", maxForecastCount)
+	case t.count > maxCount:
+		return model.Refuse(model.Invalid, "a function is asked for %d points, and the limit is %d", t.count, maxCount)
+	}
+	return nil
+}
+
+// checkReads takes a read that has not run to have one series. For the others it also reserves the evaluator's memory.
+func (s *store) checkReads(reads []*read) error {
+	var inputs, series int
+	var filled float64
+	for _, r := range reads {
+		if err := r.checkZone(); err != nil {
+			return err
+		}
+		inputs, series = inputs+len(r.inputs), series+len(r.inputs)*len(r.members)
+		if r.opt.Fill != influxql.NoFill || s.traits.forecasts {
+			filled += r.steps() * float64(len(r.inputs)*max(1, r.groups()))
+		}
+	}
+	switch {
+	case inputs > maxInputs:
+		return model.Refuse(model.Invalid, "the statement reads %d columns of tables, and the limit is %d", inputs, maxInputs)
+	case s.traits.forecasts && filled > maxForecastSteps:
+		return model.Refuse(model.Invalid, "holt_winters is given %.0f steps, and the limit is %d", filled, maxForecastSteps)
+	case filled > maxFilled:
+		return model.Refuse(model.Invalid, "the statement has at least %.0f steps in all of its series and columns, and the limit is %d: "+
+			"widen the step, narrow the time range, or use fill(none)", filled, maxFilled)
+	}
+	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + int64(inputs)*s.traits.count*heldPointBytes)
+}
+
+// filledSpan returns the first and last instant that the evaluator fills. With no start, that is the first point's.
+func (r *read) filledSpan() (first, last int64) {
+	if first = r.opt.StartTime; first > influxql.MinTime {
+		return first, r.opt.EndTime
+	}
+	first = r.opt.EndTime
+	for _, m := range r.members {
+		first = min(first, m.firstTime())
+	}
+	return first, r.opt.EndTime
+}
+
+func (r *read) steps() float64 {
+	if r.opt.Interval.IsZero() {
+		return 0
+	}
+	first, last := r.filledSpan()
+	return (float64(last) - float64(first)) / float64(r.opt.Interval.Duration)
+}
+
+// checkZone refuses the steps that the evaluator gets wrong. With an offset, it may end a step at another time than it
+// begins the next, where the zone's clocks change.
+func (r *read) checkZone() error {
+	opt := r.opt
+	if opt.Location == nil || opt.Interval.Offset == 0 {
+		return nil
+	}
+	first, last := r.filledSpan()
+	reach := int64(2 * opt.Interval.Duration)
+	_, change := time.Unix(0, first-reach).In(opt.Location).ZoneBounds()
+	for ; !change.IsZero() && change.Before(time.Unix(0, last).Add(time.Duration(reach))); _, change = change.ZoneBounds() {
+		for _, away := range []time.Duration{-1, 0, opt.Interval.Offset - 1, opt.Interval.Offset} {
+			at := change.Add(away).UnixNano()
+			start, end := opt.Window(at)
+			_, previousEnd := opt.Window(start - 1)
+			if nextStart, _ := opt.Window(end); (nextStart != end || previousEnd != start) && start <= last && first < end {
+				return model.Refuse(model.Invalid, "steps that have both an offset and a time zone cannot cross the change of clocks at %s: "+
+					"leave out one of the two, or split the time range", change.Format(time.RFC3339))
+			}
+		}
+	}
+	return nil
+}
+
+// meter is told of each point that the evaluator takes and of each row that it gives. It shares the core with other work,
+// charges the points that are held, and stops a statement whose client has left. Only one goroutine uses it.
+type meter struct {
+	ctx    context.Context
+	turn   cores.Turn
+	memory interface{ Grow(bytes int64) error }
+	// If buffers is set, the points that were taken since the last row count as held. charged is the most there have been.
+	buffers       bool
+	held, charged int64
+	work          int
+	// err stays once it is set.
+	err error
+}
+
+func (m *meter) pointTaken() error {
+	if m.held++; m.buffers && m.held > m.charged && m.err == nil {
+		m.charged, m.err = m.charged+turnLength, m.memory.Grow(turnLength*heldPointBytes)
+	}
+	return m.worked()
+}
+
+func (m *meter) rowDone() error {
+	m.held = 0
+	return m.worked()
+}
+
+func (m *meter) worked() error {
+	if m.work++; m.work%turnLength == 0 && m.err == nil {
+		if m.turn.End(); m.ctx.Err() != nil {
+			m.err = context.Cause(m.ctx)
+		} else {
+			m.err = m.turn.Begin(m.ctx)
+		}
+	}
+	return m.err
+}

@@ -1,0 +1,223 @@
+package influx
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	eval "github.com/influxdata/influxdb/query"
+
+	"github.com/tidewell-grid/keelson/engine/internal/names"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+)
+
+// read is one question to the planner, and its answer.
+type read struct {
+	table  string
+	inputs []input
+	// opt is that of the first input. The others differ only in their fields.
+	opt        eval.IteratorOptions
+	dimensions []string
+	members    []*member
+}
+
+// member is what was read of one series, or of one group of them if the read is aggregated.
+type member struct {
+	series points.Series
+	// tags are those that the evaluator groups by, and id names the series of the answer that the member is part of.
+	tags   eval.Tags
+	id     string
+	points map[string][]points.Point
+	rows   map[string][]query.Row
+	// extremes holds when each minimum and maximum was first reached, if the answer shows that.
+	extremes map[extreme]int64
+}
+
+func newRead(table string, in input) *read {
+	return &read{table: table, opt: in.opt, dimensions: in.opt.GetDimensions()}
+}
+
+func (r *read) tagsOf(series points.Series) eval.Tags {
+	tags := make(map[string]string, len(r.dimensions))
+	for _, name := range r.dimensions {
+		tags[name] = series.Tag(name)
+	}
+	return eval.NewTags(tags)
+}
+
+func (r *read) addMember(series points.Series) *member {
+	m := &member{series: series, tags: r.tagsOf(series)}
+	m.id = m.tags.Subset(r.opt.Dimensions).ID()
+	r.members = append(r.members, m)
+	return m
+}
+
+// groups counts the series that the evaluator makes of the members.
+func (r *read) groups() int {
+	ids := map[string]bool{}
+	for _, m := range r.members {
+		ids[m.tags.ID()] = true
+	}
+	return len(ids)
+}
+
+// arrange puts the members in the order of the answer.
+func (r *read) arrange() {
+	slices.SortFunc(r.members, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.tags.ID(), b.tags.ID()), cmp.Compare(a.series, b.series))
+	})
+	if !r.opt.Ascending {
+		slices.Reverse(r.members)
+	}
+}
+
+func (m *member) firstTime() int64 {
+	first := int64(math.MaxInt64)
+	for _, some := range m.points {
+		if len(some) > 0 {
+			first = min(first, some[0].Time)
+		}
+	}
+	for _, some := range m.rows {
+		if len(some) > 0 {
+			first = min(first, some[0].Start)
+		}
+	}
+	return first
+}
+
+// noteKinds records the kinds of the values that the inputs will be given.
+func (r *read) noteKinds(found, declared names.Schema) {
+	for _, m := range r.members {
+		for field, some := range m.points {
+			kinds := found[field]
+			for i := range some {
+				kinds = kinds.With(some[i].Kind)
+			}
+			found[field] = kinds
+		}
+	}
+	for _, in := range r.inputs {
+		if !in.aggregated || in.function == "count" || !isField(in.field) {
+			continue
+		}
+		field := in.field.Val
+		kinds, all := found[field], declared[field]
+		for _, m := range r.members {
+			rows := m.rows[field]
+			for i := range rows {
+				if p := valueOf(&rows[i], in.function, all); p.Kind != 0 {
+					kinds = kinds.With(p.Kind)
+				}
+			}
+		}
+		found[field] = kinds
+	}
+}
+
+func (s *store) run(ctx context.Context, r *read) error {
+	selector, err := s.selectorOf(ctx, r)
+	switch in := r.inputs[0]; {
+	case err != nil || len(selector.Fields) == 0 || selector.Span.Min > selector.Span.Max:
+		return err
+	case in.aggregated:
+		return s.aggregate(ctx, r, selector)
+	case in.rowsWanted() > 0:
+		return s.readLimited(ctx, r, selector)
+	}
+	found, err := s.snapshot.Points(ctx, selector)
+	for _, series := range found {
+		r.addMember(series.Series).points = series.Fields
+	}
+	return err
+}
+
+func (s *store) aggregate(ctx context.Context, r *read, selector query.Selector) error {
+	aggregation := query.Aggregation{GroupBy: slices.DeleteFunc(r.inputs[0].groupBy(), func(name string) bool { return !points.MayNameTag(name) })}
+	if !r.opt.Interval.IsZero() {
+		aggregation.Step = query.Step{Every: r.opt.Interval.Duration, Offset: r.opt.Interval.Offset, Location: r.opt.Location}
+	}
+	for _, in := range r.inputs {
+		aggregation.Needs |= needsOf[in.function]
+	}
+	groups, err := s.snapshot.Aggregate(ctx, selector, aggregation)
+	for _, g := range groups {
+		r.addMember(g.Tags).rows = g.Fields
+	}
+	if err != nil || !r.opt.Interval.IsZero() || !s.traits.showsTime {
+		return err
+	}
+	return s.locateExtremes(ctx, r, selector, aggregation.GroupBy)
+}
+
+func (s *store) selectorOf(ctx context.Context, r *read) (query.Selector, error) {
+	selector := query.Selector{Table: r.table, Span: spanOf(r.opt.StartTime, r.opt.EndTime)}
+	for _, in := range r.inputs {
+		selector.Fields = append(selector.Fields, in.fields()...)
+	}
+	slices.Sort(selector.Fields)
+	selector.Fields = slices.Compact(selector.Fields)
+	c := newCondition(r.table, r.opt.Condition)
+	if c.onTags != nil {
+		selector.Tags, selector.Match, selector.MatchKey = pinnedTags(c.onTags), c.admits, c.onTags.String()
+		for name, values := range selector.Tags {
+			selector.Tags[name] = slices.Compact(slices.Sorted(slices.Values(values)))
+		}
+	}
+	if r.opt.SLimit == 0 && r.opt.SOffset == 0 {
+		return selector, nil
+	}
+	// SLIMIT goes by the table's series and not by those that have the field, so that all columns get the same ones.
+	groups, err := s.groupsOf(ctx, r, selector)
+	ids := map[string]string{}
+	for id, tags := range groups {
+		ids[pagingKey(tags)] = id
+	}
+	keys := slices.Sorted(maps.Keys(ids))
+	if !r.opt.Ascending {
+		slices.Reverse(keys)
+	}
+	kept := map[string]eval.Tags{}
+	for _, key := range paged(keys, page{r.opt.SLimit, r.opt.SOffset}) {
+		kept[ids[key]] = groups[ids[key]]
+	}
+	return r.narrowed(selector, kept), err
+}
+
+// pagingKey orders groups as InfluxDB does for SLIMIT: by the tags that they have, and then by their values.
+func pagingKey(tags eval.Tags) string {
+	parts := slices.DeleteFunc(tags.Keys(), func(name string) bool { return tags.Value(name) == "" })
+	for _, name := range parts {
+		parts = append(parts, tags.Value(name))
+	}
+	return strings.Join(parts, "|")
+}
+
+// groupsOf returns, by id, the groups of all series that a selector matches, whatever fields they have.
+func (s *store) groupsOf(ctx context.Context, r *read, selector query.Selector) (map[string]eval.Tags, error) {
+	all, err := s.names.Series(ctx, s.snapshot, r.table, selector.Span)
+	groups := map[string]eval.Tags{}
+	for _, series := range all {
+		if selector.Match == nil || selector.Match(series) {
+			tags := r.tagsOf(series)
+			groups[tags.ID()] = tags
+		}
+	}
+	return groups, err
+}
+
+// narrowed returns a selector of only some groups.
+func (r *read) narrowed(selector query.Selector, groups map[string]eval.Tags) query.Selector {
+	wider := selector.Match
+	selector.MatchKey = fmt.Sprintf("%q in %q", selector.MatchKey, slices.Sorted(maps.Keys(groups)))
+	selector.Match = func(series points.Series) bool {
+		_, wanted := groups[r.tagsOf(series).ID()]
+		return wanted && (wider == nil || wider(series))
+	}
+	return selector
+}

@@ -1,0 +1,163 @@
+package influx
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // tz() must work in an image that has no zone files.
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// maxRequestBytes lets a dashboard's variable list each of 50,000 turbines.
+	maxRequestBytes = 1 << 20
+	// memoryPerRequestByte covers the text, its syntax tree and the evaluator's copies of that.
+	memoryPerRequestByte = 64
+	// maxParentheses bounds the depth to which the parser recurses.
+	maxParentheses = 10_000
+	bodyTimeout    = 30 * time.Second
+	startPatience  = 5 * time.Second
+	// defaultChunkRows is InfluxDB's.
+	defaultChunkRows = 10_000
+)
+
+var (
+	errLongRequest = model.Refuse(model.Invalid, "the request is over %d bytes", maxRequestBytes)
+	errNoMemory    = model.Refuse(model.Overloaded, "this node has too little memory free for the query: ask for fewer rows, or give it more")
+)
+
+var epochUnits = map[string]time.Duration{
+	"": 0, "rfc3339": 0, "n": time.Nanosecond, "ns": time.Nanosecond, "u": time.Microsecond, "us": time.Microsecond,
+	"µ": time.Microsecond, "µs": time.Microsecond, "ms": time.Millisecond, "s": time.Second, "m": time.Minute, "h": time.Hour,
+}
+
+type request struct {
+	statements                influxql.Statements
+	database, retentionPolicy string
+	freshness                 model.Freshness
+	format                    format
+}
+
+// reads reports whether the request needs the read right and a snapshot.
+func (r *request) reads() bool {
+	return slices.ContainsFunc(r.statements, func(s influxql.Statement) bool {
+		_, creates := s.(*influxql.CreateDatabaseStatement)
+		return !creates
+	})
+}
+
+func (h *handler) parseRequest(w http.ResponseWriter, r *http.Request, held model.Reservation) (req request, err error) {
+	if err := readForm(w, r, held); err != nil {
+		return req, err
+	}
+	req.database, req.retentionPolicy = r.FormValue("db"), r.FormValue("rp")
+	if req.format, err = parseFormat(r); err != nil {
+		return req, err
+	}
+	if req.freshness, err = api.ParseFreshnessHeaders(r.Header); err != nil {
+		return req, err
+	}
+	waiting, cancel := cores.Patience(r.Context(), startPatience)
+	defer cancel()
+	req.statements, err = cores.Do(waiting, h.cores, func() (influxql.Statements, error) {
+		return parseStatements(r.FormValue("q"), r.FormValue("params"))
+	})
+	return req, err
+}
+
+func readForm(w http.ResponseWriter, r *http.Request, held model.Reservation) error {
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
+	r.Body = chargedBody{http.MaxBytesReader(w, r.Body, maxRequestBytes), held}
+	err := r.ParseForm()
+	if err == nil {
+		err = r.ParseMultipartForm(maxRequestBytes)
+	}
+	if err == nil || errors.Is(err, http.ErrNotMultipart) {
+		_, err = io.Copy(io.Discard, r.Body) // The server watches for a hang-up only behind the body's end.
+	}
+	switch _, long := errors.AsType[*http.MaxBytesError](err); {
+	case long:
+		return errLongRequest
+	case errors.Is(err, errNoMemory), !held.Grow(int64(len(r.URL.RawQuery)) * memoryPerRequestByte):
+		return errNoMemory
+	case err != nil:
+		return model.Refuse(model.Invalid, "the parameters are not a URL-encoded form: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{}) // Otherwise it would end a long query.
+	return nil
+}
+
+// chargedBody takes memory for each byte as it arrives, so a request cannot hold any by announcing a length.
+type chargedBody struct {
+	io.ReadCloser
+	held model.Reservation
+}
+
+func (b chargedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if !b.held.Grow(int64(n) * memoryPerRequestByte) {
+		return 0, errNoMemory
+	}
+	return n, err
+}
+
+func parseFormat(r *http.Request) (f format, err error) {
+	unit, known := epochUnits[strings.ToLower(r.FormValue("epoch"))]
+	if !known {
+		return f, model.Refuse(model.Invalid, "epoch is %.40q, and should be ns, u, ms, s, m or h", r.FormValue("epoch"))
+	}
+	f.epoch, f.pretty = unit, strings.EqualFold(r.FormValue("pretty"), "true")
+	if strings.EqualFold(r.FormValue("chunked"), "true") {
+		rows, err := strconv.ParseUint(cmp.Or(r.FormValue("chunk_size"), "0"), 10, 31)
+		if err != nil {
+			return f, model.Refuse(model.Invalid, "chunk_size is %.40q, and should be a number of rows", r.FormValue("chunk_size"))
+		}
+		f.chunkRows = cmp.Or(int(rows), defaultChunkRows)
+	}
+	return f, nil
+}
+
+// parseStatements binds the parameters, which are a JSON object or empty.
+func parseStatements(text, parameters string) (_ influxql.Statements, err error) {
+	defer refusePanic(&err)
+	if strings.Count(text, "(") > maxParentheses {
+		return nil, model.Refuse(model.Invalid, "the query has over %d parentheses", maxParentheses)
+	}
+	parser := influxql.NewParser(strings.NewReader(strings.TrimPrefix(text, "\uFEFF")))
+	if parameters != "" {
+		var values map[string]any
+		decoder := json.NewDecoder(strings.NewReader(parameters))
+		decoder.UseNumber()
+		if err := decoder.Decode(&values); err != nil {
+			return nil, model.Refuse(model.Invalid, "error parsing query parameters: %v", err)
+		}
+		parser.SetParams(values)
+	}
+	parsed, err := parser.ParseQuery()
+	switch {
+	case err != nil:
+		return nil, model.Refuse(model.Invalid, "error parsing query: %v", err)
+	case len(parsed.Statements) == 0:
+		return nil, model.Refuse(model.Invalid, `missing required parameter "q"`)
+	}
+	return parsed.Statements, checkSize(parsed)
+}
+
+// refusePanic is deferred around InfluxDB's code, which panics on some statements that make no sense.
+func refusePanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = model.Refuse(model.Invalid, "the statement cannot be evaluated: %v", cause)
+	}
+}

@@ -1,0 +1,207 @@
+package influx
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	maxResponseBytes = 128 << 20
+	// A client must take each piece of an answer in time, since the answer holds memory until it has.
+	pieceBytes   = 256 << 10
+	pieceTimeout = 10 * time.Second
+)
+
+// format says how a client wants its answer.
+type format struct {
+	// epoch is the unit of times, or zero for RFC 3339.
+	epoch time.Duration
+	// chunkRows is zero for one JSON document. Otherwise each line is a document with up to that many rows of one series.
+	chunkRows int
+	pretty    bool
+}
+
+// seriesHead is all of a series but its rows.
+type seriesHead struct {
+	Name    string            `json:"name,omitempty"`
+	Tags    map[string]string `json:"tags,omitempty"`
+	Columns []string          `json:"columns"`
+}
+
+// response encodes InfluxDB's JSON a row at a time, so that only the text is held.
+type response struct {
+	format
+	held    model.Reservation
+	charged int
+	body    []byte
+
+	// The statement in hand has this id, and its result begins at this offset in the body.
+	id, start int
+	// head is of the series in hand. The body ends in its list of values, after so many rows, unless head is nil.
+	head *seriesHead
+	rows int
+}
+
+func newResponse(f format, held model.Reservation) *response { return &response{format: f, held: held} }
+
+func (r *response) write(text string) { r.body = append(r.body, text...) }
+
+func (r *response) writeJSON(value any) {
+	text, _ := json.Marshal(value) // It is given only strings.
+	r.body = append(r.body, text...)
+}
+
+func (r *response) beginStatement(id int) { r.id, r.start, r.head = id, len(r.body), nil }
+
+// endStatement takes back the rows of a statement that has failed.
+func (r *response) endStatement(failure error) {
+	switch {
+	case failure != nil:
+		r.body = r.body[:r.start]
+		r.openResult()
+		r.write(`,"error":`)
+		r.writeJSON(failure.Error())
+	case r.head == nil:
+		r.openResult()
+	default:
+		r.write(`]}]`)
+	}
+	if r.write(`}`); r.chunkRows > 0 {
+		r.write("]}\n")
+	}
+}
+
+func (r *response) openResult() {
+	if r.chunkRows > 0 || r.id == 0 {
+		r.write(`{"results":[`)
+	} else {
+		r.write(`,`)
+	}
+	r.write(`{"statement_id":` + strconv.Itoa(r.id))
+}
+
+// beginSeries must be followed by at least one row.
+func (r *response) beginSeries(head seriesHead) {
+	if r.head != nil {
+		r.write(`]}`)
+	}
+	r.openSeries(&head)
+}
+
+// openSeries is called once the series before it is closed.
+func (r *response) openSeries(head *seriesHead) {
+	if r.head != nil && r.chunkRows == 0 {
+		r.write(`,`)
+	} else {
+		if r.head != nil {
+			r.write(`],"partial":true}]}` + "\n")
+		}
+		r.openResult()
+		r.write(`,"series":[`)
+	}
+	r.writeJSON(head)
+	r.body = append(r.body[:len(r.body)-len(`}`)], `,"values":[`...)
+	r.head, r.rows = head, 0
+}
+
+func (r *response) addRow(values ...any) error {
+	if r.chunkRows > 0 && r.rows == r.chunkRows {
+		r.write(`],"partial":true}`)
+		r.openSeries(r.head)
+	}
+	if r.rows++; r.rows > 1 {
+		r.write(`,`)
+	}
+	r.write(`[`)
+	for _, value := range values {
+		if err := r.writeValue(value); err != nil {
+			return err
+		}
+		r.write(`,`)
+	}
+	r.body[len(r.body)-1] = ']'
+	return r.charge()
+}
+
+// charge counts the body twice, for the copy that growing it makes.
+func (r *response) charge() error {
+	const copies, prettyCopies = 2, 16
+	need := copies * cap(r.body)
+	if r.pretty {
+		need = prettyCopies * cap(r.body)
+	}
+	switch {
+	case len(r.body) > maxResponseBytes:
+		return model.Refuse(model.Invalid, "the answer is over %d MiB: narrow the time range, widen the step, or add a LIMIT", maxResponseBytes>>20)
+	case need > r.charged && !r.held.Grow(int64(need-r.charged)):
+		return errNoMemory
+	}
+	r.charged = need
+	return nil
+}
+
+func (r *response) writeValue(value any) error {
+	switch v := value.(type) {
+	case float64:
+		return r.writeFloat(v)
+	case int64:
+		r.body = strconv.AppendInt(r.body, v, 10)
+	case uint64:
+		r.body = strconv.AppendUint(r.body, v, 10)
+	case bool:
+		r.body = strconv.AppendBool(r.body, v)
+	case string:
+		r.writeJSON(v)
+	case time.Time:
+		if r.epoch > 0 {
+			r.body = strconv.AppendInt(r.body, v.UnixNano()/int64(r.epoch), 10)
+		} else {
+			r.body = append(v.AppendFormat(append(r.body, '"'), time.RFC3339Nano), '"')
+		}
+	default:
+		r.write("null")
+	}
+	return nil
+}
+
+// writeFloat uses an exponent where package json does.
+func (r *response) writeFloat(v float64) error {
+	switch size := math.Abs(v); {
+	case math.IsInf(v, 0):
+		return model.Refuse(model.Invalid, "a value of the answer is infinite, which JSON cannot hold")
+	case size != 0 && (size < 1e-6 || size >= 1e21):
+		r.body = strconv.AppendFloat(r.body, v, 'e', -1, 64)
+	default:
+		r.body = strconv.AppendFloat(r.body, v, 'f', -1, 64)
+	}
+	return nil
+}
+
+func (r *response) send(w http.ResponseWriter) {
+	if r.chunkRows == 0 {
+		r.write("]}\n")
+	}
+	if r.pretty {
+		var indented bytes.Buffer
+		for document := range bytes.Lines(r.body) {
+			_ = json.Indent(&indented, document, "", "    ") // Each line is valid JSON.
+		}
+		r.body = indented.Bytes()
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
+	control := http.NewResponseController(w)
+	for piece := range slices.Chunk(r.body, pieceBytes) {
+		_ = control.SetWriteDeadline(time.Now().Add(pieceTimeout)) // It fails only on a closed connection.
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+	}
+}

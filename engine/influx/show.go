@@ -1,0 +1,212 @@
+package influx
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/influxdata/influxdb/models"
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// page is the LIMIT and OFFSET of a statement. A zero limit is none.
+type page struct{ limit, offset int }
+
+func paged[T any](all []T, p page) []T {
+	all = all[min(p.offset, len(all)):]
+	return all[:min(cmp.Or(p.limit, len(all)), len(all))]
+}
+
+// nameRows is a set of rows of one or two strings.
+type nameRows map[[2]string]bool
+
+// show adds a page of rows as a series, in order, unless it is empty.
+func (s *session) show(name string, columns []string, rows nameRows, p page) error {
+	sorted := slices.SortedFunc(maps.Keys(rows), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	for i, row := range paged(sorted, p) {
+		if i == 0 {
+			s.out.beginSeries(seriesHead{Name: name, Columns: columns})
+		}
+		if err := s.out.addRow([]any{row[0], row[1]}[:len(columns)]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// showDatabases includes the request's own, since CREATE DATABASE leaves no trace and a client may look for it.
+func (s *session) showDatabases(ctx context.Context) error {
+	tables, err := s.measurements(ctx, place{})
+	if err != nil {
+		return err
+	}
+	rows := nameRows{}
+	for _, table := range tables {
+		rows[[2]string{cmp.Or(s.placeOf(table, s.database).database, defaultDatabase)}] = true
+	}
+	if s.database != "" || len(rows) == 0 {
+		rows[[2]string{cmp.Or(s.database, defaultDatabase)}] = true
+	}
+	return s.show("databases", []string{"name"}, rows, page{})
+}
+
+// showRetentionPolicies gives each an endless duration, since here a retention belongs to a table.
+func (s *session) showRetentionPolicies(ctx context.Context, statement *influxql.ShowRetentionPoliciesStatement) error {
+	database := cmp.Or(statement.Database, s.database)
+	tables, err := s.measurements(ctx, place{database: database})
+	if err != nil {
+		return err
+	}
+	others := map[string]bool{}
+	for _, table := range tables {
+		others[s.placeOf(table, database).retentionPolicy] = true
+	}
+	delete(others, defaultRetentionPolicy)
+	s.out.beginSeries(seriesHead{Columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"}})
+	for _, name := range append([]string{defaultRetentionPolicy}, slices.Sorted(maps.Keys(others))...) {
+		if err := s.out.addRow(name, "0s", "168h0m0s", int64(1), name == defaultRetentionPolicy); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) showMeasurements(ctx context.Context, statement *influxql.ShowMeasurementsStatement) error {
+	tables, err := s.tablesIn(ctx, nil, statement.Database)
+	if err != nil {
+		return err
+	}
+	rows := nameRows{}
+	for _, table := range tables {
+		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !m.Regex.Val.MatchString(table)) {
+			continue
+		}
+		if statement.Condition != nil {
+			if series, err := s.seriesWhere(ctx, table, statement.Condition); err != nil {
+				return err
+			} else if len(series) == 0 {
+				continue
+			}
+		}
+		rows[[2]string{table}] = true
+	}
+	return s.show("measurements", []string{"name"}, rows, page{statement.Limit, statement.Offset})
+}
+
+// showEach adds a series for each table of a statement.
+func (s *session) showEach(ctx context.Context, sources influxql.Sources, database string, columns []string, p page, fill func(table string, rows nameRows) error) error {
+	tables, err := s.tablesIn(ctx, sources, database)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		rows := nameRows{}
+		if err := fill(table, rows); err != nil {
+			return err
+		}
+		if err := s.show(table, columns, rows, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// showFieldKeys lists a field once for each type that it has had, as InfluxDB does when its shards differ.
+func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFieldKeysStatement) error {
+	p := page{statement.Limit, statement.Offset}
+	return s.showEach(ctx, statement.Sources, statement.Database, []string{"fieldKey", "fieldType"}, p, func(table string, rows nameRows) error {
+		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
+		for name, kinds := range schema {
+			for kind := points.Float; kind <= points.Text; kind++ {
+				if kinds.Has(kind) {
+					rows[[2]string{name, dataTypes[kind].String()}] = true
+				}
+			}
+		}
+		return err
+	})
+}
+
+func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKeysStatement) error {
+	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.TagKeyOp, statement.TagKeyExpr)
+	return s.showEach(ctx, statement.Sources, statement.Database, []string{"tagKey"}, p, func(table string, rows nameRows) error {
+		if statement.Condition != nil {
+			return s.eachTag(ctx, table, statement.Condition, wanted, func(key, _ string) { rows[[2]string{key}] = true })
+		}
+		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
+		for name, kinds := range schema {
+			if kinds.HasTag() && wanted(name) {
+				rows[[2]string{name}] = true
+			}
+		}
+		return err
+	})
+}
+
+func (s *session) showTagValues(ctx context.Context, statement *influxql.ShowTagValuesStatement) error {
+	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.Op, statement.TagKeyExpr)
+	return s.showEach(ctx, statement.Sources, statement.Database, []string{"key", "value"}, p, func(table string, rows nameRows) error {
+		return s.eachTag(ctx, table, statement.Condition, wanted, func(key, value string) { rows[[2]string{key, value}] = true })
+	})
+}
+
+func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeriesStatement) error {
+	tables, err := s.tablesIn(ctx, statement.Sources, statement.Database)
+	if err != nil {
+		return err
+	}
+	rows := nameRows{}
+	for _, table := range tables {
+		found, err := s.seriesWhere(ctx, table, statement.Condition)
+		if err != nil {
+			return err
+		}
+		for _, series := range found {
+			rows[[2]string{string(models.MakeKey([]byte(table), models.NewTags(maps.Collect(series.Tags()))))}] = true
+		}
+	}
+	return s.show("", []string{"key"}, rows, page{statement.Limit, statement.Offset})
+}
+
+// keyFilter returns the test of a WITH KEY clause, which may be absent.
+func keyFilter(op influxql.Token, keys influxql.Expr) func(string) bool {
+	return func(key string) bool {
+		if list, ok := keys.(*influxql.ListLiteral); ok {
+			return slices.Contains(list.Vals, key)
+		}
+		return keys == nil || influxql.EvalBool(&influxql.BinaryExpr{Op: op, LHS: &influxql.StringLiteral{Val: key}, RHS: keys}, nil)
+	}
+}
+
+func (s *session) eachTag(ctx context.Context, table string, where influxql.Expr, wanted func(key string) bool, visit func(key, value string)) error {
+	found, err := s.seriesWhere(ctx, table, where)
+	for _, series := range found {
+		for key, value := range series.Tags() {
+			if wanted(key) {
+				visit(key, value)
+			}
+		}
+	}
+	return err
+}
+
+// seriesWhere returns the series that pass a condition on tags and time.
+func (s *session) seriesWhere(ctx context.Context, table string, where influxql.Expr) ([]points.Series, error) {
+	expr, within, err := influxql.ConditionExpr(where, &influxql.NowValuer{Now: s.now})
+	if err != nil {
+		return nil, invalid(err)
+	}
+	found, err := s.names.Series(ctx, s.snapshot, table, spanOf(within.MinTimeNano(), within.MaxTimeNano()))
+	if err != nil {
+		return nil, err
+	}
+	c := newCondition(table, expr)
+	return cores.Do(ctx, s.cores, func() ([]points.Series, error) {
+		return slices.DeleteFunc(found, func(series points.Series) bool { return ctx.Err() != nil || !c.admits(series) }), context.Cause(ctx)
+	})
+}

@@ -1,0 +1,100 @@
+package influx
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// defaultDatabase is the name under which tables are listed whose writes named none.
+	defaultDatabase        = "keelson"
+	defaultRetentionPolicy = "autogen"
+)
+
+// place is a database and a retention policy. A table's is the one that its writes named. An empty part
+// matches every other, so a table that was written with no database is in all of them.
+type place struct{ database, retentionPolicy string }
+
+func (p place) matches(other place) bool {
+	same := func(a, b string) bool { return a == "" || b == "" || a == b }
+	return same(p.database, other.database) && same(p.retentionPolicy, other.retentionPolicy)
+}
+
+// placeOf reads the origin that ingest has given a table, or the raw table below a rollup. A database may have a
+// slash in its name, so the one that is asked for decides where the name ends.
+func (s *session) placeOf(table, asked string) place {
+	parameters, _ := url.ParseQuery(s.snapshot.State().Lineage(s.rawTable(table)).Origin) // Another program's origin names no bucket.
+	bucket := parameters.Get("bucket")
+	database, policy, _ := strings.Cut(bucket, "/")
+	if rest, ok := strings.CutPrefix(bucket+"/", asked+"/"); ok {
+		database, policy = asked, strings.TrimSuffix(rest, "/")
+	}
+	return place{database, cmp.Or(policy, defaultRetentionPolicy)}
+}
+
+func (s *session) rawTable(table string) string {
+	for {
+		source := s.snapshot.State().Lineage(table).Source
+		if source == "" {
+			return table
+		}
+		table = source
+	}
+}
+
+// measurements returns, in order, the raw tables in a place that have rows, in themselves or in a rollup.
+func (s *session) measurements(ctx context.Context, in place) ([]string, error) {
+	stored, err := s.snapshot.State().Tables(ctx)
+	var tables []string
+	for _, table := range stored {
+		if in.matches(s.placeOf(table, in.database)) {
+			tables = append(tables, s.rawTable(table))
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), err
+}
+
+// tablesOf expands a pattern, which matches no rollup. A table that is named in the wrong place is refused, since
+// an empty panel would not say why.
+func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, database string) ([]string, error) {
+	asked := place{cmp.Or(m.Database, database, s.database), cmp.Or(m.RetentionPolicy, s.retentionPolicy)}
+	if asked.retentionPolicy == "default" { // Grafana's editor offers this name.
+		asked.retentionPolicy = ""
+	}
+	if m.Regex != nil {
+		tables, err := s.measurements(ctx, asked)
+		return slices.DeleteFunc(tables, func(table string) bool { return !m.Regex.Val.MatchString(table) }), err
+	}
+	if model.ValidateTable(m.Name) != nil {
+		return nil, nil
+	}
+	if found := s.placeOf(m.Name, asked.database); !asked.matches(found) {
+		return nil, model.Refuse(model.Invalid, "measurement %q is not in database %.255q with retention policy %.255q: it was written to database %q with retention policy %q",
+			m.Name, cmp.Or(asked.database, found.database), cmp.Or(asked.retentionPolicy, found.retentionPolicy), cmp.Or(found.database, asked.database), found.retentionPolicy)
+	}
+	return []string{m.Name}, nil
+}
+
+// tablesIn returns the tables of a SHOW statement, in order. One with no sources is about all of its database.
+func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, database string) (all []string, _ error) {
+	if len(sources) == 0 {
+		return s.measurements(ctx, place{database: cmp.Or(database, s.database)})
+	}
+	for _, m := range sources.Measurements() {
+		tables, err := s.tablesOf(ctx, m, database)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, tables...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all), nil
+}

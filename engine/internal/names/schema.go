@@ -1,0 +1,155 @@
+package names
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Kinds is the set of what one name has stood for: kinds of a field, and the zero kind for a tag.
+type Kinds uint64
+
+// Has reports whether the set has a kind.
+func (k Kinds) Has(kind points.Kind) bool { return k&(1<<kind) != 0 }
+
+// HasTag reports whether the name is that of a tag.
+func (k Kinds) HasTag() bool { return k.Has(0) }
+
+// With returns the set with a kind added.
+func (k Kinds) With(kind points.Kind) Kinds { return k | 1<<kind }
+
+// Schema holds the kinds of line protocol that each name has had.
+type Schema map[string]Kinds
+
+// Include adds the names and kinds of another.
+func (s Schema) Include(other Schema) {
+	for name, kinds := range other {
+		s[name] |= kinds
+	}
+}
+
+func (s Schema) add(columns model.Columns) {
+	for column := range columns.All() {
+		if name, kind, ok := points.ParseColumnName(column); ok {
+			s[name] = s[name].With(kind)
+		}
+	}
+}
+
+// Schema returns every tag and field that a table has within a span, in itself or in its rollups. It may name more.
+func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Schema, error) {
+	replicated, schema := snapshot.State().Lineage(table).Schema, Schema{}
+	schema.add(replicated.Known())
+	unknown, some := replicated.Unknown()
+	if !some || !unknown.Overlaps(span) || span.Min > span.Max {
+		return schema, nil
+	}
+	l, seen := x.begin(snapshot), map[model.Columns]bool{}
+	unknown = model.Span{Min: max(span.Min, unknown.Min), Max: min(span.Max, unknown.Max)}
+	err := l.eachBatch(ctx, table, unknown, func(files []model.File, _ model.Span) error {
+		if err := l.readColumns(ctx, files); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for i := range files {
+			seen[l.columns[files[i].ID]] = true
+		}
+		return nil
+	})
+	for columns := range seen {
+		schema.add(columns)
+	}
+	for name, kinds := range schema {
+		schema[name] = kinds.beforeRollup()
+	}
+	return schema, err
+}
+
+// beforeRollup replaces the parts of a summary with the kinds that it was made of. A summary counts integers,
+// unsigned integers and booleans alike, so they are taken for the first unless some raw file tells.
+func (k Kinds) beforeRollup() Kinds {
+	raw := k & (1<<points.Count - 1)
+	switch {
+	case !k.Has(points.IntegerCount) && k.Has(points.Sum):
+		raw = raw.With(points.Float)
+	case k.Has(points.IntegerCount) && !raw.Has(points.Unsigned) && !raw.Has(points.Boolean):
+		raw = raw.With(points.Integer)
+	}
+	if k.Has(points.TextCount) || k.Has(points.Count) && !k.Has(points.Sum) {
+		raw = raw.With(points.Text)
+	}
+	return raw
+}
+
+// readColumns puts those of some files in the cache. Their footers have them, unless a file is packed.
+func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
+	var unread []*model.File
+	l.mu.Lock()
+	for _, file := range files {
+		if _, known := l.columns[file.ID]; !known {
+			unread = append(unread, unhidden(file))
+		}
+	}
+	l.mu.Unlock()
+	if len(unread) == 0 {
+		return nil
+	}
+	// Files are opened in order, and each before its row groups are asked about.
+	opened, packed := 0, make([]map[string]bool, len(unread))
+	request := reading.Request{
+		Selection: reading.Selection{Span: model.AllTime(), Projection: parquetfile.Projection{NoTexts: true}},
+		Files:     unread,
+		Opened: func(footer *parquetfile.Reader) {
+			if footer.Packed() {
+				packed[opened] = map[string]bool{}
+			} else {
+				l.keepColumns(unread[opened], addColumns(map[string]bool{}, footer.Names))
+			}
+			opened++
+		},
+		Wants: func(file, _ int) bool { return packed[file] != nil },
+	}
+	err := l.snapshot.Reader().Each(ctx, request, func(g *reading.Group) error {
+		err := g.AwaitTurn()
+		if err == nil {
+			addColumns(packed[g.File], g.Names)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for i, columns := range packed {
+		if columns != nil {
+			l.keepColumns(unread[i], columns)
+		}
+	}
+	return l.account()
+}
+
+func addColumns(set map[string]bool, names func(func(string, points.Kind) bool)) map[string]bool {
+	for name, kind := range names {
+		set[points.ColumnName(name, kind)] = true
+	}
+	return set
+}
+
+func (c *cache) keepColumns(file *model.File, set map[string]bool) {
+	columns := model.Columns(strings.Join(slices.Sorted(maps.Keys(set)), "\x00") + "\x00")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.distinct[columns]; !known {
+		c.distinct[columns] = columns
+		c.bytes += int64(len(columns)) + entryBytes
+	}
+	c.columns[file.ID] = c.distinct[columns]
+	c.bytes += entryBytes
+}

@@ -1,0 +1,189 @@
+package names
+
+import (
+	"context"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// tableSeries numbers the series of a table, so that a file's take one bit each.
+type tableSeries struct {
+	numbers map[points.Series]int
+	series  []points.Series
+	files   map[model.ID]bitset
+}
+
+type bitset []uint64
+
+func (b *bitset) grow(words int) { *b = append(*b, make(bitset, max(0, words-len(*b)))...) }
+
+func (b *bitset) add(n int) {
+	b.grow(n/64 + 1)
+	(*b)[n/64] |= 1 << (n % 64)
+}
+
+// without yields the members that another set lacks.
+func (b bitset) without(other bitset) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, word := range b {
+			if i < len(other) {
+				word &^= other[i]
+			}
+			for ; word != 0; word &= word - 1 {
+				if !yield(i*64 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Series returns those that have a visible row within a span, in a table or in its rollups, in no useful order.
+func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) ([]points.Series, error) {
+	if span.Min > span.Max {
+		return nil, nil
+	}
+	s := seriesLookup{lookup: x.begin(snapshot), table: table}
+	if err := s.eachBatch(ctx, table, span, func(files []model.File, within model.Span) error { return s.include(ctx, files, within) }); err != nil {
+		return nil, err
+	}
+	var found []points.Series
+	s.mu.Lock()
+	for n := range s.visible.without(nil) {
+		found = append(found, s.tables[table].series[n])
+	}
+	s.mu.Unlock()
+	return found, snapshot.Grow(int64(len(found)) * entryBytes)
+}
+
+type seriesLookup struct {
+	*lookup
+	table   string
+	visible bitset
+}
+
+// include adds the visible series of some files.
+func (s *seriesLookup) include(ctx context.Context, files []model.File, within model.Span) error {
+	if len(files) == 0 {
+		return nil
+	}
+	unread := s.unread(files)
+	sets, err := s.read(ctx, unread, model.AllTime())
+	if err != nil {
+		return err
+	}
+	if sets, err = s.read(ctx, s.decide(files, within, unread, sets), within); err != nil {
+		return err
+	}
+	for _, set := range sets {
+		for n := range set.without(s.visible) {
+			s.visible.add(n)
+		}
+	}
+	return s.account()
+}
+
+func (s *seriesLookup) unread(files []model.File) (unread []*model.File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tables[s.table] == nil {
+		s.tables[s.table] = &tableSeries{numbers: map[points.Series]int{}, files: map[model.ID]bitset{}}
+	}
+	for _, file := range files {
+		if _, known := s.tables[s.table].files[file.ID]; !known {
+			unread = append(unread, unhidden(file))
+		}
+	}
+	return unread
+}
+
+// decide caches the series of the files that were just read, and adds all that the cache shows to be visible. It returns the
+// files that have another series, which may or may not be hidden by its times.
+func (s *seriesLookup) decide(files []model.File, within model.Span, read []*model.File, sets []bitset) (doubtful []*model.File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tables[s.table]
+	for i, file := range read {
+		t.files[file.ID] = sets[i]
+		s.bytes += int64(8*cap(sets[i])) + entryBytes
+	}
+	for i := range files {
+		file := &files[i]
+		whole, exact := hidingWhole(*file, within)
+		for n := range t.files[file.ID].without(s.visible) {
+			if whole.Hides(max(file.Span.Min, within.Min), t.series[n].Tag) {
+				continue
+			}
+			if !exact {
+				doubtful = append(doubtful, file)
+				break
+			}
+			s.visible.add(n)
+		}
+	}
+	return slices.DeleteFunc(doubtful, func(file *model.File) bool { // Later files may have shown all of its series.
+		for range t.files[file.ID].without(s.visible) {
+			return false
+		}
+		return true
+	})
+}
+
+// hidingWhole returns a file with only the deletes and expiries that reach all of its times within a span. If that is
+// exact, each of its series is either visible or hidden, whatever the times of its rows.
+func hidingWhole(file model.File, within model.Span) (whole model.File, exact bool) {
+	times := model.Span{Min: max(file.Span.Min, within.Min), Max: min(file.Span.Max, within.Max)}
+	whole, exact = *unhidden(file), times == file.Span
+	for _, d := range file.PendingDeletes {
+		if d.Span.Covers(times) {
+			whole.PendingDeletes = append(whole.PendingDeletes, d)
+		} else if d.Span.Overlaps(times) {
+			exact = false
+		}
+	}
+	for _, span := range file.Expired {
+		if span.Covers(times) {
+			whole.Expired = append(whole.Expired, span)
+		} else if span.Overlaps(times) {
+			exact = false
+		}
+	}
+	return whole, exact
+}
+
+// read returns, for each file, the series that have a visible row within a span.
+func (s *seriesLookup) read(ctx context.Context, files []*model.File, within model.Span) ([]bitset, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	sets := make([]bitset, len(files))
+	request := reading.Request{Selection: reading.Selection{Span: within, Projection: parquetfile.Projection{NoCells: true}}, Files: files}
+	var spelling []byte
+	return sets, s.snapshot.Reader().Each(ctx, request, func(g *reading.Group) error {
+		if err := g.AwaitTurn(); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		t := s.tables[s.table]
+		for _, run := range g.Runs {
+			spelling = g.AppendSeries(spelling[:0], run.From)
+			n, known := t.numbers[points.Series(spelling)]
+			if !known {
+				series := points.Series(spelling)
+				n, t.series = len(t.series), append(t.series, series)
+				t.numbers[series] = n
+				s.bytes += int64(len(series)) + entryBytes
+			}
+			sets[g.File].add(n)
+		}
+		s.mu.Unlock()
+		return s.account()
+	})
+}
