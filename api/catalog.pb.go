@@ -584,7 +584,9 @@ type CommitRequest struct {
 	// The log index as of which the added files were made, so that a later delete or drop wins over them.
 	AsOf uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// What the answer waits for. A retry may choose differently.
-	Durability    Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`
+	Durability Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`
+	// By table, the columns of the added files. It is optional, and needs level 5.
+	Schemas       map[string]*SchemaChange `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,76 @@ func (x *CommitRequest) GetDurability() Durability {
 	return Durability_DURABILITY_UNSPECIFIED
 }
 
+func (x *CommitRequest) GetSchemas() map[string]*SchemaChange {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
+// SchemaChange names the columns of the files that a change adds to one table.
+type SchemaChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length and the xxHash64 of the start of the table's columns, which the files may have too.
+	KnownBytes uint32 `protobuf:"varint,1,opt,name=known_bytes,json=knownBytes,proto3" json:"known_bytes,omitempty"`
+	KnownHash  uint64 `protobuf:"fixed64,2,opt,name=known_hash,json=knownHash,proto3" json:"known_hash,omitempty"`
+	// The other columns. A zero byte ends each.
+	Added         []byte `protobuf:"bytes,3,opt,name=added,proto3" json:"added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaChange) Reset() {
+	*x = SchemaChange{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaChange) ProtoMessage() {}
+
+func (x *SchemaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
+func (*SchemaChange) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SchemaChange) GetKnownBytes() uint32 {
+	if x != nil {
+		return x.KnownBytes
+	}
+	return 0
+}
+
+func (x *SchemaChange) GetKnownHash() uint64 {
+	if x != nil {
+		return x.KnownHash
+	}
+	return 0
+}
+
+func (x *SchemaChange) GetAdded() []byte {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -678,7 +750,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +762,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +775,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitResponse) GetIndex() uint64 {
@@ -729,7 +801,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +813,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +826,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitBatchRequest) GetChanges() []*CommitRequest {
@@ -774,7 +846,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +858,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +871,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -827,7 +899,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +911,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +924,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -917,7 +989,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1001,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1014,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -1025,7 +1097,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1109,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1122,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFilesResponse) GetFiles() []*File {
@@ -1113,7 +1185,7 @@ type PackedFiles struct {
 
 func (x *PackedFiles) Reset() {
 	*x = PackedFiles{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1197,7 @@ func (x *PackedFiles) String() string {
 func (*PackedFiles) ProtoMessage() {}
 
 func (x *PackedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1210,7 @@ func (x *PackedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedFiles.ProtoReflect.Descriptor instead.
 func (*PackedFiles) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PackedFiles) GetTemplates() []*File {
@@ -1230,7 +1302,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1314,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1327,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTablesRequest) GetLinearizable() bool {
@@ -1289,7 +1361,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1373,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1386,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -1341,7 +1413,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1425,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1438,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -1399,7 +1471,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1483,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[17]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1496,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -1510,7 +1582,7 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12+\n" +
 	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\"!\n" +
 	"\aRefused\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xf1\x02\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\x89\x04\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
@@ -1520,10 +1592,20 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x126\n" +
 	"\n" +
 	"durability\x18\a \x01(\x0e2\x16.keelson.v1.DurabilityR\n" +
-	"durability\x1a:\n" +
+	"durability\x12@\n" +
+	"\aschemas\x18\b \x03(\v2&.keelson.v1.CommitRequest.SchemasEntryR\aschemas\x1a:\n" +
 	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
+	"\fSchemasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.keelson.v1.SchemaChangeR\x05value:\x028\x01\"d\n" +
+	"\fSchemaChange\x12\x1f\n" +
+	"\vknown_bytes\x18\x01 \x01(\rR\n" +
+	"knownBytes\x12\x1d\n" +
+	"\n" +
+	"known_hash\x18\x02 \x01(\x06R\tknownHash\x12\x14\n" +
+	"\x05added\x18\x03 \x01(\fR\x05added\":\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"I\n" +
@@ -1614,7 +1696,7 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(Durability)(0),               // 0: keelson.v1.Durability
 	(*File)(nil),                  // 1: keelson.v1.File
@@ -1624,73 +1706,77 @@ var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*Read)(nil),                  // 5: keelson.v1.Read
 	(*Refused)(nil),               // 6: keelson.v1.Refused
 	(*CommitRequest)(nil),         // 7: keelson.v1.CommitRequest
-	(*CommitResponse)(nil),        // 8: keelson.v1.CommitResponse
-	(*CommitBatchRequest)(nil),    // 9: keelson.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),   // 10: keelson.v1.CommitBatchResponse
-	(*CommitResult)(nil),          // 11: keelson.v1.CommitResult
-	(*ListFilesRequest)(nil),      // 12: keelson.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),     // 13: keelson.v1.ListFilesResponse
-	(*PackedFiles)(nil),           // 14: keelson.v1.PackedFiles
-	(*ListTablesRequest)(nil),     // 15: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 16: keelson.v1.ListTablesResponse
-	(*WatchRequest)(nil),          // 17: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 18: keelson.v1.WatchResponse
-	nil,                           // 19: keelson.v1.PendingDelete.TagsEntry
-	nil,                           // 20: keelson.v1.CommitRequest.OriginsEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*SchemaChange)(nil),          // 8: keelson.v1.SchemaChange
+	(*CommitResponse)(nil),        // 9: keelson.v1.CommitResponse
+	(*CommitBatchRequest)(nil),    // 10: keelson.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),   // 11: keelson.v1.CommitBatchResponse
+	(*CommitResult)(nil),          // 12: keelson.v1.CommitResult
+	(*ListFilesRequest)(nil),      // 13: keelson.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),     // 14: keelson.v1.ListFilesResponse
+	(*PackedFiles)(nil),           // 15: keelson.v1.PackedFiles
+	(*ListTablesRequest)(nil),     // 16: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 17: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 18: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 19: keelson.v1.WatchResponse
+	nil,                           // 20: keelson.v1.PendingDelete.TagsEntry
+	nil,                           // 21: keelson.v1.CommitRequest.OriginsEntry
+	nil,                           // 22: keelson.v1.CommitRequest.SchemasEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	21, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	21, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	23, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	23, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	3,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
 	2,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
 	4,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
 	2,  // 5: keelson.v1.File.gaps:type_name -> keelson.v1.Span
-	21, // 6: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	21, // 7: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	21, // 8: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	21, // 9: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	19, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	23, // 6: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	23, // 7: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	23, // 8: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	23, // 9: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	20, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
 	4,  // 11: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
-	22, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	24, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
 	1,  // 13: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
 	1,  // 14: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	21, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
-	20, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	23, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	21, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
 	0,  // 17: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
-	7,  // 18: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	11, // 19: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	6,  // 20: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	21, // 21: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	21, // 22: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	22, // 23: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	1,  // 24: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	5,  // 25: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	21, // 26: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	14, // 27: keelson.v1.ListFilesResponse.packed:type_name -> keelson.v1.PackedFiles
-	1,  // 28: keelson.v1.PackedFiles.templates:type_name -> keelson.v1.File
-	22, // 29: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
-	5,  // 30: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	1,  // 31: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	1,  // 32: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	3,  // 33: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	2,  // 34: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	7,  // 35: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	9,  // 36: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	12, // 37: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	15, // 38: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	17, // 39: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	8,  // 40: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	10, // 41: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	13, // 42: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	16, // 43: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	18, // 44: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	40, // [40:45] is the sub-list for method output_type
-	35, // [35:40] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 18: keelson.v1.CommitRequest.schemas:type_name -> keelson.v1.CommitRequest.SchemasEntry
+	7,  // 19: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	12, // 20: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	6,  // 21: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	23, // 22: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	23, // 23: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	24, // 24: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	1,  // 25: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	5,  // 26: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	23, // 27: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	15, // 28: keelson.v1.ListFilesResponse.packed:type_name -> keelson.v1.PackedFiles
+	1,  // 29: keelson.v1.PackedFiles.templates:type_name -> keelson.v1.File
+	24, // 30: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 31: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	1,  // 32: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	1,  // 33: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	3,  // 34: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 35: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	8,  // 36: keelson.v1.CommitRequest.SchemasEntry.value:type_name -> keelson.v1.SchemaChange
+	7,  // 37: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	10, // 38: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	13, // 39: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	16, // 40: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	18, // 41: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	9,  // 42: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	11, // 43: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	14, // 44: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	17, // 45: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	19, // 46: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1699,14 +1785,14 @@ func file_keelson_v1_catalog_proto_init() {
 		return
 	}
 	file_keelson_v1_catalog_proto_msgTypes[2].OneofWrappers = []any{}
-	file_keelson_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
+	file_keelson_v1_catalog_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

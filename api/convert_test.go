@@ -47,7 +47,10 @@ func fill(v reflect.Value, next *int) {
 	case reflect.Array:
 		fill(v.Index(0), next)
 	case reflect.Map:
-		v.Set(reflect.ValueOf(map[string]string{"key": strconv.Itoa(*next)}))
+		value := reflect.New(v.Type().Elem()).Elem()
+		fill(value, next)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(reflect.ValueOf("key"), value)
 	case reflect.String:
 		v.SetString(strconv.Itoa(*next))
 	default:

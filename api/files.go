@@ -160,6 +160,9 @@ func CommitRequestOf(c model.Change) *CommitRequest {
 	if c.NotAfter != 0 {
 		request.NotAfter = TimeOf(c.NotAfter)
 	}
+	request.Schemas = mapValues(c.Schemas, func(s model.SchemaChange) *SchemaChange {
+		return &SchemaChange{KnownBytes: uint32(s.KnownBytes), KnownHash: s.KnownHash, Added: []byte(s.Added)}
+	})
 	return request
 }
 
@@ -180,8 +183,23 @@ func (r *CommitRequest) Model() (model.Change, error) {
 		}
 		change.NotAfter = cmp.Or(saturate(r.NotAfter), -1) // zero would lift the limit
 	}
+	change.Schemas = mapValues(r.Schemas, func(s *SchemaChange) model.SchemaChange {
+		return model.SchemaChange{KnownBytes: int(s.GetKnownBytes()), KnownHash: s.GetKnownHash(), Added: model.Columns(s.GetAdded())}
+	})
 	change.Remove, err = ParseFiles("remove", r.Remove)
 	return change, err
+}
+
+// mapValues converts the values of a map, and leaves an empty one nil.
+func mapValues[From, To any](from map[string]From, convert func(From) To) map[string]To {
+	if len(from) == 0 {
+		return nil
+	}
+	to := make(map[string]To, len(from))
+	for key, value := range from {
+		to[key] = convert(value)
+	}
+	return to
 }
 
 // WatchResponseOf converts an event.
