@@ -10,7 +10,8 @@ leader's fold. The floors, which are the decoding of both sides, were put at 15 
 The sort served only to drop overwritten points. If the outputs hold no point twice, and the same multiset of cells as the inputs, then nothing was overwritten and the merge is right.
 The first plan was to prove that of the inputs, as a fold does. The outputs are cheaper: their series are in order of time even when points came late, and they are split by stripe, so
 only one stripe's series are tracked at once. If the proof fails or the digests differ, the inputs are merged again as before. That stays as the one general path.
-So a merge with a retried write in it pays for both. Narrowing the second pass to the series that differ was not built.
+At first, one retried write made a merge pay for both. Now the digest is kept for up to 64 bands of time, and only the span from the first band that differs to the last is merged again.
+Bands of series would not do, since one post of C has 14,000. A merge with overwritten points throughout still pays for both.
 
 The old digest summed a keyed hash of each cell. A sum of products would be cheaper, but it is linear, so two summaries of 1 and 3 would pass for 2 and 2.
 The digest is now a product of one factor for each cell, modulo 2^61 − 1. That takes one multiplication a cell, and has a proved bound against any choice of numbers made before the key is drawn.
@@ -21,6 +22,7 @@ Names and strings still rest on Go's keyed hash.
 | Sorting again | 70–84 | 275–286 | An idle machine, three runs in turn with the next |
 | Streaming, with Go's map and a chained hash of each row's tags | 38–41 | 187–240 | The same |
 | With a flat table, and tags summed by column | 25 | 94 | One run on a busy machine |
+| With bands of time; and with one retried post | 35; 42 | 111; 144 | Another such run |
 
 We had guessed that the map would cost 2 ns a point. It was the largest part of C's check, since a first merge leaves runs of two or three rows and not ten.
 What is left is decoding, the seals' checksums, and the digest itself.
@@ -40,3 +42,4 @@ The shares were tested, but not measured on a running cluster.
 
 A random test forges outputs cell by cell, in any order and division, with numbers that are congruent modulo the prime. It demands that the check passes exactly those that a model calls right.
 Another hides an overwritten point in each place where the digests alone would agree.
+Between them they caught six bugs that were planted by hand: an equal time let through, two kinds in one row, a proof that forgot each file, the top bits of a value or of a time left out, and a sum in place of the product.

@@ -78,9 +78,17 @@ func BenchmarkMergeWhole(b *testing.B) {
 }
 
 // BenchmarkCompareFirst is a writer's part in BenchmarkMergeFirst.
-func BenchmarkCompareFirst(b *testing.B) {
+func BenchmarkCompareFirst(b *testing.B) { timeComparison(b, 0) }
+
+// BenchmarkCompareRetried is the same with a post that was saved twice.
+func BenchmarkCompareRetried(b *testing.B) { timeComparison(b, 1) }
+
+func timeComparison(b *testing.B, retried int) {
 	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
 		n := flushedNode(b, feed, 10, postsPerFlush)
+		for _, text := range textsOf(feed, feed.Posts(5)[:retried]) {
+			n.MustLoad(b, text)
+		}
 		inputs := slices.Clone(n.Files)
 		n.MustMerge(b, model.Merge{Inputs: inputs, Files: model.StripeCount}, turbines.TurbineTag)
 		enginetest.TimePerPoint(b, float64(10*feed.Gateways*turbines.PointsPerPost), syscall.RUSAGE_SELF, func() error {

@@ -16,7 +16,7 @@ import (
 // point is refused too: a read takes a file to hold each point once.
 //
 // Mostly nothing was overwritten, which shows as both sides stream by: the outputs hold no point twice, and have every
-// cell of the inputs. Only otherwise are the inputs merged again, as far as a digest.
+// cell of the inputs. Only the times at which that is in doubt are merged again, as far as a digest.
 func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, outputs []model.File) error {
 	r := e.newRewrite(objects, inputs, model.Budget{})
 	held, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
@@ -24,22 +24,26 @@ func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 		return err
 	}
 	defer held.Release()
-	key := newDigestKey()
-	stored, given, merged := key.newDigest(), key.newDigest(), key.newDigest()
+	key, bands := newDigestKey(), bandsOver(inputs)
+	stored, given, merged := key.newDigest(bands), key.newDigest(bands), key.newDigest(bands)
 	distinct, err := e.digestOutputs(ctx, r, outputs, stored)
 	if err != nil {
 		return err
 	}
+	first, last := uint8(0), uint8(len(stored.products)-1) // the bands that are in doubt
 	if distinct {
-		if err := digestInputs(ctx, r.reader, inputs, given); err != nil || stored.equals(given) {
+		err := digestInputs(ctx, r.reader, inputs, given)
+		differing := stored.differences(given)
+		if err != nil || len(differing) == 0 {
 			return err
 		}
+		first, last = differing[0], differing[len(differing)-1]
 	}
-	if err := r.copyTo(ctx, &digestDestination{digest: merged}); err != nil {
+	if err := r.copyWithin(ctx, bands.span(first, last), &digestDestination{merged}); err != nil {
 		return err
 	}
-	if !stored.equals(merged) {
-		return fmt.Errorf("its %d points differ from the %d of its inputs", stored.cells, merged.cells)
+	if slices.ContainsFunc(stored.differences(merged), func(band uint8) bool { return first <= band && band <= last }) {
+		return fmt.Errorf("its %d points differ from those of its inputs", stored.cells)
 	}
 	return nil
 }

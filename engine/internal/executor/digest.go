@@ -17,11 +17,15 @@ import (
 // which by the Schwartz-Zippel lemma agree at a random key with a chance of at most their degree over the prime.
 // That is under one in a billion for the largest merge of usual points, however its cells were chosen.
 type digest struct {
-	key            *digestKey
-	product, cells uint64
+	key *digestKey
+	// products has one for each band of time.
+	products [1 << bandBits]uint64
+	bands    bands
+	cells    uint64
 	// For each row of the vectors that were last added, series holds a hash of its tags, and rows its share of
 	// its cells' factors or skippedRow. entries is scratch.
 	series, rows, entries []uint64
+	rowBands              []uint8
 }
 
 const (
@@ -48,7 +52,13 @@ func newDigestKey() *digestKey {
 	return k
 }
 
-func (k *digestKey) newDigest() *digest { return &digest{key: k, product: 1} }
+func (k *digestKey) newDigest(b bands) *digest {
+	d := &digest{key: k, bands: b}
+	for band := range d.products {
+		d.products[band] = 1
+	}
+	return d
+}
 
 // reduce returns a number that is congruent to x, and at most prime+7.
 func reduce(x uint64) uint64 { return x&prime + x>>61 }
@@ -76,14 +86,20 @@ func (k *digestKey) hashSpelling(spelling string) (series uint64) {
 	return series
 }
 
-func (d *digest) equals(other *digest) bool {
-	return d.cells == other.cells && d.product%prime == other.product%prime
+// differences returns, in order, the bands in which two digests differ.
+func (d *digest) differences(other *digest) (differing []uint8) {
+	for band, product := range d.products {
+		if product%prime != other.products[band]%prime {
+			differing = append(differing, uint8(band))
+		}
+	}
+	return differing
 }
 
 // add takes in the cells of some runs.
 func (d *digest) add(v *points.Vectors, runs []reading.Run) {
 	d.hashSeries(v)
-	d.rows = points.Resize(d.rows, len(v.Times))
+	d.rows, d.rowBands = points.Resize(d.rows, len(v.Times)), points.Resize(d.rowBands, len(v.Times))
 	k, series, rows := d.key, d.series, d.rows
 	for row := range rows {
 		rows[row] = skippedRow
@@ -98,6 +114,7 @@ func (d *digest) add(v *points.Vectors, runs []reading.Run) {
 				ofVersion = multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
 			}
 			time := uint64(v.Times[row])
+			d.rowBands[row] = d.bands.of(v.Times[row])
 			rows[row] = reduce(series[row] + ofVersion + multiply(time&lowMask, k.time) + k.timeTops[time>>lowBits])
 		}
 	}
@@ -127,15 +144,16 @@ func (d *digest) hashSeries(v *points.Vectors) {
 }
 
 func (d *digest) addColumn(c *points.Column) {
-	k, product, cells := d.key, d.product, d.cells
+	k, rows, rowBands, cells := d.key, d.rows, d.rowBands, d.cells
 	field := reduce(maphash.Comparable(k.seed, [2]uint64{maphash.String(k.seed, c.Field), uint64(c.Kind)}))
 	for cell, value := range c.Bits {
 		if c.Kind == points.Text {
 			value = maphash.String(k.seed, c.Texts[cell])
 		}
-		if row := d.rows[c.Row(cell)]; row != skippedRow {
-			product, cells = multiply(product, reduce(row+field+value&lowMask+k.valueTops[value>>lowBits])), cells+1
+		if row := c.Row(cell); rows[row] != skippedRow {
+			product := &d.products[rowBands[row]]
+			*product, cells = multiply(*product, reduce(rows[row]+field+value&lowMask+k.valueTops[value>>lowBits])), cells+1
 		}
 	}
-	d.product, d.cells = product, cells
+	d.cells = cells
 }

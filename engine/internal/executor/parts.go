@@ -60,10 +60,7 @@ func (p *parts) orderOf(pile *points.Pile, within model.Span) points.Order {
 }
 
 func (p *parts) cuts(times []int64) []int64 {
-	hull := p.inputs[0].Span
-	for _, file := range p.inputs {
-		hull = model.Span{Min: min(hull.Min, file.Span.Min), Max: max(hull.Max, file.Span.Max)}
-	}
+	hull := hullOf(p.inputs)
 	pieces := max(bytesOf(p.inputs)/pieceBytes, p.inputPoints/piecePoints) / uint64(len(p.outputs))
 	for _, width := range host.AllSlotWidths {
 		if pieces > 1 && uint64(hull.Max-hull.Min)/uint64(width) < pieces {

@@ -85,7 +85,11 @@ type destination interface {
 }
 
 func (r *rewrite) copyTo(ctx context.Context, to destination) error {
-	for r.to, r.passes = to, []pass{{span: model.AllTime()}}; len(r.passes) > 0; {
+	return r.copyWithin(ctx, model.AllTime(), to)
+}
+
+func (r *rewrite) copyWithin(ctx context.Context, span model.Span, to destination) error {
+	for r.to, r.passes = to, []pass{{span: span}}; len(r.passes) > 0; {
 		if err := r.makePass(ctx); err != nil && !errors.Is(err, errNarrowed) {
 			return err
 		}
