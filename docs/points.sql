@@ -34,7 +34,7 @@ chunks as (
 select path, footer, position, type, filled, columns[position].role as role, case
     when columns is null or columns[position].role = 'cells' then error(path || ' is not an ordinary table of points')
     when columns[position].role in ('time', 'version', 'tag') then columns[position].role else 'field' end as kind,
-    columns[position].name || if(columns[position].role similar to '(count|sum|min|max|strings|integers)(_.*)?', '_' || columns[position].role, '') as name
+    columns[position].name || if(columns[position].role similar to '(count|sum|min|max|strings|integers|first|last)(_.*)?', '_' || columns[position].role, '') as name
 from chunks left join footers using (path);
 
 -- A rollup keeps a bound that no double holds in a column of its own. It counts for F_min or F_max too.

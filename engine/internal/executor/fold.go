@@ -34,7 +34,7 @@ func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	task = e.withMemory(task)
 	task.Inputs = nil
 	f := &fold{executor: e, task: task, users: semaphore.NewWeighted(allUsers)}
-	f.summing.Store(newSumming(tallyConfig(task)))
+	f.summing.Store(e.newSumming(tallyConfig(task)))
 	return f
 }
 
@@ -102,7 +102,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	err := s.complete(ctx, reader, task.Inputs)
 	// A file that was replaced may be gone from the bucket, though the listed ones are all there.
 	if errors.Is(err, errAstray) || used && errors.Is(err, model.ErrNoObject) {
-		s = newSumming(tallyConfig(f.task))
+		s = f.executor.newSumming(tallyConfig(f.task))
 		f.summing.Store(s)
 		err = s.complete(ctx, reader, task.Inputs)
 	}
@@ -129,8 +129,8 @@ type summing struct {
 	files *foldedFiles
 }
 
-func newSumming(config tally.Config) *summing {
-	sums := new(tally.Sums)
+func (e *Executor) newSumming(config tally.Config) *summing {
+	sums := &tally.Sums{EndsOf: e.endsOf(config.Window)}
 	return &summing{tally.New(config, sums), sums, newFoldedFiles(config.Selection)}
 }
 

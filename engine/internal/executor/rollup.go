@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
@@ -35,16 +37,18 @@ func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task
 // rollUpInShares is for sums that outgrow the budget. It reads the inputs again for each share that fits.
 func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, task model.RollupTask, shares []tally.Share, sink model.Sink) error {
 	out := e.newRollupOutput(task, sink)
+	endsOf := e.endsOf(task.Window) // The shares must agree, even if the level is raised between them.
 	for len(shares) > 0 {
 		// The first share to be written fixes the columns, so they must be all that any share may need.
 		config, possible := tallyConfig(task), parquetfile.NewSchema()
 		config.Share, shares = shares[0], shares[1:]
 		config.Opened = func(file *parquetfile.Reader) {
 			if !possible.Packed() {
-				possible.Grow(func() { possible.IncludeRollup(file) })
+				possible.Grow(func() { possible.IncludeRollup(file, endsOf > 0) })
 			}
 		}
-		s := newSumming(config)
+		s := e.newSumming(config)
+		s.sums.EndsOf = endsOf
 		err := s.complete(ctx, e.readerFor(objects, task), task.Inputs)
 		if err == nil {
 			err = out.write(ctx, s.tally.Result(s.sums), possible, config.Share)
@@ -56,6 +60,14 @@ func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, ta
 		}
 	}
 	return out.finish()
+}
+
+// endsOf returns the tally.Sums.EndsOf of a rollup that begins now.
+func (e *Executor) endsOf(window time.Duration) time.Duration {
+	if e.catalog.Level() < host.EndsLevel {
+		return 0
+	}
+	return window
 }
 
 // withMemory gives a task that names no memory a third of the rollups' part.

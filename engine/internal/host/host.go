@@ -15,6 +15,9 @@ import (
 // GapLevel is the level from which a file may name its gaps.
 const GapLevel = 5
 
+// EndsLevel is the level from which a rollup keeps first and last values.
+const EndsLevel = 5
+
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
 	BeginWrite(*http.Request) *txn.Write

@@ -15,13 +15,25 @@ type Projection struct {
 	NoCells, NoTexts bool
 	// NoVersions is for a reader that compares no two copies of a point.
 	NoVersions bool
+	// NoSums, NoFirst and NoLast leave out the columns of those parts of summaries. Counts are always read.
+	NoSums, NoFirst, NoLast bool
 }
 
 func (p Projection) wants(c column) bool {
 	if c.Role == versionRole {
 		return !p.NoVersions
 	}
-	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.picks(c.Name))
+	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.picks(c.Name) && !p.omits(c.kind()))
+}
+
+func (p Projection) omits(kind points.Kind) bool {
+	switch {
+	case kind.IsFirst():
+		return p.NoFirst
+	case kind.IsLast():
+		return p.NoLast
+	}
+	return p.NoSums && kind > points.Count
 }
 
 func (p Projection) picks(field string) bool {

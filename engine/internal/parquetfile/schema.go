@@ -81,17 +81,30 @@ var fieldRoles = [...]fieldRole{
 	points.MinUnsigned:  {"min_unsigned", "_min_unsigned", parquet.Uint(64)},
 	points.MaxInteger:   {"max_integer", "_max_integer", parquet.Int(64)},
 	points.MaxUnsigned:  {"max_unsigned", "_max_unsigned", parquet.Uint(64)},
+
+	points.FirstOffset:   {"first_offset", "_first_offset", parquet.Int(64)},
+	points.FirstFloat:    {"first", "_first", parquet.Leaf(parquet.DoubleType)},
+	points.FirstInteger:  {"first_integer", "_first_integer", parquet.Int(64)},
+	points.FirstUnsigned: {"first_unsigned", "_first_unsigned", parquet.Uint(64)},
+	points.FirstBoolean:  {"first_boolean", "_first_boolean", parquet.Int(64)},
+
+	points.LastOffset:   {"last_offset", "_last_offset", parquet.Int(64)},
+	points.LastFloat:    {"last", "_last", parquet.Leaf(parquet.DoubleType)},
+	points.LastInteger:  {"last_integer", "_last_integer", parquet.Int(64)},
+	points.LastUnsigned: {"last_unsigned", "_last_unsigned", parquet.Uint(64)},
+	points.LastBoolean:  {"last_boolean", "_last_boolean", parquet.Int(64)},
 }
 
 // kind returns the kind of a field's column, and zero for any other column.
-func (c column) kind() points.Kind {
-	for kind := range fieldRoles {
-		if fieldRoles[kind].name == c.Role {
-			return points.Kind(kind)
-		}
+func (c column) kind() points.Kind { return kindsByRole[c.Role] }
+
+var kindsByRole = func() map[string]points.Kind {
+	kinds := map[string]points.Kind{}
+	for kind, role := range fieldRoles {
+		kinds[role.name] = points.Kind(kind)
 	}
-	return 0
-}
+	return kinds
+}()
 
 // holdsCells tells the columns of fields from those that place a row.
 func (c column) holdsCells() bool { return c.kind() != 0 || c == cellsColumn }
@@ -173,11 +186,15 @@ func (s Schema) Include(file *Reader) {
 	}
 }
 
-// IncludeRollup adds every column that a rollup of the file may need.
-func (s Schema) IncludeRollup(file *Reader) {
+// IncludeRollup adds every column that a rollup of the file may need, with or without first and last values.
+func (s Schema) IncludeRollup(file *Reader, ends bool) {
 	for _, c := range file.columns {
 		if kind := c.kind(); kind != 0 {
-			for _, part := range kind.Parts() {
+			parts := kind.Parts()
+			if ends {
+				parts = append(parts, kind.Ends()...)
+			}
+			for _, part := range parts {
 				s[column{c.Name, fieldRoles[part].name}] = true
 			}
 		} else if c.Role != versionRole {
@@ -187,15 +204,18 @@ func (s Schema) IncludeRollup(file *Reader) {
 }
 
 func (s Schema) version() int {
+	version := plainVersion
 	for c := range s {
-		if c.kind() > points.Max {
-			return exactVersion
+		switch kind := c.kind(); {
+		case kind >= points.FirstOffset:
+			return level5Version
+		case kind > points.Max:
+			version = exactVersion
+		case c == cellsColumn:
+			version = max(version, packedVersion)
 		}
 	}
-	if s[cellsColumn] {
-		return packedVersion
-	}
-	return plainVersion
+	return version
 }
 
 func (s Schema) sorted() []column {

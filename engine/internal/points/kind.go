@@ -25,6 +25,18 @@ const (
 	MinUnsigned
 	MaxInteger
 	MaxUnsigned
+	// From level 5 a summary has its first and last point, unless that is a Text. Each is an offset in nanoseconds from the start
+	// of the window, and a value. The values follow their offset in the order of the kinds of line protocol.
+	FirstOffset
+	FirstFloat
+	FirstInteger
+	FirstUnsigned
+	FirstBoolean
+	LastOffset
+	LastFloat
+	LastInteger
+	LastUnsigned
+	LastBoolean
 
 	// Kinds is above every kind.
 	Kinds
@@ -33,10 +45,40 @@ const (
 // Summarises reports whether the kind stands for other points. Such cells add up, never replace.
 func (k Kind) Summarises() bool { return k >= Count }
 
-// Parts returns the kinds that a summary of this one may be stored as.
+// IsFirst reports whether the kind is a part of a summary's first point.
+func (k Kind) IsFirst() bool { return FirstOffset <= k && k <= FirstBoolean }
+
+// IsLast reports whether the kind is a part of a summary's last point.
+func (k Kind) IsLast() bool { return LastOffset <= k && k <= LastBoolean }
+
+// Value returns the kind of the point whose value a part of a first or last point holds. It is zero for an offset.
+func (k Kind) Value() Kind { return (k - FirstOffset) % (LastOffset - FirstOffset) }
+
+// Storing returns the kind in which a value is stored beside this offset, or zero if it cannot be.
+func (k Kind) Storing(value Kind) Kind {
+	if value < Float || value > Boolean {
+		return 0
+	}
+	return k + value
+}
+
+// Ends returns the kinds that the first and last point of a summary of this one may be stored as.
+func (k Kind) Ends() []Kind {
+	switch {
+	case k.IsFirst() || k.IsLast():
+		return []Kind{k}
+	case k < Text:
+		return []Kind{FirstOffset, FirstOffset.Storing(k), LastOffset, LastOffset.Storing(k)}
+	}
+	return nil
+}
+
+// Parts returns the kinds that a summary of this one may be stored as, apart from its Ends.
 func (k Kind) Parts() []Kind {
 	parts := []Kind{Count, Sum, Min, Max}
 	switch {
+	case k.IsFirst() || k.IsLast():
+		return nil
 	case k == Float || slices.Contains(parts, k):
 		return append(parts, SumRest)
 	case k == Text || k == TextCount:

@@ -10,6 +10,10 @@ type Point struct {
 	Text string
 }
 
+// Unrecorded is the kind of a first or last point that its window did not keep. It is timed at that edge of the window,
+// and prevails over any other point of the same instant.
+const Unrecorded = Kinds
+
 // KeepFirst replaces the point with an earlier one.
 func (p *Point) KeepFirst(other Point) {
 	// Of two at one instant InfluxDB takes the greater, but false before true.
@@ -51,6 +55,8 @@ func (p Point) rank(truth float64) float64 {
 		return float64(p.Bits)
 	case Boolean:
 		return truth * float64(p.Bits)
+	case Unrecorded:
+		return math.Inf(1)
 	default:
 		return math.Inf(-1)
 	}

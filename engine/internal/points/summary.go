@@ -39,6 +39,16 @@ func (s *Summary) AddAll(kind Kind, cells []uint64) {
 		s.Count, s.Sum = s.Count+uint64(len(cells)), s.Sum+sum
 		s.addMin(least, 0)
 		s.addMax(most, 0)
+	case kind == Count:
+		for _, count := range cells {
+			s.Count += count
+		}
+	case (kind == Min || kind == Max) && len(cells) > 0:
+		if _, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1)); kind == Min {
+			s.addMin(least, 0)
+		} else {
+			s.addMax(most, 0)
+		}
 	case kind >= Text || !s.addSmallIntegers(cells, kind == Integer):
 		s.addEach(kind, cells)
 	}

@@ -76,8 +76,6 @@ type answerRow struct {
 	// Its Start is that of its earliest point or window, until the answer is made.
 	Row
 	step model.Span
-	// windows counts its summaries, of which so many had a first value, and a last one.
-	windows, firsts, lasts uint32
 	// next followed it last time, and is tried before the map.
 	next *answerRow
 }
@@ -142,12 +140,12 @@ func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []ui
 			to++
 		}
 		switch {
-		case kind == points.Count: // Those between them are as sound as the two ends.
-			if err := cmp.Or(a.checkUncut(at, row.step), a.checkUncut(times[to-1], row.step)); err != nil {
+		case kind == points.Count:
+			if err := a.addWindows(row, at, times[to-1]); err != nil {
 				return err
 			}
-			row.old = row.old || a.roundedUntil != 0 && at < a.roundedUntil
-			row.windows += uint32(to - from)
+			row.First.KeepFirst(Point{Time: at, Kind: points.Unrecorded})
+			row.Last.KeepLast(Point{Time: points.WindowEnd(times[to-1], a.grain), Kind: points.Unrecorded})
 		case !kind.Summarises() && a.Needs&(First|Last) != 0:
 			row.First.KeepFirst(Point{Time: at, Kind: kind, Bits: bits[from]})
 			row.Last.KeepLast(Point{Time: times[to-1], Kind: kind, Bits: bits[to-1]})
@@ -156,6 +154,15 @@ func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []ui
 		row.AddAll(kind, bits[from:to])
 	}
 	return nil
+}
+
+// addWindows notes that a row counts the windows from one start to another. Those between are as sound as the two ends.
+func (a *aggregate) addWindows(row *answerRow, first, last int64) error {
+	row.Start, row.old = min(row.Start, first), row.old || a.roundedUntil != 0 && first < a.roundedUntil
+	if first >= a.span.Min && uint64(min(row.step.Max, a.span.Max)-last) >= uint64(a.grain-1) {
+		return nil
+	}
+	return cmp.Or(a.checkUncut(first, row.step), a.checkUncut(last, row.step))
 }
 
 // Size implements tally.Totals.
@@ -223,14 +230,20 @@ func (a *aggregate) all() iter.Seq2[*line, *answerRow] {
 	}
 }
 
-// endless returns the parts of its span in which a window lacks a first or last value that is needed.
-func (a *aggregate) endless() (parts []model.Span) {
+// unrecorded returns an instant in each window that holds a needed first or last point, and did not record it.
+func (a *aggregate) unrecorded() map[int64]bool {
+	instants := map[int64]bool{}
+	if a.Needs&(First|Last) == 0 {
+		return nil
+	}
 	for _, row := range a.all() {
-		if a.Needs&First != 0 && row.firsts != row.windows || a.Needs&Last != 0 && row.lasts != row.windows {
-			parts = append(parts, model.Span{Min: max(row.step.Min, a.span.Min), Max: min(row.step.Max, a.span.Max)})
+		for _, p := range row.ends(a.Needs) {
+			if p.Kind == points.Unrecorded {
+				instants[p.Time] = true
+			}
 		}
 	}
-	return parts
+	return instants
 }
 
 // include adds rows that count other points.
@@ -241,7 +254,6 @@ func (a *aggregate) include(other *aggregate) error {
 			return err
 		}
 		row.Start, row.old = min(row.Start, from.Start), row.old || from.old
-		row.windows, row.firsts, row.lasts = row.windows+from.windows, row.firsts+from.firsts, row.lasts+from.lasts
 		row.First.KeepFirst(from.First)
 		row.Last.KeepLast(from.Last)
 		if row.Count == 0 {

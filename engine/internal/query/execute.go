@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // legsAtOnce is how many legs of one query are read side by side.
@@ -53,6 +54,17 @@ type Row struct {
 	old bool
 }
 
+// Inexact refuses a row whose sums are known to be imprecise, since it counts windows from below level 3.
+func (r *Row) Inexact() error {
+	switch {
+	case r.old && r.MayBeRounded():
+		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more", points.FormatTime(r.Start))
+	case r.old && r.HidesTexts():
+		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings", points.FormatTime(r.Start))
+	}
+	return nil
+}
+
 // Aggregate returns the groups in order of their tags. It reads each part of the range from the widest rollup
 // that can answer for it, and refuses the query if that would leave out points which a rollup still counts.
 func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
@@ -71,12 +83,8 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 		if err != nil {
 			return nil, err
 		}
-		total, complete := newAggregate(shape{Aggregation: how}, nil), true
-		err = s.eachPart(ctx, selector, how, legs, func(leg Leg, part *aggregate) error {
-			if endless := part.endless(); len(endless) > 0 {
-				t := &tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == leg.Table })]
-				t.Endless, complete = append(t.Endless, endless...), false
-			}
+		total := newAggregate(shape{Aggregation: how}, nil)
+		err = s.eachPart(ctx, selector, how, legs, func(part *aggregate) error {
 			before := total.memory
 			if err := total.include(part); err != nil {
 				return err
@@ -86,14 +94,20 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 		if err != nil {
 			return nil, err
 		}
-		if complete {
+		unrecorded := total.unrecorded()
+		if len(unrecorded) == 0 {
 			return total.result(), nil
+		}
+		for at := range unrecorded {
+			leg := legs[slices.IndexFunc(legs, func(leg Leg) bool { return leg.Span.Holds(at) })]
+			t := &tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == leg.Table })]
+			t.Endless = append(t.Endless, model.Span{Min: points.WindowStart(at, t.Grain), Max: points.WindowEnd(at, t.Grain)})
 		}
 	}
 }
 
 // eachPart aggregates the legs, and hands on their rows one part at a time.
-func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregation, legs []Leg, take func(Leg, *aggregate) error) error {
+func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregation, legs []Leg, take func(*aggregate) error) error {
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(legsAtOnce)
@@ -105,7 +119,7 @@ func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregat
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			return take(leg, part)
+			return take(part)
 		})
 	}
 	return reads.Wait()
@@ -114,6 +128,7 @@ func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregat
 func (s *Snapshot) aggregateLeg(ctx context.Context, selector Selector, how Aggregation, leg Leg) (part *aggregate, err error) {
 	selection := selector.within(leg.Span)
 	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
+	selection.NoSums, selection.NoFirst, selection.NoLast = how.Needs&Sums == 0, how.Needs&First == 0, how.Needs&Last == 0
 	err = s.read(ctx, leg.Table, selection, func(ctx context.Context, l listed) (err error) {
 		if part, err = aggregateOf(ctx, l, shape{how, leg.Span, leg.Grain, s.state.Lineage(leg.Table).RoundedUntil}); err != nil {
 			return err
@@ -161,6 +176,11 @@ func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error 
 
 // aggregateOf returns model.ErrTooLarge only if the query can be given more memory.
 func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
+	if s.grain > 1 {
+		if result, err := scanRollup(ctx, l, s); !errors.Is(err, errRawRows) {
+			return result, err
+		}
+	}
 	var result *aggregate
 	for shares := []tally.Share{{}}; len(shares) > 0; shares = shares[1:] {
 		part, err := aggregateShare(ctx, l, s, shares[0])

@@ -2,18 +2,24 @@ package tally
 
 import (
 	"math"
+	"time"
 	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 // Sums is the Totals of a rollup: a summary of each field of each slot. The zero value is empty.
-type Sums struct{ byField[sumPage] }
+type Sums struct {
+	// EndsOf is the width of the windows if their first and last values are kept too, and otherwise zero.
+	EndsOf time.Duration
+	byField[sumPage]
+}
 
 // sumPage holds what floats need, until one of its slots needs more.
 type sumPage struct {
 	floats [pageSlots]floats
 	full   *[pageSlots]points.Summary
+	ends   *endsPage
 }
 
 // floats is a summary of floats. Its bounds are crossed until it has some.
@@ -27,6 +33,9 @@ var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})
 // Add implements Totals.
 func (s *Sums) Add(c *Cells) error {
 	field := s.field(c.Field)
+	if s.EndsOf > 0 {
+		s.addEnds(field, c)
+	}
 	for pieces := c.Pieces; len(pieces) > 0; {
 		number := pieces[0].Slot / pageSlots
 		page, done := field.page(number, &noSums), 0
@@ -139,6 +148,9 @@ func (s *Sums) Forget(slots []uint32) {
 				if page.floats[slot%pageSlots] = noSums.floats[0]; page.full != nil {
 					page.full[slot%pageSlots] = points.Summary{}
 				}
+				if page.ends != nil {
+					page.ends.forget(slot % pageSlots)
+				}
 			}
 		})
 	}
@@ -162,5 +174,8 @@ func (page *sumPage) parts(i uint32, yield func(points.Kind, uint64)) {
 		page.full[i].Parts(yield)
 	} else {
 		page.floats[i].parts(yield)
+	}
+	if page.ends != nil {
+		page.ends.parts(i, yield)
 	}
 }

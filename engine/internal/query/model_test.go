@@ -1,0 +1,286 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const second = int64(time.Second)
+
+// The domain is small, so that many writes overwrite a point and many queries are repeated.
+var (
+	anySecond = rapid.Int64Range(0, 79)
+	anyTag    = rapid.SampledFrom([]string{"x", "y", "z"})
+	rollups   = []model.RollupTask{{Table: "raw", Into: "fine", Window: 2 * time.Second}, {Table: "fine", Into: "wide", Window: 10 * time.Second}}
+)
+
+type pointKey struct {
+	a, b, field string
+	time        int64
+}
+
+// twin drives a table and its rollups beside a map of points. Only panels that it has been asked before can meet the cache.
+type twin struct {
+	*fakeNode
+	points map[pointKey]Point
+	panels []panel
+	// The raw rows before expired are gone.
+	expired int64
+}
+
+type panel struct {
+	Selector
+	Aggregation
+}
+
+func TestAggregatesAgreeWithAMapOfPoints(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := &twin{fakeNode: newFakeNode(), points: map[pointKey]Point{}}
+		w.AtLevel = rapid.IntRange(4, 5).Draw(t, "level")
+		for range 3 {
+			w.panels = append(w.panels, drawPanel(t))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"write": w.write, "write more": w.write, "delete": w.delete, "roll up": w.rollUp, "expire": w.expire, "drop": w.drop,
+			"raise": func(*rapid.T) { w.AtLevel = 5 }, "edit a panel": w.editPanel, "": w.check,
+		})
+	})
+}
+
+func drawPanel(t *rapid.T) (p panel) {
+	p.Table, p.Fields = "raw", rapid.SampledFrom([][]string{{"f"}, {"g"}, {"f", "g"}}).Draw(t, "fields")
+	from, to := anySecond.Draw(t, "from"), 79-anySecond.Draw(t, "to")
+	p.Span = model.Span{Min: min(from, to) * second, Max: (max(from, to)+1)*second - 1}
+	p.Tags = rapid.SampledFrom([]map[string][]string{nil, {"a": {"x"}}, {"a": {"x", "z"}}}).Draw(t, "tags")
+	if unwanted := rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "unwanted"); unwanted != "" {
+		p.MatchKey, p.Match = unwanted, func(s points.Series) bool { return s.Tag("b") != unwanted }
+	}
+	p.GroupBy = rapid.SampledFrom([][]string{nil, {"a"}, {"b", "a"}}).Draw(t, "group by")
+	p.Step.Every = time.Second * rapid.SampledFrom([]time.Duration{0, 20, 4, 3}).Draw(t, "every")
+	p.Step.Offset = time.Second * rapid.SampledFrom([]time.Duration{0, 0, 2}).Draw(t, "offset")
+	p.Needs = rapid.SampledFrom([]Needs{Sums, Last, First, Sums | First | Last}).Draw(t, "needs")
+	return p
+}
+
+// editPanel changes one thing, so that a cache whose key lacked it would answer for the old panel.
+func (w *twin) editPanel(t *rapid.T) {
+	p, other := &w.panels[0], drawPanel(t)
+	rapid.SampledFrom([]func(){
+		func() { p.Span = other.Span }, func() { p.Fields = other.Fields }, func() { p.Tags = other.Tags },
+		func() { p.Match, p.MatchKey = other.Match, other.MatchKey },
+		func() { p.GroupBy = other.GroupBy }, func() { p.Step = other.Step }, func() { p.Needs = other.Needs },
+	}).Draw(t, "edit")()
+}
+
+func (w *twin) write(t *rapid.T) {
+	var lines strings.Builder
+	start := anySecond.Draw(t, "start") * second
+	for range rapid.IntRange(1, 10).Draw(t, "lines") {
+		key := pointKey{anyTag.Draw(t, "a"), anyTag.Draw(t, "b"), rapid.SampledFrom([]string{"f", "g"}).Draw(t, "field"), 0}
+		key.time = max(start, w.expired) + rapid.Int64Range(0, 6).Draw(t, "time")*second
+		n := rapid.Int64Range(0, 9).Draw(t, "value")
+		values := map[string]Point{
+			fmt.Sprint(n): {Kind: points.Float, Bits: math.Float64bits(float64(n))}, fmt.Sprint(-n, "i"): {Kind: points.Integer, Bits: uint64(-n)},
+			fmt.Sprint(n, "u"): {Kind: points.Unsigned, Bits: uint64(n)}, "true": {Kind: points.Boolean, Bits: 1},
+		}
+		if key.field == "g" {
+			values[fmt.Sprintf(`"%d"`, n)] = Point{Kind: points.Text, Text: fmt.Sprint(n)}
+		}
+		spelling := rapid.SampledFrom(slices.Sorted(maps.Keys(values))).Draw(t, "kind")
+		w.points[key] = values[spelling]
+		fmt.Fprintf(&lines, "raw,a=%s,b=%s %s=%s %d\n", key.a, key.b, key.field, spelling, key.time)
+		w.makeDue(key.time)
+	}
+	w.MustLoad(t, lines.String())
+}
+
+func (w *twin) makeDue(at int64) {
+	for _, r := range rollups {
+		coverage := w.Coverage[r.Into]
+		coverage.Whole = slices.DeleteFunc(slices.Clone(coverage.Whole), func(window model.Span) bool { return window.Holds(at) })
+		w.Coverage[r.Into] = coverage
+	}
+}
+
+// rollUp makes one wide window afresh, and perhaps the fine ones below it. So a wide window may be made from older ones.
+func (w *twin) rollUp(t *rapid.T) {
+	start := max(points.WindowStart(anySecond.Draw(t, "start")*second, 10*time.Second), w.expired)
+	w.makeWindows(t, model.Span{Min: start, Max: start + 10*second - 1})
+}
+
+func (w *twin) makeWindows(t *rapid.T, span model.Span) {
+	for _, task := range rollups {
+		w.Grains[task.Into], w.Sources[task.Into] = task.Window, task.Table
+		coverage := w.Coverage[task.Into]
+		for start := span.Min; start < span.Max; start += int64(task.Window) {
+			if task.Span = (model.Span{Min: start, Max: points.WindowEnd(start, task.Window)}); slices.Contains(coverage.Whole, task.Span) {
+				continue
+			}
+			task.Inputs = w.FilesOf(task.Table, task.Span)
+			output, err := w.Executor.Rollup(t.Context(), w, task)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.Land(task.Into, output, w.FilesOf(task.Into, task.Span))
+			coverage.Whole = append(coverage.Whole, task.Span)
+		}
+		w.Coverage[task.Into] = coverage
+	}
+}
+
+// delete takes a series from whole windows of every table.
+func (w *twin) delete(t *rapid.T) {
+	start := points.WindowStart(anySecond.Draw(t, "start")*second, 10*time.Second)
+	w.Index++
+	d := model.Delete{ID: model.NewID(), Index: w.Index, Span: model.Span{Min: start, Max: start + 20*second - 1}, Tags: map[string]string{"a": anyTag.Draw(t, "a")}}
+	for i := range w.Files {
+		w.Files[i].PendingDeletes = append(slices.Clip(w.Files[i].PendingDeletes), d)
+	}
+	maps.DeleteFunc(w.points, func(key pointKey, _ Point) bool { return d.Span.Holds(key.time) && key.a == d.Tags["a"] })
+}
+
+// expire leaves ten more seconds to the rollups.
+func (w *twin) expire(t *rapid.T) {
+	w.makeWindows(t, model.Span{Min: w.expired, Max: w.expired + 10*second - 1})
+	w.expired += 10 * second
+	w.hideExpired("raw")
+	w.Coverage["fine"] = model.Coverage{Whole: w.Coverage["fine"].Whole, Frozen: []model.Span{{Max: w.expired - 1}}}
+}
+
+// drop expires the rollups as far as the raw rows.
+func (w *twin) drop(*rapid.T) {
+	w.hideExpired("fine")
+	w.hideExpired("wide")
+	maps.DeleteFunc(w.points, func(key pointKey, _ Point) bool { return key.time < w.expired })
+}
+
+func (w *twin) hideExpired(table string) {
+	for i := range w.Files {
+		if w.Files[i].Table == table {
+			w.Files[i].Expired = []model.Span{{Min: math.MinInt64, Max: w.expired - 1}}
+		}
+	}
+}
+
+func (w *twin) check(t *rapid.T) {
+	for _, p := range w.panels {
+		got, err := ask(t, w.Queries, p)
+		uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
+		if mayRefuse := p.Span.Min < w.expired && (p.Needs != Sums || p.Step.Every == 3*time.Second); model.ReasonOf(err) == Expired && mayRefuse {
+			continue
+		}
+		if p.Span.Min < w.expired { // A cut end is widened to the finest window that is left.
+			p.Span.Min = points.WindowStart(p.Span.Min, 2*time.Second)
+		}
+		if p.Span.Max < w.expired {
+			p.Span.Max = points.WindowEnd(p.Span.Max, 2*time.Second)
+		}
+		if want := w.expect(p); err != nil || !maps.Equal(got, want) || !maps.Equal(uncached, want) {
+			t.Fatalf("the answer differs for %+v: %v\n     got %v\nuncached %v\n    want %v", p, err, got, uncached, want)
+		}
+	}
+}
+
+// outcome is the parts of a row that a panel needs.
+type outcome struct {
+	count       uint64
+	sum         float64
+	first, last Point
+}
+
+func (p panel) outcomeOf(row Row) (o outcome) {
+	if p.Needs&Sums != 0 {
+		o.count, o.sum = row.Count, row.Total()+1e3*row.Min+1e6*row.Max
+	}
+	if p.Needs&First != 0 {
+		o.first = row.First
+	}
+	if p.Needs&Last != 0 {
+		o.last = row.Last
+	}
+	return o
+}
+
+func ask(t *rapid.T, service *Service, p panel) (map[pointKey]outcome, error) {
+	snapshot, err := service.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	groups, err := snapshot.Aggregate(t.Context(), p.Selector, p.Aggregation)
+	outcomes := map[pointKey]outcome{}
+	for _, group := range groups {
+		for field, rows := range group.Fields {
+			for _, row := range rows {
+				outcomes[pointKey{group.Tags.Tag("a"), group.Tags.Tag("b"), field, p.Step.Of(row.Start).Min}] = p.outcomeOf(row)
+			}
+		}
+	}
+	return outcomes, err
+}
+
+func (w *twin) expect(p panel) map[pointKey]outcome {
+	rows := map[pointKey]*Row{}
+	for key, point := range w.points {
+		if !p.Span.Holds(key.time) || !slices.Contains(p.Fields, key.field) || key.b == p.MatchKey || p.Tags != nil && !slices.Contains(p.Tags["a"], key.a) {
+			continue
+		}
+		point.Time, key.time = key.time, p.Step.Of(key.time).Min
+		if !slices.Contains(p.GroupBy, "a") {
+			key.a = ""
+		}
+		if !slices.Contains(p.GroupBy, "b") {
+			key.b = ""
+		}
+		rows[key] = cmp.Or(rows[key], new(Row))
+		rows[key].Add(point.Kind, point.Bits)
+		rows[key].First.KeepFirst(point)
+		rows[key].Last.KeepLast(point)
+	}
+	outcomes := map[pointKey]outcome{}
+	for key, row := range rows {
+		outcomes[key] = p.outcomeOf(*row)
+	}
+	return outcomes
+}
+
+func TestFirstAndLastOutliveRawRowsFromLevelFive(t *testing.T) {
+	t.Parallel()
+	for level := 4; level <= 5; level++ {
+		n := newFakeNode()
+		n.AtLevel = level
+		n.MustLoad(t, fmt.Sprintf("raw f=7i %d\nraw f=1 %d\nraw f=true %d", 3*second, 4*second, 7*second))
+		window := []model.Span{{Max: 10*second - 1}}
+		for _, task := range rollups {
+			task.Span = window[0]
+			n.MustRollUp(t, task)
+			n.Land(task.Table, model.Output{}, n.FilesOf(task.Table, task.Span))
+		}
+		n.Coverage["wide"] = model.Coverage{Whole: window, Frozen: window}
+		snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		groups, err := snapshot.Aggregate(t.Context(), Selector{Table: "raw", Span: model.AllTime(), Fields: []string{"f"}}, Aggregation{Needs: First | Last})
+		if snapshot.Close(); (model.ReasonOf(err) == Expired) != (level == 4) || (len(groups) == 1) != (level == 5) {
+			t.Fatalf("at level %d: %v, %v", level, groups, err)
+		}
+		for _, group := range groups {
+			if row := group.Fields["f"][0]; row.First != (Point{Time: 3 * second, Kind: points.Integer, Bits: 7}) || row.Last != (Point{Time: 7 * second, Kind: points.Boolean, Bits: 1}) {
+				t.Errorf("the ends are %v and %v", row.First, row.Last)
+			}
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+)
+
+// errRawRows says that a rollup's table has single points too, as the first releases allowed. Only a tally counts those.
+var errRawRows = errors.New("a rollup's table holds raw rows")
+
+// scanner adds the rows of a rollup to an aggregate. Summaries never overwrite each other, so unlike a tally it
+// keeps nothing for each series, and looks only at the tags to group by.
+type scanner struct {
+	*aggregate
+	// The rest is of the current row group. tags are those to group by, and lines is by the entry of a lone one.
+	group    *reading.Group
+	tags     []points.Tag
+	lines    []*line
+	segments []segment
+	spelling []byte
+}
+
+// segment is rows of one series that go into one row of the answer. It excludes to.
+type segment struct {
+	into     *answerRow
+	from, to uint32
+}
+
+func scanRollup(ctx context.Context, l listed, how shape) (*aggregate, error) {
+	s := scanner{aggregate: newAggregate(how, l.held)}
+	l.selection.NoVersions = true
+	return s.aggregate, l.inTurn(ctx, s.addGroup)
+}
+
+func (s *scanner) addGroup(g *reading.Group) error {
+	s.group, s.tags = g, s.tags[:0]
+	for _, name := range s.GroupBy {
+		if tag, present := g.Tag(name); present {
+			s.tags = append(s.tags, tag)
+		}
+	}
+	for i := range g.Columns {
+		switch counts := &g.Columns[i]; {
+		case !counts.Kind.Summarises():
+			return errRawRows
+		case counts.Kind == points.Count: // Every summary has one.
+			if err := s.findSegments(counts); err != nil {
+				return err
+			}
+			s.addField(counts.Field)
+		}
+	}
+	return nil
+}
+
+// findSegments cuts the visible rows that have a count at the edges of steps.
+func (s *scanner) findSegments(counts *points.Column) error {
+	s.segments, s.lines = s.segments[:0], points.Resize(s.lines, 1)
+	if len(s.tags) == 1 {
+		s.lines = points.Resize(s.lines, len(s.tags[0].Values))
+	}
+	clear(s.lines)
+	times := s.group.Times
+	for _, run := range s.group.Runs {
+		for cell, end := counts.CellAt(run.From), counts.CellAt(run.To); cell < end; {
+			from := counts.Row(cell)
+			row, err := s.rowOf(s.lineOf(from, counts.Field), times[from])
+			if err != nil {
+				return err
+			}
+			for cell++; cell < end && times[counts.Row(cell)] <= row.step.Max; {
+				cell++
+			}
+			last := counts.Row(cell - 1)
+			if err := s.addWindows(row, times[from], times[last]); err != nil {
+				return err
+			}
+			s.segments = append(s.segments, segment{row, from, last + 1})
+		}
+	}
+	return nil
+}
+
+func (s *scanner) lineOf(row uint32, field string) *line {
+	entry := int32(0)
+	if len(s.tags) == 1 {
+		entry = s.tags[0].Of[row]
+	}
+	if s.lines[entry] != nil && len(s.tags) <= 1 {
+		return s.lines[entry]
+	}
+	s.spelling = s.spelling[:0]
+	for i := range s.tags {
+		s.spelling = s.tags[i].AppendSpelling(s.spelling, s.tags[i].Values[s.tags[i].Of[row]])
+	}
+	if s.lines[entry] == nil || string(s.lines[entry].tags) != string(s.spelling) {
+		s.lines[entry] = s.line(lineKey{points.Series(s.spelling), field})
+	}
+	return s.lines[entry]
+}
+
+// addField adds all columns of a field to the rows of the segments.
+func (s *scanner) addField(field string) {
+	var firsts, lasts []*points.Column
+	for i := range s.group.Columns {
+		switch c := &s.group.Columns[i]; {
+		case c.Field != field:
+		case c.Kind.IsFirst():
+			firsts = append(firsts, c)
+		case c.Kind.IsLast():
+			lasts = append(lasts, c)
+		default:
+			for _, seg := range s.segments {
+				seg.into.AddAll(c.Kind, c.Bits[c.CellAt(seg.from):c.CellAt(seg.to)])
+			}
+		}
+	}
+	for _, seg := range s.segments {
+		if s.Needs&First != 0 {
+			seg.into.First.KeepFirst(s.endOf(firsts, seg.from, s.group.Times[seg.from]))
+		}
+		if s.Needs&Last != 0 {
+			seg.into.Last.KeepLast(s.endOf(lasts, seg.to-1, points.WindowEnd(s.group.Times[seg.to-1], s.grain)))
+		}
+	}
+}
+
+// endOf returns a row's first or last point from the columns of that end. If the row has none, it is unrecorded at the edge.
+func (s *scanner) endOf(columns []*points.Column, row uint32, edge int64) Point {
+	p := Point{Time: edge, Kind: points.Unrecorded}
+	for _, c := range columns {
+		switch cell := c.CellAt(row); {
+		case cell == len(c.Bits) || c.Row(cell) != row:
+		case c.Kind.Value() == 0:
+			p.Time = s.group.Times[row] + int64(c.Bits[cell])
+		default:
+			p.Kind, p.Bits = c.Kind.Value(), c.Bits[cell]
+		}
+	}
+	return p
+}
