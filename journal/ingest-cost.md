@@ -30,7 +30,7 @@ That is about $200 a month more at Amazon's list price. A writer with few bytes 
 
 ## Results
 
-79c5c2f and e1606f7 ran in turn on an idle machine, three times each. The latter has all of the changes but that of the stack, and no writer but the leader keeps sums.
+79c5c2f ran in turn with ed3bcef plus all of the changes but that of the stack, three times each on an idle machine. In both, only the leader keeps sums.
 Five writers shared 10 cores with the load on A, and 16 on C. [The benchmark](measuring-the-gap.md) had windows of 10 s.
 
 | Range of the runs, in calm | 79c5c2f | With the changes | Target |

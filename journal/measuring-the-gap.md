@@ -21,4 +21,18 @@ Dashboards first asked for a staleness no greater than the time since their newe
 
 The first three runs at 7 million points a second timed no window in 112 s, with a third of the machine idle. Writers reported that the bucket failed and that they had no majority.
 The proxies for both run in the benchmark's process. It sent each refused post again at once, with up to 10,000 in flight, and shared 12 cores with the bucket, the readers and the compactors.
-Gateways now wait as `Retry-After` asks and have two posts in flight, and learners run at a low priority.
+Gateways now wait as `Retry-After` asks and have two posts in flight, and learners run at a low priority. Those complaints ended, but the scale still did not hold.
+
+## At the design scale
+
+Each of these is one run of 100 s at c5902c9, on 32 cores. They had feed C, tiers of 20 and 40 s, and 200 queries a second.
+
+| Million points a second | Writers; cores of each | Cores that each used in the first 45 s | First tier, from due until whole | Unasked terms |
+|---|---|---|---|---|
+| 4.2 | 5; 4 | 1.9 to 2.2 | 10 and 28 s in calm, and 1.8 s after a crash | 1, for silence |
+| 7 | 5; 4 | 0.9 to 1.5 | 68 s | 2, for silence |
+| 7 | 3; 7 | 1.2 to 2.1 | 79 s | 2, for a step down |
+
+In the first, the host kept the machine waiting for 161 s of processor time, and write p99 was 3.4 s. At 7 million the writers did less work than at 4.2, so something other than their cores held them up.
+The cause was not found. One suspect is memory: with no limit a node takes a room of only 6 GiB, and a quarter of that for sums. The elections for silence came within 12 s of the start, as the load set in.
+Whether the leader or the benchmark's proxy had paused is not known, so no rule of the lead was changed. The benchmark now tells every 10 s how many posts were saved, and why the last one failed.

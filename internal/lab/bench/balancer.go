@@ -3,9 +3,11 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -22,7 +24,12 @@ const (
 
 // balancer stands for the load balancer between gateways and writers. It sends nothing to a writer that has failed
 // its health check, and sends the posts that a silent one holds to another.
-type balancer struct{ backends []*backend }
+type balancer struct {
+	backends []*backend
+	// These are since the last summary.
+	saved, failed atomic.Int64
+	lastFailure   atomic.Pointer[error]
+}
 
 // backend is a writer behind the balancer.
 type backend struct {
@@ -75,11 +82,26 @@ func (b *balancer) write(ctx context.Context, gateway int, lines []byte) (retrie
 		heard, _ := writer.health()
 		defer context.AfterFunc(heard, cancel)()
 		err := writer.Write(ctx, lines)
+		if err == nil {
+			b.saved.Add(1)
+			return nil
+		}
+		b.failed.Add(1)
+		b.lastFailure.Store(&err)
 		if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusTooManyRequests {
 			machine.Sleep(ctx, retryAfter)
 		}
 		return err
 	})
+}
+
+// summary says what has become of the attempts since it was last called.
+func (b *balancer) summary() string {
+	text := fmt.Sprintf("%d posts were saved", b.saved.Swap(0))
+	if last := b.lastFailure.Swap(nil); last != nil {
+		text += fmt.Sprintf(", and %d attempts failed, the last with: %v", b.failed.Swap(0), *last)
+	}
+	return text
 }
 
 func (b *backend) health() (heard context.Context, down bool) {

@@ -154,6 +154,12 @@ func (f *farm) work(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { f.balancer.watch(ctx) })
 	work.Go(func() { f.showDashboards(ctx) })
+	work.Go(func() {
+		const tellEvery = 10 * time.Second
+		for machine.Sleep(ctx, tellEvery) {
+			f.tell("in %v, %s", tellEvery, f.balancer.summary())
+		}
+	})
 	inFlight := make([]chan struct{}, f.Gateways)
 	for gateway := range inFlight {
 		inFlight[gateway] = make(chan struct{}, postsInFlight)
