@@ -70,15 +70,16 @@ The sweep's hold alone did not keep the way forward after `--to`, since merged f
 
 ## What became of the cases against take-back and the old rolls
 
-Testers (models) had left 35 cases on real processes that use `take-back`, or roll from the first two releases. They were run again with three changes: no `take-back`, a restore to the end of the archive
-in place of one from the backup, and `--convert` in place of a roll. Six needed a further change to their set-up, where they waited for a checkpoint, spoiled a listing, or read a part of the report that is gone.
+Testers (models) had left 34 cases on real processes that use `take-back`, or roll from the first two releases. They were run again with three changes: no `take-back`, a restore to the end of the archive
+in place of one from the backup, and `--convert` in place of a roll. Five needed a further change to their set-up, such as where they waited for a checkpoint, spoiled a listing, or read a part of the report that is gone.
 The one with a damaged object now counts the points around that object, since a query that covers it fails and names it.
 
-33 pass. Two no longer apply:
+31 pass. Three no longer apply:
 
 | Case | Why |
 |---|---|
 | A delete is saved while `take-back` uploads | Nothing is added after the writers start. |
+| The old retention runs between the restore and `take-back` | The replay brings the longer retention too. The rest of the case passes. |
 | 256 backups that were taken at level 2 on this build crowd out the last one | This build does not serve at level 2, and at level 4 it refuses the 257th with the reason. |
 
 `TestTwoRestoresKeepEveryHistoryThatFollowedABackup` keeps the histories on which `take-back` guessed wrongly: corrections beside a held object, after a backfill and after a lost reply; rows loaded after a delete;
