@@ -10,12 +10,15 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// catchUpWithLevel brings the replica up to date if a command needs a higher level than it shows. The refusal for
-// that is final, and this node, or the writer that feeds it, may only be behind the finish of an upgrade.
-func (n *Node) catchUpWithLevel(ctx context.Context, command []byte) error {
-	if at := n.cfg.Replica.Roster().Level; at == level.Newest || state.CheckProposal(at, command) == nil || state.CheckProposal(level.Newest, command) != nil {
-		return nil
-	}
+// needsNewerLevel reports whether only the level that this node has seen rules a command out.
+func (n *Node) needsNewerLevel(command []byte) bool {
+	at := n.cfg.Replica.Roster().Level
+	return at != level.Newest && state.CheckProposal(at, command) != nil && state.CheckProposal(level.Newest, command) == nil
+}
+
+// catchUpWithLevel brings the replica up to date before a command is refused for its level. That refusal is
+// final, and this node, or the writer that feeds it, may only be behind the finish of an upgrade.
+func (n *Node) catchUpWithLevel(ctx context.Context) error {
 	err := n.confirm(ctx)
 	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused { // The command has not been sent.
 		return model.Refuse(model.Unreachable, "%s cannot tell the cluster's level: %v", n.cfg.Name, err)

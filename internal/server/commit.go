@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"sync"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
@@ -15,7 +15,7 @@ import (
 
 const (
 	maxBatchChanges = 4096
-	// changeBytes is what a change of a batch holds while it waits: its goroutine, and its place in the queue.
+	// changeBytes is what a change of a batch holds while it waits: its decoded forms, any goroutine that vets it, and its place in the queue.
 	changeBytes = 12 << 10
 )
 
@@ -23,8 +23,12 @@ const (
 type catalogService struct{ s *Server }
 
 func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
-	at, _, err := c.commit(ctx, req.Msg)
-	return namingLeader(c.s, &api.CommitResponse{Index: at.Index, Term: at.Term}), err
+	change, err := changeOf(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	outcome := c.commit(ctx, change)[0]
+	return namingLeader(c.s, &api.CommitResponse{Index: outcome.Saved.Index, Term: outcome.Saved.Term}), outcome.Err
 }
 
 func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
@@ -35,16 +39,19 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	if err := admit.RequestOf(ctx).Take(int64(max(len(changes)-1, 0)) * changeBytes); err != nil {
 		return nil, err
 	}
-	results := make([]*api.CommitResult, len(changes))
-	var committing sync.WaitGroup
-	for i, change := range changes {
-		committing.Go(func() {
-			at, waits, err := c.commit(ctx, change)
-			results[i] = api.CommitResultOf(at, err)
-			results[i].Waits = waits
-		})
+	results, waits := make([]*api.CommitResult, len(changes)), make([]bool, len(changes))
+	valid, places := make([]model.Change, 0, len(changes)), make([]int, 0, len(changes))
+	for i, request := range changes {
+		if change, err := changeOf(request); err != nil {
+			results[i] = api.CommitResultOf(model.Position{}, err)
+		} else {
+			valid, places, waits[i] = append(valid, change), append(places, i), c.s.node.Waits(change)
+		}
 	}
-	committing.Wait()
+	for i, outcome := range c.commit(ctx, valid...) {
+		results[places[i]] = api.CommitResultOf(outcome.Saved, outcome.Err)
+		results[places[i]].Waits = waits[places[i]]
+	}
 	return namingLeader(c.s, &api.CommitBatchResponse{Results: results}), nil
 }
 
@@ -60,19 +67,16 @@ func namingLeader[T any](s *Server, answer *T) *connect.Response[T] {
 	return res
 }
 
-// commit also reports whether the change is one that waits for the archive.
-func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (at model.Position, waits bool, _ error) {
+func changeOf(req *api.CommitRequest) (model.Change, error) {
 	if err := admit.CheckDecoded(req); err != nil {
-		return at, false, err
+		return model.Change{}, err
 	}
-	change, err := req.Model()
-	if err != nil {
-		return at, false, err
+	return req.Model()
+}
+
+func (c catalogService) commit(ctx context.Context, changes ...model.Change) []requests.Change {
+	if access.CallerOf(ctx).May(model.AdminRight) {
+		return c.s.node.CommitEach(ctx, changes...)
 	}
-	if waits = c.s.node.Waits(change); access.CallerOf(ctx).May(model.AdminRight) {
-		at, err = c.s.node.Commit(ctx, change)
-	} else {
-		at, err = c.s.node.Ingest(ctx, change)
-	}
-	return at, waits, err
+	return c.s.node.Ingest(ctx, changes...)
 }

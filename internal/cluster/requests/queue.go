@@ -83,6 +83,8 @@ type Queue struct {
 	sent         map[uint64]*Request
 	count, bytes int
 	window       window
+	// oldest is no later than the Since of any sent request. It spares each tick a walk over them all.
+	oldest time.Duration
 }
 
 // Tick advances time.
@@ -174,7 +176,7 @@ func (q *Queue) Sent(key uint64, r *Request) {
 	if q.sent == nil {
 		q.sent = map[uint64]*Request{}
 	}
-	q.sent[key] = r
+	q.sent[key], q.oldest = r, min(q.oldest, r.Since)
 	q.window.sent(r)
 }
 
@@ -212,7 +214,12 @@ func (q *Queue) ExpireSent(by time.Duration, cause error) {
 // more than twice timers.Answer.
 func (q *Queue) ExpireUnanswered(patience time.Duration) {
 	q.failWaiting(func(r *Request) bool { return q.window.now-r.Since >= patience }, ErrNoAnswer)
+	if q.window.now-q.oldest < min(patience, 2*timers.Answer) {
+		return
+	}
+	q.oldest = q.window.now
 	for _, r := range q.takeSent(func(r *Request) bool {
+		q.oldest = min(q.oldest, r.Since)
 		waited := q.window.now - r.Since
 		return !r.OwnWork() && (waited >= patience || waited >= 2*timers.Answer && len(r.Op.GetCommand()) < leastWindow)
 	}) {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -46,35 +48,40 @@ func (s *Service) CanRead(ctx context.Context, view *state.View, selection model
 // Format returns how the database's files are read. The executor may be nil.
 func (s *Service) Format() (model.Executor, model.Objects) { return s.executor, s.objects }
 
-// Ingest is Commit for a caller that has only the ingest right. Such a caller cannot take a file back,
+// Ingest is CommitEach for a caller that has only the ingest right. Such a caller cannot take a file back,
 // so it may add none that would fail the table's queries or hold up its maintenance.
-func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Position, error) {
-	command, err := state.EncodeCommit(change)
-	if err != nil {
-		return model.Position{}, err
+func (s *Service) Ingest(ctx context.Context, changes ...model.Change) []requests.Change {
+	encoded := encodeChanges(changes)
+	var vetting sync.WaitGroup
+	for i, change := range changes {
+		if encoded[i].Err == nil {
+			vetting.Go(func() { encoded[i].Err = s.vet(ctx, change) })
+		}
 	}
-	if len(change.Remove) > 0 {
-		return model.Position{}, model.Refuse(model.Denied, "removing files needs the admin right")
-	}
+	vetting.Wait()
+	return s.proposeChanges(ctx, encoded)
+}
+
+// vet refuses a change that the ingest right may not make.
+func (s *Service) vet(ctx context.Context, change model.Change) error {
 	view := s.replica.View()
-	if view == nil {
-		return model.Position{}, model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
+	switch {
+	case len(change.Remove) > 0:
+		return model.Refuse(model.Denied, "removing files needs the admin right")
+	case view == nil:
+		return model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
+	case view.Answered(change.ID): // A retry gets its first answer, although its objects may have been merged away since.
+		return nil
 	}
-	// A retry gets its first answer, although its objects may have been merged away since.
-	if !view.Answered(change.ID) {
-		view, failure := s.Fetching(ctx, view, sampledFiles)
-		owned, begun, err := screen(view, s.executor, change)
-		if err = cmp.Or(failure(), err); err == nil {
-			err = s.inspectAll(ctx, owned)
-		}
-		if err == nil {
-			err = s.noteForeign(ctx, view, begun)
-		}
-		if err != nil {
-			return model.Position{}, err
-		}
+	view, failure := s.Fetching(ctx, view, sampledFiles)
+	owned, begun, err := screen(view, s.executor, change)
+	if err := cmp.Or(failure(), err); err != nil {
+		return err
 	}
-	return s.proposeChange(ctx, command, change.Durability)
+	if err := s.inspectAll(ctx, owned); err != nil {
+		return err
+	}
+	return s.noteForeign(ctx, view, begun)
 }
 
 // screen refuses the files that have no place in their tables. It returns those that the executor

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -33,8 +34,12 @@ func (s solo) Propose(_ context.Context, command []byte) (model.Position, error)
 	return outcome.Position, outcome.Err()
 }
 
-func (s solo) ProposeChange(ctx context.Context, command []byte, _ model.Durability) (model.Position, error) {
-	return s.Propose(ctx, command)
+func (s solo) ProposeChanges(ctx context.Context, changes []requests.Change) {
+	for i, change := range changes {
+		if change.Err == nil {
+			changes[i].Saved, changes[i].Err = s.Propose(ctx, change.Command)
+		}
+	}
 }
 
 // bySuffix owns the keys that end in .own.
@@ -116,12 +121,12 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 		{"another foreign file there", adding("theirs", "", ".csv", 10), ""},
 	} {
 		var got model.Reason
-		at, err := s.Ingest(t.Context(), c.change)
+		at, err := ingestOne(t.Context(), s, c.change)
 		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 			got = refusal.Reason
 		} else {
 			delete(objects, c.change.Add[0].Key)
-			if again := must(s.Ingest(t.Context(), c.change)); again != must(at, err) {
+			if again := must(ingestOne(t.Context(), s, c.change)); again != must(at, err) {
 				t.Errorf("%s: saved at %v, and a retry was told %v", c.name, at, again)
 			}
 		}
@@ -145,7 +150,7 @@ func TestAForeignFileThatOvertakesATablesFirstWriteIsNotSavedBesideIt(t *testing
 		id := model.NewID()
 		return model.Change{ID: model.NewID(), AsOf: asOf, Add: []model.File{{ID: id, Key: id.String() + suffix, Table: "wind"}}}
 	}
-	if _, err := s.Ingest(t.Context(), adding(".csv", 0)); err != nil {
+	if _, err := ingestOne(t.Context(), s, adding(".csv", 0)); err != nil {
 		t.Fatal(err)
 	}
 	var wrong error
@@ -153,4 +158,9 @@ func TestAForeignFileThatOvertakesATablesFirstWriteIsNotSavedBesideIt(t *testing
 		wrong = errors.New("the table has points that cannot be queried")
 	}
 	known.Bug(t, wrong)
+}
+
+func ingestOne(ctx context.Context, s *service.Service, change model.Change) (model.Position, error) {
+	outcome := s.Ingest(ctx, change)[0]
+	return outcome.Saved, outcome.Err
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -25,8 +26,8 @@ const statusPollInterval = 2 * time.Millisecond
 // of its methods means that nothing was applied.
 type Consensus interface {
 	Propose(ctx context.Context, command []byte) (model.Position, error)
-	// ProposeChange is Propose for a change of files whose caller chooses what the answer waits for.
-	ProposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error)
+	// ProposeChanges is Propose for each of some changes of files, and sets their outcomes.
+	ProposeChanges(ctx context.Context, changes []requests.Change)
 	// AwaitArchived returns nil once a restore would replay the log up to a saved index. It needs a writer.
 	AwaitArchived(ctx context.Context, index uint64) error
 	// ReadIndex returns an index at or above every change saved before the call.
@@ -129,18 +130,31 @@ func (s *Service) awaitStatus(ctx context.Context, enough func(roster.Status) bo
 
 // Commit saves a change.
 func (s *Service) Commit(ctx context.Context, change model.Change) (model.Position, error) {
-	command, err := state.EncodeCommit(change)
-	if err != nil {
-		return model.Position{}, err
-	}
-	return s.proposeChange(ctx, command, change.Durability)
+	outcome := s.CommitEach(ctx, change)[0]
+	return outcome.Saved, outcome.Err
 }
 
-func (s *Service) proposeChange(ctx context.Context, command []byte, durability model.Durability) (model.Position, error) {
+// CommitEach saves changes that succeed or fail each by itself, and returns their outcomes in order.
+func (s *Service) CommitEach(ctx context.Context, changes ...model.Change) []requests.Change {
+	return s.proposeChanges(ctx, encodeChanges(changes))
+}
+
+func encodeChanges(changes []model.Change) []requests.Change {
+	encoded := make([]requests.Change, len(changes))
+	for i, change := range changes {
+		encoded[i].Command, encoded[i].Err = state.EncodeCommit(change)
+		encoded[i].Durability = change.Durability
+	}
+	return encoded
+}
+
+func (s *Service) proposeChanges(ctx context.Context, changes []requests.Change) []requests.Change {
 	began := time.Now()
-	at, err := s.consensus.ProposeChange(ctx, command, durability)
-	s.metrics.countChange(began, err)
-	return at, err
+	s.consensus.ProposeChanges(ctx, changes)
+	for _, change := range changes {
+		s.metrics.countChange(began, change.Err)
+	}
+	return changes
 }
 
 // Waits reports whether the answer to a change would wait for the archive, as far as this node can tell.

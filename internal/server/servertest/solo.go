@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -138,9 +139,13 @@ func H2C(t testing.TB, window int) *http.Client {
 	return &http.Client{Transport: transport}
 }
 
-// ProposeChange implements service.Consensus.
-func (c *Solo) ProposeChange(ctx context.Context, command []byte, _ model.Durability) (model.Position, error) {
-	return c.Propose(ctx, command)
+// ProposeChanges implements service.Consensus.
+func (c *Solo) ProposeChanges(ctx context.Context, changes []requests.Change) {
+	for i, change := range changes {
+		if change.Err == nil {
+			changes[i].Saved, changes[i].Err = c.Propose(ctx, change.Command)
+		}
+	}
 }
 
 // AwaitArchived implements service.Consensus.
