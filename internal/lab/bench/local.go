@@ -52,7 +52,7 @@ func (Local) Name() string { return "keelson" }
 func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
 	layers := fault.Layers{
 		Links:  setup.Realistic || f == Partition,
-		Bucket: setup.Realistic || setup.StoreLimit > 0 || f == ThrottleBucket || f == CutBucket,
+		Bucket: setup.Realistic || setup.StoreLimit > 0 || setup.StoreDelay > 0 || f == ThrottleBucket || f == CutBucket,
 		Disks:  setup.Realistic || f == StallDisk,
 	}
 	if layers.Disks && !fault.DiskFaults {
@@ -93,6 +93,9 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 		c.rig.Bucket.SetLatency(realisticBucket)
 		c.rig.Bucket.Narrow(realisticTransfer)
 	}
+	if setup.StoreDelay > 0 {
+		c.rig.Bucket.SetLatency(fault.Latency{Median: setup.StoreDelay, P99: setup.StoreDelay})
+	}
 	if setup.StoreLimit > 0 {
 		c.limitUploads(setup.StoreLimit)
 	}
@@ -128,6 +131,7 @@ type localCluster struct {
 	bucketWrites, bucketReads atomic.Int64
 	// uploads counts the requests that a limit on the bucket has judged.
 	uploads atomic.Int64
+	readLog atomic.Pointer[readLog]
 }
 
 // limitUploads has the bucket refuse uploads of data past so many a second, as Amazon S3 does under one prefix.
@@ -149,6 +153,9 @@ func (c *localCluster) countRequest(e fault.Exchange) {
 		c.bucketWrites.Add(1)
 	default:
 		c.bucketReads.Add(1)
+		if log := c.readLog.Load(); log != nil && log.node == e.Node && e.Method == http.MethodGet {
+			log.add(e.Key, e.Length)
+		}
 	}
 }
 

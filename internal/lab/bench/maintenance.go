@@ -23,12 +23,13 @@ type Maintenance struct {
 	Windows      int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts." json:"windows"`
 	Keep         time.Duration   `default:"10m" help:"Retention of the farm's raw points." json:"-"`
 	Tables       int             `default:"1000" help:"Tables with small windows, and small files to erase from." json:"tables"`
+	Backfill     int             `default:"30000" help:"Windows of a second that a backfill writes to." json:"backfill"`
 	Patience     time.Duration   `default:"5m" help:"How long maintenance is waited for." json:"-"`
 }
 
 func (m Maintenance) validate() error {
-	if m.Gateways < 1 || m.Windows < 1 || m.Tables < 1 || m.Patience <= 0 || len(m.Window) == 0 {
-		return errors.New("--gateways, --windows, --tables, --patience and --window must be above zero")
+	if m.Gateways < 1 || m.Windows < 1 || m.Tables < 1 || m.Backfill < 1 || m.Patience <= 0 || len(m.Window) == 0 {
+		return errors.New("--gateways, --windows, --tables, --backfill, --patience and --window must be above zero")
 	}
 	if m.Queries < 0 {
 		return errors.New("--queries cannot be negative")
@@ -221,5 +222,5 @@ func (f *farm) endure(ctx context.Context, row *Row) error {
 }
 
 func wantsFarm(scenarios []scenario) bool {
-	return slices.ContainsFunc(scenarios, func(s scenario) bool { return s.farm || s.group == "maintenance" })
+	return slices.ContainsFunc(scenarios, func(s scenario) bool { return s.farm || s.group == "maintenance" || s.group == "backlogs" })
 }

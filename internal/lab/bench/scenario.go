@@ -46,6 +46,9 @@ var allScenarios = []scenario{
 	{name: "small-files", group: "maintenance", run: (*run).smallFiles, alone: true},
 	{name: "stored", group: "maintenance", run: (*run).stored, alone: true},
 
+	{name: "drain", group: "backlogs", run: (*run).drain, alone: true},
+	backfill("backfill", inTimeOrder), backfill("scattered", scattered), backfill("export", asExported),
+
 	farmScenario("endure", "", (*farm).endure),
 	farmScenario("moves", "", (*farm).moves),
 	{name: "overload", run: (*run).overload, alone: true},
@@ -81,8 +84,8 @@ func ScenarioHelp() string {
 		groups[s.group] = append(groups[s.group], s.name)
 	}
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	return fmt.Sprintf("Any of peak (or its parts: %s), gaps (%s), scale (%s), maintenance (%s), %s. The default is %s.",
-		list(peakScenarios), list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups[""]), list(defaultScenarios))
+	return fmt.Sprintf("Any of peak (or its parts: %s), gaps (%s), scale (%s), maintenance (%s), backlogs (%s), %s. The default is %s.",
+		list(peakScenarios), list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups["backlogs"]), list(groups[""]), list(defaultScenarios))
 }
 
 func scenariosNamed(names []string) ([]scenario, error) {

@@ -22,15 +22,16 @@ type System interface {
 
 // Setup is the size of a cluster, its surroundings, and how it is called.
 type Setup struct {
-	Writers      int  `default:"3" help:"Writers to start." json:"writers"`
-	Readers      int  `default:"2" help:"Readers to start." json:"readers"`
-	Compactors   int  `default:"1" help:"Compactors to start." json:"compactors"`
-	WriterCores  int  `help:"Pin each writer to so many cores of its own. It needs Linux and taskset." json:"writer_cores,omitempty"`
-	WriterMemory int  `placeholder:"MIB" help:"Limit each writer's memory, as a container of so many MiB would." json:"writer_memory_mib,omitempty"`
-	StoreLimit   int  `help:"Let the bucket take only so many uploads of data a second, and answer the rest with 503." json:"store_limit,omitempty"`
-	Realistic    bool `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99) and carries 85 MB/s for each request." json:"realistic"`
-	Batch        bool `help:"Let concurrent changes share a request, as the Go client does." json:"batch"`
-	GoClient     bool `help:"Send each change through a Go client that knows every writer." json:"go_client"`
+	Writers      int           `default:"3" help:"Writers to start." json:"writers"`
+	Readers      int           `default:"2" help:"Readers to start." json:"readers"`
+	Compactors   int           `default:"1" help:"Compactors to start." json:"compactors"`
+	WriterCores  int           `help:"Pin each writer to so many cores of its own. It needs Linux and taskset." json:"writer_cores,omitempty"`
+	WriterMemory int           `placeholder:"MIB" help:"Limit each writer's memory, as a container of so many MiB would." json:"writer_memory_mib,omitempty"`
+	StoreLimit   int           `help:"Let the bucket take only so many uploads of data a second, and answer the rest with 503." json:"store_limit,omitempty"`
+	StoreDelay   time.Duration `help:"Let each request to the bucket take this long." json:"store_delay_ns,omitempty"`
+	Realistic    bool          `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99) and carries 85 MB/s for each request." json:"realistic"`
+	Batch        bool          `help:"Let concurrent changes share a request, as the Go client does." json:"batch"`
+	GoClient     bool          `help:"Send each change through a Go client that knows every writer." json:"go_client"`
 }
 
 // Cluster is a running system.

@@ -39,6 +39,8 @@ type Exchange struct {
 	// Status is zero if the bucket did not answer.
 	Status int
 	ETag   string
+	// Length is the Content-Length of the answer.
+	Length int64
 }
 
 // Effect is what a [BucketFault] does to a request.
@@ -247,7 +249,7 @@ func (b *Bucket) forward(r *http.Request, e Exchange) (*http.Response, error) {
 	reply, err := b.transport.RoundTrip(out)
 	e.Answered = time.Now()
 	if err == nil {
-		e.Status, e.ETag = reply.StatusCode, reply.Header.Get("ETag")
+		e.Status, e.ETag, e.Length = reply.StatusCode, reply.Header.Get("ETag"), reply.ContentLength
 	}
 	if b.observe != nil {
 		b.observe(e)
