@@ -27,8 +27,9 @@ type Abilities struct {
 	KeepsTags bool
 	// Stripes says that it heeds a task's StripeTag and Stripes.
 	Stripes bool
-	// Spares says that it heeds a task's Landed. One task then takes many windows of a sparse table.
-	Spares bool
+	// Carries says that a rollup's inputs may include files of its own target, whose rows it puts out unchanged. One task
+	// then takes many windows that lie apart.
+	Carries bool
 	// Private says that only the database makes its files, so that the ingest right may commit none of them.
 	Private bool
 }

@@ -54,10 +54,6 @@ type RollupTask struct {
 	// themselves rollups if Table is the target of another policy.
 	Inputs []File
 
-	// Landed holds, in order, whole windows of Span that must not land again. It is given only to a Streamer that
-	// Spares them. If one has a row, the answer must be ErrTooLarge.
-	Landed []Span
-
 	// StripeTag and Stripes pick the series to aggregate. Only a Streamer is given less than all.
 	StripeTag string
 	Stripes   Stripes

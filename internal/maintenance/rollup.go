@@ -2,8 +2,8 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -34,18 +34,21 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 	if r == nil || view.Jobs().CheckInputs(r, span, view.Position().Index) != nil {
 		return model.RollupTask{}, nil, nil //nolint:nilerr // the windows stay due, and nothing has failed
 	}
-	inputs, err := w.rollupInputs(view, job)
+	source, err := w.readable(view, job, model.Selection{Table: job.Table, Span: span})
 	if err != nil {
+		return model.RollupTask{}, nil, err
+	}
+	inputs, carried, err := w.carryOver(view, r, job, source)
+	if errors.Is(err, errNotLanded) {
+		return model.RollupTask{}, nil, nil
+	} else if err != nil {
 		return model.RollupTask{}, nil, err
 	}
 	task := model.RollupTask{
 		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
-	if budget.Splittable && len(inputs) > 0 && w.Executor.Abilities().Spares {
-		task.Landed = slices.Collect(r.Clean(span))
-	}
-	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}
+	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs)), Carried: carried}
 	result.Untagged = len(inputs) > 0 && !w.Executor.Abilities().KeepsTags
 	return task, result, nil
 }
@@ -60,10 +63,10 @@ func rolledUp(job *logpb.Job, result *logpb.JobResult, outputs made, err error, 
 	return e
 }
 
-// rollupInputs fails unless this node can read every file of the job's windows. A rollup of fewer
+// readable lists the files of a job's series, and fails unless this node can read each. A rollup of fewer
 // would replace one of them all, and let retention drop rows that no rollup has counted.
-func (w *worker) rollupInputs(view *state.View, job *logpb.Job) (inputs []model.File, err error) {
-	for file := range view.Files(model.Selection{Table: job.Table, Span: spans.Of(job)}) {
+func (w *worker) readable(view *state.View, job *logpb.Job, files model.Selection) (inputs []model.File, err error) {
+	for file := range view.Files(files) {
 		if !file.Striping.Overlaps(spans.StripingOf(job)) {
 			continue
 		}

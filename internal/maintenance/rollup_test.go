@@ -191,11 +191,17 @@ func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 		c.elect()
 		c.rollUp("raw", "sums", time.Minute)
 		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("sums").Rollup.InputIndex(spans.Through(at(-1))) == 0 })
-		var got []int64
+		var got, summed []int64
 		for _, run := range c.runs(jobs.Rollup) {
-			got = append(got, run.MinTime)
+			got = append(got, slices.DeleteFunc(slices.Clone(want), func(at int64) bool { return !spans.Of(run).Holds(at) })...)
+			c.equal("a run begins at a window with a file", slices.Contains(want, run.MinTime), true)
+		}
+		for _, row := range c.rows("sums") {
+			summed = append(summed, row.Time)
 		}
 		slices.Sort(got)
+		c.equal("rows", summed, want)
+		c.equal("runs, since small windows share one", len(c.runs(jobs.Rollup)), 2)
 		c.equal("windows", got, want)
 	})
 }

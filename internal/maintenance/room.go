@@ -9,11 +9,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// pool is the memory that each kind of job may plan for: a third of the rollups' part. A job with too little reads its
-// inputs many times, so a small node plans for all of the part but what its jobs read ahead.
+// pool is the memory that each kind of job may plan for: all of the rollups' part but what their jobs read ahead.
 func (d *Deps) pool() plan.Pool {
-	size := d.Resources.Memory(model.RollupMemory).Size()
-	return plan.Pool(max(size/3, min(size*2/3, 4*plan.AmpleMemory)))
+	return plan.Pool(d.Resources.Memory(model.RollupMemory).Size() * 2 / 3)
 }
 
 // foldMemory is what the sums of one window may take.

@@ -1,7 +1,9 @@
 package maintenance
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,36 +29,121 @@ func (c *cluster) writeSparse(turbine string, offset time.Duration) {
 	c.add(file)
 }
 
-// The newest window always has a job of its own.
 func TestASparseBackfillTakesFewJobsAndLandsNoOtherWindowAgain(t *testing.T) {
 	oneOff := point(sparseStart+123*sparseStep+2*time.Minute, "c", 1)
 	for name, first := range map[string]struct {
-		write    func(*cluster)
-		between  []int64
-		mostJobs int
+		write       func(*cluster)
+		between     []int64
+		mostUploads int
 	}{
-		"in the same windows":       {func(c *cluster) { c.writeSparse("a", 0) }, nil, 2},
-		"around one other point":    {func(c *cluster) { c.writeSparse("a", 0); c.write("raw", oneOff) }, []int64{oneOff.Time}, 80},
-		"between all of the others": {func(c *cluster) { c.writeSparse("a", 2*time.Minute) }, []int64{oneOff.Time, oneOff.Time + int64(300*sparseStep)}, sparsePoints},
+		"in the same windows":       {func(c *cluster) { c.writeSparse("a", 0) }, nil, 1},
+		"around one other point":    {func(c *cluster) { c.writeSparse("a", 0); c.write("raw", oneOff) }, []int64{oneOff.Time}, 1},
+		"between all of the others": {func(c *cluster) { c.writeSparse("a", 2*time.Minute) }, []int64{oneOff.Time, oneOff.Time + int64(300*sparseStep)}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				c.rollUp("raw", "sums", time.Minute)
 				first.write(c)
-				c.elect(using(streamingToy{}))
+				leader := c.elect(using(streamingToy{}))
 				rolledUp := func() bool { return total(c.values("sums")) == total(c.values("raw")) }
 				c.until("the first points are rolled up", time.Minute, rolledUp)
-				before := len(c.runs(jobs.Rollup))
+				before, uploaded := len(c.runs(jobs.Rollup)), len(leader.answers("create data"))
 				c.writeSparse("b", 0)
 				c.until("the backfill is rolled up", time.Minute, rolledUp)
 				runs := c.runs(jobs.Rollup)[before:]
 				for _, run := range runs {
 					c.equal("a window between its points has landed again", slices.ContainsFunc(first.between, spans.Of(run).Holds), false)
 				}
-				if len(runs) > first.mostJobs || len(c.setbacks()) > 0 {
-					c.t.Errorf("it took %d jobs, with the setbacks %v", len(runs), c.setbacks())
+				if uploads := len(leader.answers("create data")) - uploaded; uploads > first.mostUploads || len(c.setbacks()) > 0 {
+					c.t.Errorf("it took %d uploads, with the setbacks %v", uploads, c.setbacks())
 				}
 			})
 		})
 	}
+}
+
+// writeAlternate gives every other minute of some a file with one point.
+func (c *cluster) writeAlternate(minutes, first int) {
+	for m := first; m < minutes; m += 2 {
+		c.write("raw", point(sparseStart+time.Duration(m)*time.Minute, "a", 1+m))
+	}
+}
+
+func TestWhatHappensToWindowsWhileTheyAreCarriedOverIsKept(t *testing.T) {
+	const minutes, all = 100, 100 * 101 / 2
+	tenth := spans.Window(at(sparseStart+10*time.Minute), int64(time.Minute))
+	for name, test := range map[string]struct {
+		meanwhile func(*cluster)
+		want      int
+	}{
+		"nothing":                {func(*cluster) {}, all},
+		"a late point":           {func(c *cluster) { c.write("raw", row{Time: tenth.Min, Turbine: "b", Value: 1000}) }, all + 1000},
+		"a delete":               {func(c *cluster) { c.delete("raw", tenth, "a") }, all - 11},
+		"a delete of an instant": {func(c *cluster) { c.delete("raw", instant(tenth.Min), "") }, all - 11},
+		"an expiry that is then ended": {func(c *cluster) {
+			c.retain("sums", time.Hour)
+			c.sleep(5 * time.Second)
+			c.retain("sums", 1000*time.Hour)
+		}, 50 * 51}, // Only the windows of the backfill are made again.
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.rollUp("raw", "sums", time.Minute)
+				c.writeAlternate(minutes, 0)
+				var once sync.Once
+				carrying, resume := make(chan struct{}), make(chan struct{})
+				executor := using(streamingToy{toy: toy{afterRead: func(ctx context.Context, inputs []model.File) error {
+					if inputs[len(inputs)-1].Table == "sums" {
+						once.Do(func() { close(carrying); <-resume })
+					}
+					return ctx.Err()
+				}}})
+				first := c.elect(executor)
+				c.awaitSum(50 * 50)
+				first.stop()
+				c.writeAlternate(minutes, 1)
+				c.elect(executor)
+				<-carrying
+				test.meanwhile(c)
+				close(resume)
+				time.Sleep(time.Minute)
+				c.equal("the sum", total(c.values("sums")), test.want)
+				c.equal("lateness", c.late("raw", jobs.Rollup), time.Duration(0))
+			})
+		})
+	}
+}
+
+func TestThousandsOfSmallWindowsTakeFewJobsAtEachLevel(t *testing.T) {
+	const minutes = 4000
+	atEachLevel(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.writeAlternate(minutes, 0)
+		leader := c.elect(using(streamingToy{}))
+		c.until("the rollup", time.Minute, func() bool { return c.view().Jobs().Table("sums").Rollup.InputIndex(model.AllTime()) == 0 })
+		c.awaitSum(minutes * minutes / 4)
+		c.equal("reads", len(leader.answers("range data/raw")), minutes/2)
+		c.equal("uploads", len(leader.answers("create data")), 8)
+		c.writeAlternate(100, 1)
+		c.awaitSum(minutes*minutes/4 + 50*51)
+	})
+}
+
+func TestALiveWindowDoesNotWaitForItsTablesBacklog(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		for m := range 100 {
+			c.add(heavy("raw", -time.Duration(10+m)*time.Minute))
+		}
+		c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, _ model.Budget) {
+			if !(toy{}).Owns(inputs[0]) {
+				c.sleep(20 * time.Second)
+			}
+		}}}))
+		time.Sleep(time.Second)
+		c.write("raw", point(-time.Minute, "a", 7))
+		if took := c.await("sums", 7); took > 200*time.Millisecond {
+			t.Errorf("it waited %s", took)
+		}
+	})
 }

@@ -19,7 +19,7 @@ type streamingToy struct {
 }
 
 func (streamingToy) Abilities() model.Abilities {
-	return model.Abilities{KeepsTags: true, Stripes: true, Spares: true}
+	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true}
 }
 
 func (x streamingToy) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
@@ -30,9 +30,6 @@ func (x streamingToy) StreamRollup(ctx context.Context, objects model.Objects, t
 	series, byTurbine := model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}, map[string][]row{}
 	for _, r := range rows {
 		if task.Span.Holds(r.Time) && series.Holds(r.tag) {
-			if slices.ContainsFunc(task.Landed, func(span model.Span) bool { return span.Holds(r.Time) }) {
-				return model.ErrTooLarge
-			}
 			byTurbine[r.Turbine] = append(byTurbine[r.Turbine], r)
 		}
 	}

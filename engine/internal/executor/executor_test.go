@@ -125,14 +125,3 @@ func TestAFleetOfManySensorsIsRolledUpThroughAChain(t *testing.T) {
 		}
 	}
 }
-
-func TestARollupGivesUpOnARowInAWindowThatHasLanded(t *testing.T) {
-	n := newFakeNode()
-	n.MustWrite(t, "m f=1 5\nm f=1 25\nm f=1 45")
-	for want, landed := range map[error][]model.Span{nil: {{Min: 10, Max: 19}, {Min: 30, Max: 39}}, model.ErrTooLarge: {{Min: 10, Max: 19}, {Min: 20, Max: 39}}} {
-		task := model.RollupTask{Window: 10, Span: model.Span{Max: 49}, Inputs: n.Files, Landed: landed, Budget: model.Budget{Splittable: true}}
-		if _, err := n.Executor.Rollup(t.Context(), n, task); !errors.Is(err, want) {
-			t.Errorf("with %v landed: %v", landed, err)
-		}
-	}
-}

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math/bits"
@@ -49,9 +48,6 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 	if len(result.Slots) == 0 {
 		return nil
 	}
-	if len(o.task.Landed) > 0 && slices.ContainsFunc(result.Slots, func(slot uint32) bool { return holds(o.task.Landed, result.Window(slot)) }) {
-		return model.ErrTooLarge
-	}
 	if o.parts == nil {
 		maps.Copy(result.Schema, further)
 		if err := o.begin(result, share); err != nil {
@@ -63,12 +59,6 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 		writes.Go(func() error { return o.writePart(ctx, o.parts[i], result, slots) })
 	}
 	return writes.Wait()
-}
-
-// holds reports whether an instant is within one of some spans, which are in order.
-func holds(spans []model.Span, at int64) bool {
-	i, _ := slices.BinarySearchFunc(spans, at, func(span model.Span, at int64) int { return cmp.Compare(span.Max, at) })
-	return i < len(spans) && spans[i].Holds(at)
 }
 
 // begin takes the first share to be like the others.

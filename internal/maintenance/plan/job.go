@@ -31,6 +31,8 @@ type Job struct {
 	// began is when it was offered, and suspect is that of its lane then.
 	began   time.Duration
 	suspect bool
+	// live is set on the jobs of a window that has just closed.
+	live bool
 	// rest is how long the lane rests once the job has landed.
 	rest time.Duration
 	// ended tells the lane what it should learn from the outcome.
@@ -64,6 +66,9 @@ type Pool int64
 
 // jobMemory is what one of them may use: a quarter, or of a small pool up to half.
 func (p Pool) jobMemory() int64 { return max(int64(p)/4, min(int64(p)/2, AmpleMemory), leastMemory) }
+
+// windowMemory is what a single window may use once that has proved too little. Each part of it might read all of its files.
+func (p Pool) windowMemory() int64 { return max(int64(p)/2, leastMemory) }
 
 // MemoryFor returns what a call to the executor may use for inputs of a size.
 func (p Pool) MemoryFor(bytes uint64) int64 {
@@ -100,6 +105,10 @@ func (p *pool) admit(job *Job, running, maxOpen int, memory Pool) bool {
 	case running == 0 && (all.jobs > maxOpen || all.memory > int64(memory)):
 		p.exhausted = true
 		return false
+	case running > 0 && job.live: // A backlog stops at half, which leaves a quarter for these.
+		if all.jobs > maxOpen/4*3 || all.memory > int64(memory)/4*3 || running >= 2*laneJobs {
+			return false
+		}
 	case running > 0 && (all.overHalf(maxOpen, memory) || running >= laneJobs):
 		return false
 	}

@@ -17,8 +17,8 @@ const (
 	rollupRest = 100 * time.Millisecond
 	// A rollup may have an output for each jobBytes of its inputs, up to maxOutputs.
 	maxOutputs = 16
-	// lessonLife is how long a lane makes smaller jobs after one was too large.
-	lessonLife = time.Hour
+	// A window is live until the next has been due for liveFor.
+	liveFor = time.Minute
 
 	// MaxNamed bounds a lane's stretches of unreadable windows that get a job, which fails and so names
 	// them. No lane adds one once there are maxNamedInAll setbacks: more would push the others out of the
@@ -36,21 +36,12 @@ type rollupLane struct {
 	cursor               int64
 	resumes, owesBacklog bool
 	// cuts holds the instants at which a job must end, since one that went across was too large or failed.
-	cuts []int64
-	// apart holds gaps between due stretches that may have a row, so that no job goes across. See sparse.go.
-	apart  map[model.Span]bool
+	cuts   []int64
 	lesson lesson
 }
 
-// lesson is what jobs that were too large have shown. It is blank if none was.
-type lesson struct {
-	// Until then each job gets the most memory, and at most so many stripes, unless that is zero.
-	until   time.Duration
-	stripes int
-}
-
 func (r *rollupLane) blank() bool {
-	return !r.resumes && len(r.cuts) == 0 && len(r.apart) == 0 && r.lesson == lesson{}
+	return !r.resumes && len(r.cuts) == 0 && r.lesson == lesson{}
 }
 
 func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
@@ -65,7 +56,7 @@ type rollupTurn struct {
 	nameRoom, skipped int
 }
 
-// planRollups picks the newest due window, so that a backlog never delays fresh data. It then goes round
+// planRollups picks the live window first, so that a backlog never delays fresh data. It then goes round
 // the others from a cursor, so that none starves behind windows which keep changing.
 func planRollups(t *turn) {
 	r := &rollupTurn{turn: t, rollupLane: &t.lane.rollup, rollup: t.table.Rollup}
@@ -83,8 +74,9 @@ func planRollups(t *turn) {
 		return
 	}
 	r.countNamed()
-	if latest, due := work.LatestDue(r.rollup, wall); due && !r.owesBacklog {
-		r.walkFrom(latest.Min)
+	owed := r.owesBacklog
+	if !owed {
+		r.offerLive()
 	}
 	newest, stopped := len(t.offered), false
 	if r.resumes {
@@ -93,12 +85,26 @@ func planRollups(t *turn) {
 	if !stopped {
 		r.cursor, stopped = r.walkFrom(math.MinInt64)
 	}
-	r.resumes, r.owesBacklog = stopped, stopped && len(t.offered) == newest && (newest > folded || r.owesBacklog)
+	r.resumes, r.owesBacklog = stopped, stopped && len(t.offered) == newest && (newest > folded || owed)
+	if owed {
+		r.offerLive()
+	}
 	switch {
 	case r.skipped > 0:
 		t.rest, t.unfinished = rollupRest+time.Duration(t.read)*filePause, r.skipped >= maxSkipped
 	case !stopped && len(t.offered) > 0:
 		t.rest = rollupRest
+	}
+}
+
+// offerLive offers jobs for the newest due window if it has closed lately. An older one is part of the backlog, and
+// shares a job with its neighbours.
+func (r *rollupTurn) offerLive() {
+	latest, due := r.view.Jobs().LatestDue(r.rollup, r.wall())
+	if due && spans.Plus(spans.Plus(latest.Max, r.rollup.Window), r.rollup.Delay) >= r.wall()-int64(liveFor) {
+		r.live = true
+		r.walkFrom(latest.Min)
+		r.live = false
 	}
 }
 
@@ -137,7 +143,7 @@ func (r *rollupTurn) offerFirst(due run, dirty model.Striping) (done int64, room
 		if !found {
 			return free.Max, true
 		}
-		s := r.firstStretch(r.rollup.Source, free, r.rollup.Window)
+		s := r.firstStretch(free, due)
 		if r.skipped >= maxSkipped {
 			return 0, false
 		}
@@ -204,17 +210,23 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 	if len(s.inputs.files) == 0 || s.unreadable {
 		return job
 	}
-	if bytes := s.inputs.bytesOf(series); r.lesson == (lesson{}) {
-		job.setBudget(r.rollup.Into, r.memory.MemoryFor(bytes), int(min(1+bytes/jobBytes, maxOutputs)))
-	} else {
-		job.setBudget(r.rollup.Into, r.memory.jobMemory(), maxOutputs)
+	bytes, long := s.inputs.bytesOf(series), windowsIn(s.span, r.rollup.Window) > 1
+	files := int(min(1+bytes/jobBytes, maxOutputs))
+	if r.lesson.memory >= firstMemory {
+		files = maxOutputs
 	}
-	cramped, long := job.Budget.Memory < r.memory.jobMemory(), windowsIn(s.span, r.rollup.Window) > 1
+	job.setBudget(r.rollup.Into, r.lesson.memoryFor(bytes, r.memory), files)
+	most := r.memory.windowMemory()
+	if long {
+		most = r.memory.jobMemory()
+	}
+	cramped := job.Budget.Memory < most
 	job.Budget.Splittable = cramped || long || stripesIn(series) > 1
 	lane, mayName := r.rollupLane, r.nameRoom > 0
 	job.ended = func(outcome Outcome, now time.Duration) {
 		if outcome == TooLarge {
 			lane.lesson.until = now + lessonLife
+			lane.lesson.outgrew(job.Budget.Memory, most)
 		}
 		switch tooLarge := outcome == TooLarge && !cramped; {
 		case outcome == Landed && series.All():

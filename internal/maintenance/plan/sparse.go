@@ -2,23 +2,21 @@ package plan
 
 import (
 	"iter"
-	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A backfill of a sparse table makes thousands of separate windows due, which share a few wide files. A job for each
-// would read those files each time. The windows between them must not land again, but in a sparse table they have
-// no row. Only the executor can tell that, so one job takes them all, and gives up if it finds a row there.
+// A backfill can make thousands of separate windows due. A job for each would cost its round trips, read the files that
+// they share each time, and cut its window out of a wide file of the rollup. So one job takes many of them, and
+// carries over the rows of the current windows in between.
 const (
-	// A job across clean windows may be wasted, so it must take at least minSparse due stretches.
-	minSparse = 16
-	maxSparse = 1024
-	// Such a job that gives up is halved if it had over splitSparse. Otherwise its stretches are made apart.
-	splitSparse = 64
-	// maxApart bounds the gaps that a lane remembers for that. To forget them costs some more wasted jobs.
-	maxApart = 16 * maxSparse
+	// Such a job takes from minSparse to maxSparse due stretches.
+	minSparse, maxSparse = 16, 1024
+	// It copies a file that holds no due window only if that is small, and lies in a gap of at most nearWindows.
+	nearWindows = 256
 )
 
 // run is due stretches of the same series, in order, between which every window is current.
@@ -35,23 +33,25 @@ func (due run) after(done int64) run {
 	return due
 }
 
-// dueRuns yields the due windows from an instant on.
+// dueRuns yields the due windows from an instant on. It joins stretches that touch.
 func (r *rollupTurn) dueRuns(from int64) iter.Seq2[run, model.Striping] {
-	most := 1
-	if r.executor != nil && r.executor.Abilities().Spares {
-		most = maxSparse
-	}
 	return func(yield func(run, model.Striping) bool) {
 		var due run
 		var series model.Striping
+		count := 0
 		for next, dirty := range r.view.Jobs().Due(r.rollup, from, r.wall()) {
-			if len(due) > 0 && (len(due) == most || dirty != series || !r.mayCross(between(due[len(due)-1], next))) {
+			if len(due) > 0 && (count == maxSparse || dirty != series || !r.mayCross(between(due[len(due)-1], next))) {
 				if !yield(due, series) {
 					return
 				}
-				due = nil
+				due, count = nil, 0
 			}
-			due, series = append(due, next), dirty
+			if last := len(due) - 1; last >= 0 && due[last].Max+1 == next.Min {
+				due[last].Max = next.Max
+			} else {
+				due = append(due, next)
+			}
+			series, count = dirty, count+1
 		}
 		if len(due) > 0 {
 			yield(due, series)
@@ -64,10 +64,10 @@ func between(earlier, later model.Span) model.Span {
 }
 
 func (r *rollupTurn) mayCross(gap model.Span) bool {
-	return !r.apart[gap] && (gap.Min > gap.Max || r.rollup.IsCurrent(gap))
+	return gap.Min > gap.Max || r.executor != nil && r.executor.Abilities().Carries && r.rollup.MayCarry(gap)
 }
 
-// sparseJob returns one for many of a run's first stretches, or nil if too few of them share files.
+// sparseJob returns one for many of a run's first stretches, or nil if too few of them belong together.
 func (r *rollupTurn) sparseJob(due run, dirty model.Striping) *Job {
 	if len(due) < minSparse {
 		return nil
@@ -76,36 +76,50 @@ func (r *rollupTurn) sparseJob(due run, dirty model.Striping) *Job {
 	if !found || free.Max < due[minSparse-1].Min {
 		return nil
 	}
-	s := r.firstStretch(r.rollup.Source, free, r.rollup.Window)
-	taken := slices.IndexFunc(due, func(span model.Span) bool { return span.Min > s.span.Max })
-	if taken < 0 {
-		taken = len(due)
-	}
-	if taken < minSparse || s.unreadable || len(s.inputs.files) == 0 {
+	free, carried := r.carriable(free, due)
+	if free.Max < due[minSparse-1].Min {
 		return nil
 	}
+	s := r.firstStretch(free, due)
+	taken := spans.Overlapping(due, s.span)
+	if len(taken) < minSparse || s.unreadable || len(s.inputs.files) == 0 {
+		return nil
+	}
+	s.span.Max = min(s.span.Max, taken[len(taken)-1].Max)
+	for i := range carried {
+		if file := &carried[i]; file.Span.Overlaps(s.span) {
+			s.inputs.add(file.Striping, bytesWithin(file, s.span))
+		}
+	}
 	job := r.jobFor(s, r.seriesFor(s, series))
-	job.Budget.Memory = r.memory.jobMemory() // Want of memory would look like a row between the stretches.
-	lane, stretches, ended := r.rollupLane, slices.Clone(due[:taken]), job.ended
+	lane, middle, ended := r.rollupLane, taken[len(taken)/2].Min-1, job.ended
 	job.ended = func(outcome Outcome, now time.Duration) {
-		switch {
-		case outcome == Failed, outcome == TooLarge && taken <= splitSparse:
-			lane.keepApart(stretches)
-		case outcome == TooLarge:
-			lane.cuts = append(lane.cuts, stretches[taken/2].Min-1)
-		default:
+		if outcome == Failed { // A file that it carries may be to blame, which no due window needs.
+			lane.cuts = append(lane.cuts, middle)
+		} else {
 			ended(outcome, now)
 		}
 	}
 	return job
 }
 
-// keepApart remembers the very gaps, and not their span, which a later backfill may fill with other stretches.
-func (r *rollupLane) keepApart(stretches run) {
-	if r.apart == nil || len(r.apart) > maxApart {
-		r.apart = map[model.Span]bool{}
+// carriable returns as much of the start of a span as a job may go across, and the rollup's files that it would copy from.
+func (r *rollupTurn) carriable(free model.Span, due run) (model.Span, []model.File) {
+	var carried []model.File
+	var bytes uint64
+	for file := range r.files(r.name, free) {
+		// The file may have rows in the gap before this stretch, and in no earlier one.
+		next := len(spans.Overlapping(due, spans.Through(max(file.Span.Min, free.Min))))
+		if next == len(due) || file.Span.Max <= due[next-1].Max {
+			continue
+		}
+		gap := between(due[next-1], due[next])
+		needless := gap.Covers(file.Span) && (file.Bytes > smallBytes || windowsIn(gap, r.rollup.Window) > nearWindows)
+		if bytes += bytesWithin(&file, free); needless || bytes > jobBytes || len(carried) == maxSparse || !r.owns(file) || r.view.Level() < level.Five {
+			free.Max = min(free.Max, gap.Min-1)
+			break
+		}
+		carried = append(carried, file)
 	}
-	for i := 1; i < len(stretches); i++ {
-		r.apart[between(stretches[i-1], stretches[i])] = true
-	}
+	return free, carried
 }

@@ -2,16 +2,17 @@ package plan
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// fewWindows is how many windows may each read a file that they share. If there are more, one job
-	// takes them all. A window that has a file to itself is cheaper to revise.
+	// Up to fewWindows each get a job, unless they share over smallBytes. A window that has a file to itself is cheaper to revise.
 	fewWindows = 4
+	// A job costs a few round trips, however little it reads. So windows that share no file still share a job, until
+	// it has smallBytes or smallFiles.
+	smallBytes, smallFiles = 1 << 20, 256
 	// sizedFiles is how many inputs are listed to size a job. With more, it counts as the largest.
 	sizedFiles = 4096
 )
@@ -24,21 +25,25 @@ type stretch struct {
 	unreadable bool
 }
 
-// firstStretch returns the windows that begin a span and belong together: those with no data, those that
-// cannot be read, or those that share files, as far as their size allows.
-func (t *turn) firstStretch(table string, free model.Span, size int64) stretch {
-	first := spans.Window(free.Min, size)
+// firstStretch returns the windows that begin a span and belong together: those with no data, those that cannot be
+// read, or those that are small or share files, as far as their size allows. It heeds only the files of due windows.
+func (r *rollupTurn) firstStretch(free model.Span, due run) stretch {
+	first := r.window(free.Min)
 	s, inFirst := stretch{span: free}, stretch{span: first}
-	maxBytes := uint64(jobBytes)
+	// shared is the size of the first window's files that the next needs too.
+	maxBytes, shared, listed := uint64(jobBytes), uint64(0), 0
 	// reach is the end of the last window of the files so far, or of the unreadable ones if there are any.
 	reach := first.Max
-	for file := range t.files(table, free) {
-		start, readable := spans.Window(max(file.Span.Min, free.Min), size), t.owns(file)
-		if start == first && len(s.inputs.files) == sizedFiles {
+	for file := range r.files(r.rollup.Source, free) {
+		start, readable := r.window(max(file.Span.Min, free.Min)), r.owns(file)
+		if listed++; start == first && listed > sizedFiles {
 			inFirst.inputs.bytes = math.MaxInt64
 			return inFirst
 		}
-		if start != first && !s.takes(start, reach, readable, maxBytes) {
+		if listed <= sizedFiles && len(spans.Overlapping(due, file.Span)) == 0 {
+			continue
+		}
+		if start != first && (listed > sizedFiles || !s.takes(&file, start, reach, readable, maxBytes)) {
 			s.span.Max = start.Min - 1
 			break
 		}
@@ -46,87 +51,40 @@ func (t *turn) firstStretch(table string, free model.Span, size int64) stretch {
 			s.unreadable, reach = true, first.Max
 		}
 		if readable != s.unreadable {
-			reach = max(reach, spans.Window(file.Span.Max, size).Max)
+			reach = max(reach, r.window(file.Span.Max).Max)
 		}
-		if s.inputs.add(file); start == first {
-			// If the first window has to read much, the others that share those files come almost free.
-			inFirst.inputs, inFirst.unreadable, maxBytes = s.inputs, s.unreadable, max(jobBytes, 2*s.inputs.bytes)
+		bytes := bytesWithin(&file, free)
+		if s.inputs.add(file.Striping, bytes); start != first {
+			continue
+		}
+		// If the first window has to read much, the others that share those files come almost free.
+		inFirst.inputs, inFirst.unreadable, maxBytes = s.inputs, s.unreadable, max(jobBytes, 2*s.inputs.bytes)
+		if file.Span.Max > first.Max {
+			shared += bytes
 		}
 	}
 	if len(s.inputs.files) == 0 {
 		return s
 	}
-	if s.span.Max = min(s.span.Max, reach); !s.unreadable && windowsIn(s.span, size) <= fewWindows {
+	s.span.Max = min(s.span.Max, reach)
+	if !s.unreadable && windowsIn(s.span, r.rollup.Window) <= fewWindows && shared <= max(smallBytes, inFirst.inputs.bytes/8) {
 		return inFirst
 	}
 	return s
 }
 
 // takes reports whether a stretch whose files end at reach goes on with one that starts in a later window.
-func (s *stretch) takes(start model.Span, reach int64, readable bool, maxBytes uint64) bool {
+func (s *stretch) takes(file *model.File, start model.Span, reach int64, readable bool, maxBytes uint64) bool {
 	switch n := len(s.inputs.files); {
-	case n == 0 || n == sizedFiles:
+	case n == 0:
 		return false
 	case s.unreadable:
 		return start.Min-1 <= reach
+	case start.Min <= reach:
+		return readable && s.inputs.bytes <= maxBytes
+	default:
+		return readable && n < smallFiles && s.inputs.bytes+min(file.Bytes, smallBytes) < smallBytes
 	}
-	return readable && start.Min <= reach && s.inputs.bytes <= maxBytes
 }
 
 func windowsIn(span model.Span, size int64) uint64 { return uint64(span.Max-span.Min)/uint64(size) + 1 }
-
-// inputs is what sizing needs to know of a job's files.
-type inputs struct {
-	files []input
-	bytes uint64
-}
-
-type input struct {
-	striping model.Striping
-	bytes    uint64
-}
-
-func (in *inputs) add(file model.File) {
-	bytes := min(file.Bytes, 1<<40) // so that no sum overflows
-	in.files, in.bytes = append(in.files, input{file.Striping, bytes}), in.bytes+bytes
-}
-
-// bytesOf returns what a job for some of the series has to read.
-func (in *inputs) bytesOf(series model.Striping) uint64 {
-	bytes := in.bytes
-	for _, file := range in.files {
-		if !file.striping.Overlaps(series) {
-			bytes -= file.bytes
-		}
-	}
-	return bytes
-}
-
-// narrow halves a set of stripes until it has at most the given number, and then for as long as a job
-// for it would be large and a half would read clearly less.
-func (in *inputs) narrow(series model.Striping, most int) model.Striping {
-	for stripesIn(series) > 1 {
-		half, bytes := firstHalf(series), in.bytesOf(series)
-		if stripesIn(series) <= most && (bytes <= jobBytes || in.bytesOf(half) > bytes/4*3) {
-			break
-		}
-		series = half
-	}
-	return series
-}
-
-// stripesIn returns the number of parts into which a set of series can be split.
-func stripesIn(series model.Striping) int {
-	if series.Tag == "" {
-		return 1
-	}
-	return bits.OnesCount64(series.Stripes.Bits())
-}
-
-func firstHalf(series model.Striping) model.Striping {
-	rest := series.Stripes.Bits()
-	for range stripesIn(series) / 2 {
-		rest &= rest - 1
-	}
-	return model.Striping{Tag: series.Tag, Stripes: model.Stripes(series.Stripes.Bits() &^ rest)}
-}

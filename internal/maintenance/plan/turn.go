@@ -21,6 +21,8 @@ type turn struct {
 	// taken holds the lane's jobs that a new one must not collide with.
 	taken []*logpb.Job
 
+	// live is set while the jobs of a window that has just closed are offered.
+	live    bool
 	offered []*Job
 	// read counts the files that were listed.
 	read int
@@ -51,7 +53,7 @@ func (t *turn) offer(job *Job) bool {
 	if job.Fold != nil {
 		running = 0
 	}
-	job.began, job.suspect = t.now, t.lane.suspect
+	job.began, job.suspect, job.live = t.now, t.lane.suspect, t.live
 	if !t.kind.pool.admit(job, running, jobs.MaxOpen, t.memory) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false

@@ -1667,7 +1667,9 @@ type JobResult struct {
 	Removed []*JobResult_Removal `protobuf:"bytes,17,rep,name=removed,proto3" json:"removed,omitempty"`
 	Passes  []*JobResult_Pass    `protobuf:"bytes,18,rep,name=passes,proto3" json:"passes,omitempty"`
 	// Of a rollup: its rows may not carry the tags of the rows that they count.
-	Untagged      bool `protobuf:"varint,50,opt,name=untagged,proto3" json:"untagged,omitempty"`
+	Untagged bool `protobuf:"varint,50,opt,name=untagged,proto3" json:"untagged,omitempty"`
+	// Of a rollup, from level 5: the windows of its span, in order, whose rows it has copied from the rollup's earlier files.
+	Carried       []*JobResult_Windows `protobuf:"bytes,85,rep,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1819,6 +1821,13 @@ func (x *JobResult) GetUntagged() bool {
 		return x.Untagged
 	}
 	return false
+}
+
+func (x *JobResult) GetCarried() []*JobResult_Windows {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
 }
 
 // Checkpoint is a snapshot in the bucket.
@@ -3588,6 +3597,58 @@ func (x *Erasure_Part) GetBytes() uint64 {
 	return 0
 }
 
+type JobResult_Windows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobResult_Windows) Reset() {
+	*x = JobResult_Windows{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobResult_Windows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobResult_Windows) ProtoMessage() {}
+
+func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobResult_Windows.ProtoReflect.Descriptor instead.
+func (*JobResult_Windows) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *JobResult_Windows) GetMinTime() int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return 0
+}
+
+func (x *JobResult_Windows) GetMaxTime() int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return 0
+}
+
 type JobResult_Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Delete        uint64                 `protobuf:"varint,1,opt,name=delete,proto3" json:"delete,omitempty"`
@@ -3598,7 +3659,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3671,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3684,7 @@ func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Removal.ProtoReflect.Descriptor instead.
 func (*JobResult_Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *JobResult_Removal) GetDelete() uint64 {
@@ -3652,7 +3713,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3725,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3738,7 @@ func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Pass.ProtoReflect.Descriptor instead.
 func (*JobResult_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *JobResult_Pass) GetDelete() uint64 {
@@ -3705,7 +3766,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3778,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3791,7 @@ func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Input.ProtoReflect.Descriptor instead.
 func (*JobResult_Input) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *JobResult_Input) GetId() []byte {
@@ -3770,7 +3831,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3843,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3856,7 @@ func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Output.ProtoReflect.Descriptor instead.
 func (*JobResult_Output) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *JobResult_Output) GetKey() string {
@@ -3865,7 +3926,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3938,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3978,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +3990,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4177,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
 	"\awritten\x18( \x03(\tR\awritten\x12\x1c\n" +
-	"\tundeleted\x18F \x03(\tR\tundeleted\"\xe0\b\n" +
+	"\tundeleted\x18F \x03(\tR\tundeleted\"\xde\t\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -4139,7 +4200,11 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tunchanged\x18\x10 \x03(\v2\x1f.keelson.log.v1.JobResult.InputR\tunchanged\x12;\n" +
 	"\aremoved\x18\x11 \x03(\v2!.keelson.log.v1.JobResult.RemovalR\aremoved\x126\n" +
 	"\x06passes\x18\x12 \x03(\v2\x1e.keelson.log.v1.JobResult.PassR\x06passes\x12\x1a\n" +
-	"\buntagged\x182 \x01(\bR\buntagged\x1a5\n" +
+	"\buntagged\x182 \x01(\bR\buntagged\x12;\n" +
+	"\acarried\x18U \x03(\v2!.keelson.log.v1.JobResult.WindowsR\acarried\x1a?\n" +
+	"\aWindows\x12\x19\n" +
+	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x1a5\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06delete\x18\x01 \x01(\x04R\x06delete\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x1a8\n" +
@@ -4332,7 +4397,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -4366,17 +4431,18 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobsCommand_Halt)(nil),  // 29: keelson.log.v1.JobsCommand.Halt
 	(*RowDelete_Tag)(nil),     // 30: keelson.log.v1.RowDelete.Tag
 	(*Erasure_Part)(nil),      // 31: keelson.log.v1.Erasure.Part
-	(*JobResult_Removal)(nil), // 32: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 33: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 34: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 35: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 36: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 37: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 38: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 39: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 40: keelson.log.v1.Priority
-	(*Collection)(nil),        // 41: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 42: keelson.log.v1.Requeued
+	(*JobResult_Windows)(nil), // 32: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil), // 33: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 34: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 35: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 36: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),        // 37: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 38: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 39: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 40: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 41: keelson.log.v1.Priority
+	(*Collection)(nil),        // 42: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 43: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -4391,11 +4457,11 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	0,  // 9: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 10: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	7,  // 11: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	38, // 12: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	39, // 13: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	39, // 12: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	40, // 13: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 14: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	34, // 15: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	40, // 16: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	35, // 15: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	41, // 16: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	4,  // 17: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	4,  // 18: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	0,  // 19: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
@@ -4406,66 +4472,67 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	31, // 24: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	10, // 25: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 26: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	41, // 27: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	42, // 27: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	5,  // 28: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	12, // 29: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	34, // 30: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	34, // 31: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	35, // 32: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	35, // 30: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	35, // 31: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	36, // 32: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
 	13, // 33: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	34, // 34: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	32, // 35: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	33, // 36: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	10, // 37: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 38: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	5,  // 39: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	36, // 40: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	26, // 41: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 42: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 43: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 44: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 45: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	37, // 46: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 47: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	38, // 48: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	42, // 49: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 50: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	22, // 51: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	20, // 52: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 53: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 54: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	25, // 55: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	24, // 56: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	25, // 57: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	25, // 58: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	25, // 59: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	23, // 60: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	21, // 61: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	4,  // 62: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	7,  // 63: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	25, // 64: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	6,  // 65: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	25, // 66: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	25, // 67: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	25, // 68: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	25, // 69: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	25, // 70: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	25, // 71: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	25, // 72: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 73: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 74: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 75: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 76: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	25, // 77: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	25, // 78: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	25, // 79: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 80: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 81: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	35, // 34: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	33, // 35: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	34, // 36: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	32, // 37: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	10, // 38: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 39: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 40: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	37, // 41: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	26, // 42: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 43: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 44: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 45: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 46: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	38, // 47: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 48: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	39, // 49: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	43, // 50: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 51: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	22, // 52: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	20, // 53: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 54: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 55: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	25, // 56: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	24, // 57: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	25, // 58: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	25, // 59: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	25, // 60: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	23, // 61: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	21, // 62: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	4,  // 63: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	7,  // 64: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	25, // 65: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	6,  // 66: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	25, // 67: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	25, // 68: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	25, // 69: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	25, // 70: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	25, // 71: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	25, // 72: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	25, // 73: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 74: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 75: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 76: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 77: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	25, // 78: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	25, // 79: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	25, // 80: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 81: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 82: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -4518,7 +4585,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

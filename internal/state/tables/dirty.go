@@ -160,10 +160,5 @@ func (s *State) markData(r *Tier, span model.Span, env jobs.Env) {
 	}
 }
 
-// IsCurrent reports whether no window of a span is dirty or frozen.
-func (r *Tier) IsCurrent(span model.Span) bool {
-	return !r.dirty.Overlaps(span) && !r.frozen.Overlaps(span)
-}
-
 // Clean yields, in order, the windows of a span that are not dirty.
 func (r *Tier) Clean(span model.Span) iter.Seq[model.Span] { return r.dirty.Gaps(span, r.Window) }

@@ -86,6 +86,10 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err := s.CheckInputs(r, span, result.ReadIndex); err != nil && !s.trusting {
 		return err
 	}
+	made, err := s.madeBy(r, job, result)
+	if err != nil {
+		return err
+	}
 	add, err := jobs.OutputFiles(job, result, r.Into, func(f *model.File) bool {
 		if f.AsOf = result.ReadIndex; f.Striping.All() {
 			f.Striping = striping
@@ -116,14 +120,17 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 			s.hideAgain(r, d.Id, spans.Clip(spans.Of(d), span), d.Tags, env)
 		}
 	}
-	changed := more || len(add)+len(remove) > 0
-	for _, made := range s.settle(r, job, result.ReadIndex) {
-		if changed {
-			s.deliver(r, made, striping, env)
+	changed, files, bytes := more || len(add)+len(remove) > 0, result.Inputs, jobs.TotalBytes(add)
+	for _, part := range made {
+		for _, settled := range s.settle(r, job, part, result.ReadIndex) {
+			if changed {
+				s.deliver(r, settled, striping, env)
+			}
 		}
-	}
-	if changed || result.Inputs > 0 {
-		s.jobs.RecordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: result.Inputs, Bytes: jobs.TotalBytes(add), Revision: more || len(remove) > 0})
+		if changed || result.Inputs > 0 {
+			s.jobs.RecordRun(job, env, &logpb.Run{MinTime: part.Min, MaxTime: part.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: files, Bytes: bytes, Revision: more || len(remove) > 0})
+			files, bytes = 0, 0 // The job's first run has counted them.
+		}
 	}
 	return nil
 }
@@ -139,10 +146,10 @@ func (s *State) gotRows(r *Tier, span model.Span, untagged bool) {
 	r.untagged = r.untagged || untagged
 }
 
-// settle makes a job's windows current, as far as it read their changes, and returns what they were.
-func (s *State) settle(r *Tier, job *logpb.Job, read uint64) []spans.Stretch {
+// settle makes some of a job's windows current, as far as it read their changes, and returns what they were.
+func (s *State) settle(r *Tier, job *logpb.Job, span model.Span, read uint64) []spans.Stretch {
 	r = s.edit(r.Into).Rollup
-	made := r.dirty.Cut(spans.Of(job))
+	made := r.dirty.Cut(span)
 	for _, left := range made {
 		rest, partly := left.Striping.Without(spans.StripingOf(job))
 		switch {

@@ -16,13 +16,14 @@ func TestAWindowIsSplitByStripesOnlyIfThatSavesReading(t *testing.T) {
 		"large and sharded":          {eachStripe: jobBytes / 8, most: 64, want: 8},
 		"huge and sharded":           {eachStripe: 2 * jobBytes, most: 64, want: 1},
 		"large and as flushed":       {allStripes: 100 * jobBytes, most: 64, want: 64},
-		"large and mostly sharded":   {eachStripe: jobBytes / 8, allStripes: 3 * jobBytes / 2, most: 64, want: 8},
+		"large and mostly sharded":   {eachStripe: jobBytes / 8, allStripes: jobBytes / 8, most: 64, want: 8},
+		"large and partly sharded":   {eachStripe: jobBytes / 8, allStripes: jobBytes, most: 64, want: 32},
 		"small, but found too large": {allStripes: 1 << 10, most: 4, want: 4},
 	} {
 		var in inputs
-		in.add(model.File{Bytes: test.allStripes})
+		in.add(model.Striping{}, test.allStripes)
 		for stripe := range model.StripeCount {
-			in.add(model.File{Bytes: test.eachStripe, Striping: model.Striping{Tag: "turbine", Stripes: 1 << stripe}})
+			in.add(model.Striping{Tag: "turbine", Stripes: 1 << stripe}, test.eachStripe)
 		}
 		if got := stripesIn(in.narrow(model.Striping{Tag: "turbine"}, test.most)); got != test.want {
 			t.Errorf("%s: a job takes %d stripes, want %d", name, got, test.want)
