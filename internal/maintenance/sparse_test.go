@@ -82,9 +82,9 @@ func TestWhatHappensToWindowsWhileTheyAreCarriedOverIsKept(t *testing.T) {
 		"a delete of an instant": {func(c *cluster) { c.delete("raw", instant(tenth.Min), "") }, all - 11},
 		"an expiry that is then ended": {func(c *cluster) {
 			c.retain("sums", time.Hour)
-			c.sleep(5 * time.Second)
+			c.until("the first window expires", time.Minute, func() bool { return total(c.values("sums")) == 50*50-1 })
 			c.retain("sums", 1000*time.Hour)
-		}, 50 * 51}, // Only the windows of the backfill are made again.
+		}, all - 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
