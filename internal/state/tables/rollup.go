@@ -86,7 +86,7 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err := s.CheckInputs(r, span, result.ReadIndex); err != nil && !s.trusting {
 		return err
 	}
-	made, err := s.madeBy(r, job, result)
+	parts, err := s.madeBy(r, job, result)
 	if err != nil {
 		return err
 	}
@@ -121,10 +121,10 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 		}
 	}
 	changed, files, bytes := more || len(add)+len(remove) > 0, result.Inputs, jobs.TotalBytes(add)
-	for _, part := range made {
-		for _, settled := range s.settle(r, job, part, result.ReadIndex) {
+	for _, part := range parts {
+		for _, made := range s.settle(r, job, part, result.ReadIndex) {
 			if changed {
-				s.deliver(r, settled, striping, env)
+				s.deliver(r, made, striping, env)
 			}
 		}
 		if changed || result.Inputs > 0 {
