@@ -28,7 +28,7 @@ var plants = []plant{
 	}},
 	{"a file that cannot be read counts as empty", uncounted, []edit{
 		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},
-		{"internal/maintenance/plan/stretch.go", "size), t.owns(file)", "size), true"},
+		{"internal/maintenance/plan/stretch.go", "free.Min)), r.owns(file)", "free.Min)), true"},
 	}},
 	{"a backfill is taken in a frozen window", uncounted, []edit{
 		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && v.early {"},
