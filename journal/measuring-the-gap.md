@@ -34,5 +34,8 @@ Each of these is one run of 100 s at c5902c9, on 32 cores. They had feed C, tier
 | 7 | 3; 7 | 1.2 to 2.1 | 79 s | 2, for a step down |
 
 In the first, the host kept the machine waiting for 161 s of processor time, and write p99 was 3.4 s. At 7 million the writers did less work than at 4.2, so something other than their cores held them up.
-The cause was not found. One suspect is memory: with no limit a node takes a room of only 6 GiB, and a quarter of that for sums. The elections for silence came within 12 s of the start, as the load set in.
+The likely cause is memory: with no limit a node takes a room of only 6 GiB, and a quarter of that for sums. A twentieth of the series was then run on a busy machine, once with no limit and once
+with about a twentieth of that room. Windows of 10 s were 0.3 to 0.45 s late with no limit, and 2.3 to 4.6 s with it. The second tier went from 1.1 to 8.3 s. The full scale has not been run with more memory.
+
+The elections for silence came within 12 s of the start, as the load set in.
 Whether the leader or the benchmark's proxy had paused is not known, so no rule of the lead was changed. The benchmark now tells every 10 s how many posts were saved, and why the last one failed.
