@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/feed"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -133,7 +134,15 @@ func (r *reader) follow(source roster.Member) {
 	defer out.Close()
 	r.with(func(c *learner.Core) { c.Dialed(source.ID, out) })
 	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
-	receive := func(m proto.Message) { r.with(func(c *learner.Core) { c.Receive(out, m) }) }
+	var batches peerpb.Decompressor
+	receive := func(m proto.Message) {
+		if m, err := batches.Unpack(m); err != nil {
+			r.cfg.Logger.Warn("a feed is damaged", "source", source.Name, "error", err)
+			out.Close()
+		} else {
+			r.with(func(c *learner.Core) { c.Receive(out, m) })
+		}
+	}
 	conn.converse(out.Context(), conn.sendAll(out.Queue), conn.receiveAll(receive))
 	r.with(func(c *learner.Core) { c.Lost(out) })
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/oklog/ulid/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -20,11 +19,23 @@ import (
 
 // Summary returns the small part of the state. With Maps and JobParts, it is all that Load needs.
 func (v *View) Summary() *logpb.Summary {
+	summary := v.scalars()
+	summary.Index, summary.Term, summary.Roster = v.position.Index, v.position.Term, v.roster.Proto()
+	summary.Marks, summary.IdFloor = v.marks, v.idFloor
+	return summary
+}
+
+// scalars returns the part of the Summary that a reader takes over as it is. Any new field belongs here.
+func (v *View) scalars() *logpb.Summary {
 	return &logpb.Summary{
-		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
-		Marks: v.marks, IdFloor: v.idFloor, Settings: v.settings.Proto(), Graces: v.graces.proto(),
+		Settings: v.settings.Proto(), Graces: v.graces.proto(),
 	}
+}
+
+func (s *State) loadScalars(summary *logpb.Summary) {
+	s.clock = Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil}
+	s.settings, s.graces = roster.SettingsFromProto(summary.GetSettings()), gracesFromProto(summary.GetGraces())
 }
 
 // Maps returns the large parts of the state.
@@ -77,8 +88,7 @@ func LoadReader(summary *logpb.Summary, files *catalog.Catalog, ids *packed.Map,
 
 // ReadersIDs returns the keys of the second of Maps that a reader keeps.
 func ReadersIDs(summary *logpb.Summary) packed.Range {
-	first := ulid.MustNew(milliseconds(Clock{Now: summary.GetNow(), Wall: summary.GetWall()}.learnersFloor()), nil)
-	return packed.Range{From: first[:]}
+	return packed.Range{From: firstKeyAt(Clock{Now: summary.GetNow(), Wall: summary.GetWall()}.learnersFloor())}
 }
 
 // Catalog returns the files, for a caller that changes how they are held and not which they are.
@@ -97,16 +107,15 @@ func load(summary *logpb.Summary, files *catalog.Catalog, ids, voids *packed.Map
 		return nil, err
 	}
 	maintenance.SetLevel(members.Level)
-	return &State{
+	s := &State{
 		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
 		roster:   members,
-		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil},
-		settings: roster.SettingsFromProto(summary.GetSettings()),
-		graces:   gracesFromProto(summary.GetGraces()),
 		catalog:  files,
 		ids:      memory{ids, summary.GetIdFloor()},
 		voids:    voids,
 		jobs:     maintenance,
 		marks:    summary.GetMarks(),
-	}, nil
+	}
+	s.loadScalars(summary)
+	return s, nil
 }

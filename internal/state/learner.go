@@ -17,6 +17,9 @@ const (
 	// learnersLead is how far ahead of the clock an id must be for a learner to keep it. A state that
 	// is restored from a learner's backup needs those, since its horizon will not have passed them.
 	learnersLead = 500 * time.Millisecond
+	// usualLag is how far Clock.Now may trail the wall clock in a sound cluster, since it starts from the bucket's
+	// clock, which tells whole seconds. An id that is ahead by no more than the lag is an ordinary one.
+	usualLag = 1500 * time.Millisecond
 )
 
 // Follow makes this a learner's state. From now on it must be given no data for a void entry.
@@ -24,7 +27,9 @@ func (s *State) Follow() { s.ids.floor, s.voids = s.clock.learnersFloor(), &pack
 
 func (s *State) follows() bool { return s.ids.floor != 0 }
 
-func (c Clock) learnersFloor() int64 { return max(c.Now, c.Now+int64(learnersLead)) }
+func (c Clock) learnersFloor() int64 { return c.ahead(learnersLead + min(c.Lag(), usualLag)) }
+
+func (c Clock) ahead(by time.Duration) int64 { return max(c.Now, c.Now+int64(by)) }
 
 // BlankVoids drops the data of the void ones among applied entries, given the index of the first.
 // It reports false if they are too old to tell.

@@ -82,8 +82,14 @@ func (m memory) answer(id model.ID) (o Outcome, body uint64, ok bool) {
 
 func (m *memory) forget(c Clock) {
 	if m.floor != 0 {
-		m.floor = c.learnersFloor()
+		// The ids below the floor are gone, so it does not fall when the lag shrinks.
+		m.floor = max(c.learnersFloor(), min(m.floor, c.ahead(learnersLead+usualLag)))
 	}
-	limit := ulid.MustNew(milliseconds(max(c.Horizon, m.floor)), nil) // an id holds any time that nanoseconds can
-	m.records.Trim(limit[:], forgetStep)
+	m.records.Trim(firstKeyAt(max(c.Horizon, m.floor)), forgetStep)
+}
+
+// firstKeyAt returns the least key of the ids that were made at an instant.
+func firstKeyAt(instant int64) []byte {
+	id := ulid.MustNew(milliseconds(instant), nil) // an id holds any time that nanoseconds can
+	return id[:]
 }

@@ -1,5 +1,5 @@
-// Package feed serves the applied log to readers and compactors. It keeps no entries of its own, only each learner's
-// place in a shared Source, so a slow learner delays nobody and costs bounded memory.
+// Package feed serves the applied log to readers and compactors. A feed is only a place in that log, so a slow learner delays
+// nobody and costs bounded memory. Each batch is made and compressed once, for all the feeds that come to its place.
 package feed
 
 import (
@@ -34,6 +34,9 @@ type Source interface {
 	// Following returns the next of the entries after a position, up to the index applied, or nil if there are none yet.
 	// It fails if the entries that it holds do not continue that position.
 	Following(after model.Position, applied uint64) (*peerpb.Entries, error)
+	// Term returns that of the entry at an index, from the one before First.
+	Term(index uint64) (uint64, error)
+	First() uint64
 }
 
 // Server holds the feeds that are open.
@@ -41,6 +44,7 @@ type Server struct {
 	runtime machine.Runtime
 	replica *replica.Replica
 	source  Source
+	batches *batches
 
 	mu   sync.Mutex
 	open []*Feed
@@ -48,13 +52,19 @@ type Server struct {
 
 // NewServer returns a Server of what the source holds, as far as the replica has applied it.
 func NewServer(runtime machine.Runtime, replica *replica.Replica, source Source) *Server {
-	return &Server{runtime: runtime, replica: replica, source: source}
+	shared := &batches{replica: replica, source: source, compressor: peerpb.NewCompressor(), cached: map[place]*batch{}}
+	return &Server{runtime: runtime, replica: replica, source: source, batches: shared}
 }
 
 // Run wakes the feeds when there are new entries, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	for sent := s.replica.Position().Index; ; {
-		changed, applied := s.replica.Changed(), s.replica.Position().Index
+		changed, view, applied := s.replica.Changed(), s.replica.View(), sent
+		if view != nil {
+			applied = view.Position().Index
+			s.batches.advance(view)
+		}
+		s.replica.Retain(s.source.First())
 		if s.runtime.Sleep(ctx, pace(s.wakeAll(), applied-sent)) != nil || s.runtime.Await(ctx, changed) != nil {
 			return nil
 		}
@@ -97,8 +107,8 @@ type Feed struct {
 	conn   peer.Conn
 	// due is set when there may be entries to send.
 	due atomic.Bool
-	// after is the place in the log, or zero while there is none. Only Run uses it.
-	after model.Position
+	// at is zero while the feed has no place in the log. Only Run uses it.
+	at place
 }
 
 func (f *Feed) wake() {
@@ -111,34 +121,37 @@ func (f *Feed) Run(ctx context.Context) {
 	for f.Queue.Wait(ctx) == nil {
 		for _, m := range f.Queue.Take() {
 			if subscribe, ok := m.(*peerpb.Subscribe); ok {
-				f.after = subscribe.GetAfter().Model()
+				f.at = place{subscribe.GetForm(), subscribe.GetAfter().Model(), subscribe.GetPatched()}
 				f.due.Store(true)
 			} else if f.conn.Send(m) != nil {
 				return
 			}
 		}
-		if f.due.Swap(false) && f.after.Index != 0 && f.sendEntries() != nil || f.conn.Flush() != nil {
+		if f.due.Swap(false) && f.at.after.Index != 0 && f.sendBatch() != nil || f.conn.Flush() != nil {
 			return
 		}
 	}
 }
 
-// sendEntries sends one batch, so that answers do not wait behind a long backlog.
-func (f *Feed) sendEntries() error {
-	applied := f.server.replica.Position().Index
-	batch, err := f.server.source.Following(f.after, applied)
+// sendBatch sends only one, so that answers do not wait behind a long backlog.
+func (f *Feed) sendBatch() error {
+	batch, end := f.server.batches.following(f.at)
 	switch {
-	case err != nil:
-		f.after = model.Position{}
-		return f.conn.Send(&peerpb.Gap{})
 	case batch == nil:
 		return nil
+	case batch.err != nil:
+		f.at = place{}
+		return f.conn.Send(&peerpb.Gap{})
 	}
-	f.after = model.Position{Index: f.after.Index + uint64(len(batch.GetData())), Term: batch.GetTerm()}
-	if f.after.Index < applied {
+	if f.at = batch.to; f.at.after.Index < end {
 		f.wake()
 	}
-	return f.conn.Send(batch)
+	for _, m := range batch.messages {
+		if err := f.conn.Send(m); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // News answers a learner. The label must have been read after its Ask arrived.

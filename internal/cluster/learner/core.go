@@ -1,7 +1,7 @@
 // Package learner makes the decisions of a reader or compactor.
 //
 // Such a learner is a committed member that replicates the whole log, but it stands outside Raft's
-// configuration: it starts from a checkpoint, pulls committed entries from a follower, and holds no
+// configuration: it starts from a checkpoint, pulls committed entries or their effects from a follower, and holds no
 // code that could vote or campaign. The leader's work does not depend on how many there are.
 //
 // Like package voter, it does no I/O, reads no clock and starts no goroutine.
@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -114,6 +115,8 @@ func (c *Core) Receive(from Feed, message proto.Message) {
 	switch m := message.(type) {
 	case *peerpb.Entries:
 		c.apply(m)
+	case *logpb.Effects:
+		c.applyEffects(m)
 	case *peerpb.News:
 		c.receiveNews(m)
 	case *peerpb.Answers:
@@ -134,7 +137,7 @@ func (c *Core) reload(why string) {
 }
 
 func (c *Core) apply(m *peerpb.Entries) {
-	if !c.loading.held || m.GetFirst() != c.Replica.Position().Index+1 {
+	if !c.loading.held || m.GetFirst() != c.Replica.Position().Index+1 || c.Replica.Received() != c.Replica.Position() {
 		c.Lost(c.sources.feed)
 		return
 	}
@@ -148,10 +151,28 @@ func (c *Core) apply(m *peerpb.Entries) {
 	c.loading.attempts = 0
 }
 
-func (c *Core) subscribe() {
-	if c.loading.held && c.sources.feed != nil {
-		c.sources.feed.Send(&peerpb.Subscribe{After: peerpb.NewPosition(c.Replica.Position())})
+// applyEffects stops the node unless they lead to the state that its source has. The last state that it showed did.
+func (c *Core) applyEffects(m *logpb.Effects) {
+	if !c.loading.held || m.GetAfter() != c.Replica.Received().Index {
+		c.Lost(c.sources.feed)
+		return
 	}
+	if err := c.Replica.ApplyEffects(m); err != nil {
+		c.stopped = fmt.Errorf("this reader stops, since it cannot reach the state that %s has at index %d: %w", c.sources.current.Name, m.GetIndex(), err)
+	}
+	c.loading.attempts = 0
+}
+
+// subscribe asks for effects only for a reader. A compactor goes on running the rules, which checks the writers' results.
+func (c *Core) subscribe() {
+	if !c.loading.held || c.sources.feed == nil {
+		return
+	}
+	form := peerpb.Subscribe_FORM_ENTRIES
+	if c.Self.Role == model.Reader {
+		form = peerpb.Subscribe_FORM_EFFECTS
+	}
+	c.sources.feed.Send(&peerpb.Subscribe{After: peerpb.NewPosition(c.Replica.Received()), Patched: c.Replica.Position().Index, Form: form})
 }
 
 // checkRoster learns of writers from the replicated roster, and gives up a name that is another's.

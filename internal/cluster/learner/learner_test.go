@@ -113,8 +113,11 @@ func TestALargeChangeCrossesAReadersNarrowLinksBothWays(t *testing.T) {
 	s, _, reader := start(t, longTail)
 	change, source := s.NewLargeChange(2000), reader.Source()
 	const crossing = 4 * time.Second
+	// The feed is compressed, so a change like this one shows how narrow the way back must be for it to take as long.
+	s.Send(s.Leader(), s.NewLargeChange(2000)).Succeeds(time.Second)
+	awaitVisible(s, reader, time.Second)
 	for _, n := range s.Nodes[:3] {
-		s.Throttle(n, reader, len(change.Command)/int(crossing/time.Second))
+		s.Throttle(n, reader, s.LargestFed*9/10/int(crossing/time.Second))
 		s.Throttle(reader, n, len(change.Command)/int(crossing/time.Second))
 	}
 	s.Send(reader, change)
@@ -183,8 +186,10 @@ func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
 	change.IsRefused(model.NoMajority)
 }
 
+// The write of the ledger takes its mean time, since the limit lies within its jitter.
 func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
-	s, _, reader := start(t, longTail)
+	s, leader, reader := start(t, longTail)
+	leader.SteadyBucket = true
 	change := s.Commit(reader)
 	s.Run(2 * ms)
 	reader.Source().Crash()

@@ -12,6 +12,9 @@ const (
 
 // plants holds each fault of levels 1 and 2 that a history can show, and then each later rule taken out.
 var plants = []plant{
+	{"effects leave out a field of a table", "a reader", []edit{
+		{rules + "patch.go", "t.load(&record)", "t.load(&record)\nt.progress = before.table.progress"},
+	}},
 	{"a late point is taken under a middle tier that has expired", uncounted, []edit{
 		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
 	}},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -124,5 +125,15 @@ func (c *Cluster) checkFeed(from *Node, batch *peerpb.Entries) {
 		} else if known := c.history.entries[at.Index-1]; known.view.Position() != at || len(data) > 0 && !bytes.Equal(data, known.data) {
 			c.violate(Reads, "%s feeds an entry %v, where %v was saved", from.Name, at, known.view.Position())
 		}
+	}
+}
+
+// checkEffects is checkFeed for a reader's batch. What the reader makes of it is checked with its label.
+func (c *Cluster) checkEffects(from *Node, batch *logpb.Effects) {
+	at := model.Position{Index: batch.GetIndex(), Term: batch.GetTerm()}
+	if at.Index > c.history.last() {
+		c.violate(Reads, "%s feeds the effects of entry %v, which has not been saved", from.Name, at)
+	} else if known := c.history.entries[at.Index-1].view; known.Position() != at || batch.GetPatch() != nil && batch.GetPatch().GetCatalogHash() != known.Catalog().Hash() {
+		c.violate(Reads, "%s feeds the effects of an entry %v, where %v was saved", from.Name, at, known.Position())
 	}
 }

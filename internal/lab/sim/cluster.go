@@ -52,6 +52,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Reached counts how often each notable thing has happened.
 	Reached map[string]int
+	// LargestFed is the size of the longest message of effects that a reader has been sent.
+	LargestFed int
 
 	now    time.Duration
 	events events

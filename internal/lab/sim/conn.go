@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,6 +20,9 @@ const longestSnapshot = 300 * time.Millisecond
 
 // conn is one end of a peer.Conn. Each direction keeps its order, but for the Disorder between writers.
 type conn struct {
+	// fed unpacks what a feed sends, so that it can be checked.
+	fed peerpb.Decompressor
+
 	p      *process
 	remote *Node
 	kind   peer.Kind
@@ -101,8 +105,12 @@ func (e *conn) Send(m proto.Message) error {
 	if err := e.failure(); err != nil {
 		return err
 	}
-	if batch, feeds := m.(*peerpb.Entries); feeds {
+	switch batch := must(e.fed.Unpack(m)).(type) {
+	case *peerpb.Entries:
 		e.p.c.checkFeed(e.p.node, batch)
+	case *logpb.Effects:
+		e.p.c.checkEffects(e.p.node, batch)
+		e.p.c.LargestFed = max(e.p.c.LargestFed, proto.Size(m))
 	}
 	_, keepalive := m.(*peerpb.Keepalive)
 	if e.p.c.TraceMessages && !keepalive {

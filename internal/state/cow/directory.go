@@ -33,6 +33,8 @@ type branch[T any] struct {
 	generation uint64
 	children   [fanout]*branch[T]
 	entries    []entry[T]
+	// intactFrom is the first generation since which the list has lost no name.
+	intactFrom uint64
 	// stored caches the stored form of a frozen branch at chunkDepth.
 	stored atomic.Pointer[Chunk]
 }
@@ -60,12 +62,18 @@ func (b *branch[T]) find(name string) (int, bool) {
 	return slices.BinarySearchFunc(b.entries, name, func(e entry[T], name string) int { return strings.Compare(e.name, name) })
 }
 
-// Get returns the value that has a name, or else absent.
-func (d *Directory[T]) Get(name string, absent *T) *T {
-	b, hash := d.root, xxhash.Sum64String(name)
+// listOf returns the list that a hash leads to, or nil.
+func (d *Directory[T]) listOf(hash uint64) *branch[T] {
+	b := d.root
 	for range treeDepth {
 		b, hash = b.child(hash), hash/fanout
 	}
+	return b
+}
+
+// Get returns the value that has a name, or else absent.
+func (d *Directory[T]) Get(name string, absent *T) *T {
+	b := d.listOf(xxhash.Sum64String(name))
 	if i, found := b.find(name); found {
 		return b.entries[i].value
 	}
@@ -79,7 +87,7 @@ func (d *Directory[T]) own(name string) *branch[T] {
 		if b := *link; b == nil {
 			*link = &branch[T]{generation: d.generation}
 		} else if b.generation != d.generation {
-			*link = &branch[T]{generation: d.generation, children: b.children, entries: slices.Clone(b.entries)}
+			*link = &branch[T]{generation: d.generation, children: b.children, entries: slices.Clone(b.entries), intactFrom: b.intactFrom}
 		}
 		if depth == treeDepth {
 			return *link
@@ -106,7 +114,7 @@ func (d *Directory[T]) Edit(name string, absent *T, clone func(*T) *T) *T {
 func (d *Directory[T]) Delete(name string) {
 	b := d.own(name)
 	if i, found := b.find(name); found {
-		b.entries = slices.Delete(b.entries, i, i+1)
+		b.entries, b.intactFrom = slices.Delete(b.entries, i, i+1), d.generation+1
 		d.size--
 	}
 }

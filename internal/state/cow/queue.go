@@ -28,6 +28,8 @@ type Queue struct {
 	tail []byte
 	// last is the newest record of the tail. Only Push uses it.
 	last []byte
+	// amendments counts the times that records have been replaced. It is not stored.
+	amendments uint64
 }
 
 // Chunk is a piece of a container's stored form. The caller must not change its data.
@@ -103,9 +105,12 @@ func (q *Queue) PushMessage(m proto.Message, limit uint64) {
 func (q *Queue) Amend(change func([]byte) []byte) {
 	old, first := *q, q.first
 	old.first -= first % chunkRecords // Its chunk still holds those.
-	*q = Queue{first: old.first, end: old.first}
+	*q = Queue{first: old.first, end: old.first, amendments: old.amendments}
 	for record := range old.All() {
-		q.Push(change(record))
+		changed := change(record)
+		if q.Push(changed); !bytes.Equal(changed, record) {
+			q.amendments++
+		}
 	}
 	q.first = first
 }

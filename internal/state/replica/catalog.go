@@ -12,7 +12,7 @@ func (r *Replica) Rearrange(change func(newest *state.View, files *catalog.Catal
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	change(r.View(), r.state.Catalog())
-	if r.state.Catalog().Index() == r.Position().Index { // A catalog that is ahead is shown with the rest of its state.
+	if r.received == r.Position() { // A catalog that is ahead is shown with the rest of its state.
 		view := r.state.View()
 		r.mu.Lock()
 		defer r.mu.Unlock()

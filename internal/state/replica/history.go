@@ -12,8 +12,10 @@ import (
 const (
 	// historyBytes holds about 300,000 one-file changes.
 	historyBytes = 32 << 20
-	chunkBytes   = 32 << 10
-	entryHeader  = 8 + 4
+	// maxHistoryBytes holds as many as a writer's log does at its longest.
+	maxHistoryBytes = 5 * historyBytes
+	chunkBytes      = 32 << 10
+	entryHeader     = 8 + 4
 )
 
 // history holds what every entry behind floor did to the files. It can be ahead of the published view.
@@ -21,6 +23,19 @@ type history struct {
 	floor  uint64
 	chunks []chunk
 	bytes  int
+	// wanted is the first index that Retain asks for, or zero.
+	wanted uint64
+}
+
+// Retain stretches the history, within a bound, so that it keeps the effects of the entries from an index on.
+func (r *Replica) Retain(first uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.wanted = first
+}
+
+func (h *history) overflows() bool {
+	return h.bytes > maxHistoryBytes || h.bytes > historyBytes && (h.wanted == 0 || h.chunks[0].last < h.wanted)
 }
 
 // chunk holds whole entries: each is an index, a length and the edits. What they hid is rare, and so is kept
@@ -46,7 +61,7 @@ type entry struct {
 func (h *history) add(index uint64, edits catalog.Edits, hidden []tables.Hidden) {
 	size := entryHeader + len(edits)
 	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+h.chunks[n-1].noteBytes+size > cap(h.chunks[n-1].data) {
-		for h.bytes > historyBytes {
+		for h.overflows() {
 			h.floor, h.bytes = h.chunks[0].last, h.bytes-cap(h.chunks[0].data)-h.chunks[0].noteBytes
 			h.chunks[0], h.chunks = chunk{}, h.chunks[1:]
 		}

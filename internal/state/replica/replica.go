@@ -17,9 +17,10 @@ import (
 
 // Replica holds the state. Reads never wait for Apply.
 type Replica struct {
-	// applying orders Apply and Restore, and guards state.
+	// applying orders Apply, ApplyEffects and Restore, and guards state and received.
 	applying sync.Mutex
 	state    *state.State
+	received model.Position
 
 	// shown is all that a read needs. Reads take no lock, since consensus would wait in line behind thousands of them.
 	shown atomic.Pointer[shown]
@@ -29,6 +30,7 @@ type Replica struct {
 	// lag also counts the confirmations that bound no staleness.
 	freshness, lag freshness
 	history        history
+	watermarks     watermarks
 	quiet          map[string]*Quiet
 }
 
@@ -52,7 +54,7 @@ func New() *Replica {
 func (r *Replica) Restore(s *state.State) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state = s
+	r.state, r.received = s, s.Position()
 	view := s.View()
 
 	r.mu.Lock()
@@ -60,7 +62,7 @@ func (r *Replica) Restore(s *state.State) {
 	if r.view != nil && !continues(r.view, view) {
 		r.freshness, r.lag = freshness{}, freshness{}
 	}
-	r.history = history{floor: view.Position().Index}
+	r.history, r.watermarks = history{floor: view.Position().Index}, watermarks{view.Watermark()}
 	r.wakeAll()
 	r.publish(view)
 }
@@ -81,6 +83,7 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 		if at := r.state.Position().Index; e.Index != at+1 {
 			panic(fmt.Sprintf("replica: entry %d does not follow index %d", e.Index, at))
 		}
+		r.received = model.Position{Index: e.Index, Term: e.Term}
 		if outcomes[i] = r.state.Apply(e); outcomes[i].Halt != nil {
 			for j := i; j < len(outcomes); j++ {
 				outcomes[j] = outcomes[i]
@@ -94,13 +97,19 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 		}
 	}
 	if len(entries) > 0 {
-		view := r.state.View()
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.breakQuiet()
-		r.publish(view)
+		r.advance()
 	}
 	return outcomes
+}
+
+// advance makes visible what has been applied.
+func (r *Replica) advance() {
+	view := r.state.View()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watermarks = r.watermarks.note(view)
+	r.breakQuiet()
+	r.publish(view)
 }
 
 // Answered is the state's Answered. It waits for Apply.

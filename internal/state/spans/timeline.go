@@ -236,9 +236,13 @@ func (t *Timeline) Cut(span model.Span) []Stretch {
 // Proto returns the stored form.
 func (t *Timeline) Proto() (stored []*logpb.Stretch) {
 	for s := range t.Within(model.AllTime()) {
-		stored = append(stored, &logpb.Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.Since, Striping: StripingProto(s.Striping), Owed: s.Owed})
+		stored = append(stored, s.proto())
 	}
 	return stored
+}
+
+func (s Stretch) proto() *logpb.Stretch {
+	return &logpb.Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.Since, Striping: StripingProto(s.Striping), Owed: s.Owed}
 }
 
 // Load undoes Proto.

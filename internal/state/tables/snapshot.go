@@ -21,6 +21,7 @@ func (v *View) store() (*logpb.JobsState, []*cow.Queue) {
 	tombstones, erased, held := v.Bin.Store(stored)
 	queues := []*cow.Queue{tombstones, runs, orders}
 	if !v.early {
+		stored.Erasures, stored.Mixed, stored.Unmerged = v.erasures, v.mixed, v.unmerged
 		queues = append(queues, erased)
 	}
 	return stored, append(queues, held...)
@@ -39,8 +40,7 @@ func (v *View) Parts() []cow.Chunk {
 	}
 	if !v.early {
 		chunks := v.tables.Chunks(encodeTables)
-		stored.TableChunks, stored.Erasures, stored.Mixed = new(uint32(len(chunks))), v.erasures, v.mixed
-		stored.Unmerged = v.unmerged
+		stored.TableChunks = new(uint32(len(chunks)))
 		parts = append(parts, chunks...)
 	}
 	parts[0].Data = cow.Marshal(stored)
@@ -58,6 +58,14 @@ func Load(parts [][]byte) (*State, error) {
 
 var errMissingPart = errors.New("a part is missing or left over")
 
+// loadHeader undoes store, but for the contents of the queues.
+func (s *State) loadHeader(stored *logpb.JobsState) error {
+	s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
+	s.trusting, s.standing = !stored.KeepsWhole, stored.Standing
+	s.erasures, s.mixed, s.unmerged = stored.Erasures, stored.Mixed, stored.Unmerged
+	return errors.Join(s.jobs.Load(stored), s.garbage.Load(stored))
+}
+
 func (s *State) load(parts [][]byte) (err error) {
 	if len(parts) == 0 {
 		return errMissingPart
@@ -66,9 +74,8 @@ func (s *State) load(parts [][]byte) (err error) {
 	if err := proto.Unmarshal(parts[0], &stored); err != nil {
 		return err
 	}
-	s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
-	s.early, s.trusting, s.standing = stored.TableChunks == nil, !stored.KeepsWhole, stored.Standing
-	if err := errors.Join(s.jobs.Load(&stored), s.garbage.Load(&stored)); err != nil {
+	s.early = stored.TableChunks == nil
+	if err := s.loadHeader(&stored); err != nil {
 		return err
 	}
 	_, queues := s.store()

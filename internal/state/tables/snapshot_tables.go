@@ -53,7 +53,6 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
 		return errMissingPart
 	}
-	s.erasures, s.mixed, s.unmerged = stored.Erasures, stored.Mixed, stored.Unmerged
 	for _, table := range stored.Tables {
 		if err := (level2{s}).edit(table.Name).load(table); err != nil {
 			return fmt.Errorf("table %q: %w", table.Name, err)
