@@ -8,7 +8,8 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 ## Consensus and disks
 
 - [Learners, pre-vote, joint consensus and transfer](raft-mechanisms.md)
-- [Readers outside Raft's configuration](learners.md), [effects](effects.md)
+- [Readers outside Raft's configuration](learners.md)
+- [Sending readers effects](effects.md)
 - [Joining the right cluster](joining.md)
 - [One old disk in a bare majority](old-disks.md)
 - [Worse damage halts, and the only copy stays](only-copy.md)
