@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// lightMemory is the limit of each reader that joins. A release that has no such setting ignores it.
+const lightMemory = "512MiB"
+
+// crowd plants a large catalog. It then times a writer's restart, one cold reader, a dashboard on that reader, and a
+// crowd of cold readers while a follower is down. The readers have two cores each, and a realistic bucket.
+func (r *run) crowd(ctx context.Context) error {
+	c, isLocal := r.cluster.(*localCluster)
+	if !isLocal || r.Writers < 3 || r.Compactors > 0 {
+		return fmt.Errorf("%w: it needs a cluster of its own, with three writers or more and --compactors 0", ErrUnsupported)
+	}
+	if err := r.replant(ctx, c); err != nil {
+		return err
+	}
+	c.rig.Bucket.SetLatency(realisticBucket)
+	c.rig.Bucket.Narrow(realisticTransfer)
+	defer c.rig.Bucket.SetLatency(fault.Latency{})
+	if err := r.restart(ctx); err != nil {
+		return err
+	}
+	return r.underLoad(ctx, r.Pace, func(l *load) error {
+		if err := r.lightReader(ctx, c); err != nil {
+			return err
+		}
+		return l.joinAtOnce(ctx, c)
+	})
+}
+
+// replant stops the nodes, plants the files, and starts the readers only once a checkpoint has those.
+func (r *run) replant(ctx context.Context, c *localCluster) error {
+	var directories []string
+	for _, n := range c.processes.Nodes() {
+		if n.Kill(); n.Role == model.Writer {
+			directories = append(directories, n.Data)
+		}
+	}
+	runs, err := r.grow(ctx, r.Planted)
+	if err == nil {
+		err = plant(runs, directories)
+	}
+	r.tell("planted %d blocks", len(runs))
+	debug.FreeOSMemory()
+	for _, n := range c.processes.Nodes(model.Writer) {
+		err = errors.Join(err, n.Start())
+	}
+	if err != nil {
+		return err
+	}
+	planted := time.Now()
+	err = await(ctx, "a checkpoint", func(ctx context.Context) error {
+		status, err := r.writers[0].(*keelsonNode).status(ctx)
+		if err == nil && status.CheckpointTime.AsTime().Before(planted) {
+			return errors.New("the newest lacks the planted files")
+		}
+		return err
+	})
+	r.tell("a checkpoint has them")
+	for _, n := range c.processes.Nodes(model.Reader) {
+		err = errors.Join(err, n.Start())
+	}
+	return errors.Join(err, r.catchUp(ctx, r.readers...))
+}
+
+// joining is how long cold readers took until they were ready, and until they had listed an hour of the largest table.
+type joining struct{ ready, listed samples }
+
+func (r *run) joinLight(ctx context.Context, c *localCluster, turn int, took *joining) (*keelsonNode, error) {
+	began := time.Now()
+	process, err := c.processes.NewNode(model.Reader)
+	if err != nil {
+		return nil, err
+	}
+	process.Env = append(process.Env, "GOMAXPROCS=2", "KEELSON_MEMORY="+lightMemory)
+	if err := process.Start(); err != nil {
+		return nil, err
+	}
+	reader, err := c.dial(process)
+	if err := errors.Join(err, pinToPair(process.PID(), turn)); err != nil {
+		return nil, err
+	}
+	if err := await(ctx, reader.Name()+" to be ready", reader.ready); err != nil {
+		return nil, err
+	}
+	took.ready.add(time.Since(began))
+	_, err = r.list(ctx, reader, r.hourOf(r.plantedTable(0), 1+(historyHours/2+turn)%historyHours), r.ledger.newestIndex())
+	took.listed.add(time.Since(began))
+	return reader, err
+}
+
+// pinToPair keeps a process to two of this one's cores. Each turn has the next two.
+func pinToPair(pid, turn int) error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return err
+	}
+	all := status.CpusAllowedList
+	return exec.Command("taskset", "-a", "-p", "-c", coreList([]uint64{all[2*turn%len(all)], all[(2*turn+1)%len(all)]}), strconv.Itoa(pid)).Run()
+}
+
+func (r *run) lightReader(ctx context.Context, c *localCluster) error {
+	var took joining
+	reader, err := r.joinLight(ctx, c, 0, &took)
+	if err != nil {
+		return err
+	}
+	row := Row{"light", []Figure{{"files", float64(r.Planted)}}}
+	row.ms("ready", took.ready.worst())
+	row.ms("listed", took.listed.worst())
+	leader, _, err := r.leader(ctx)
+	if err != nil {
+		return err
+	}
+	var listings samples
+	joined, before := usageOf(reader.Process()), usageOf(leader.Process())
+	if err := r.dashboard(ctx, reader, &listings); err != nil {
+		return err
+	}
+	row.latency("dashboard", &listings)
+	if served, led := usageOf(reader.Process()), usageOf(leader.Process()).since(before); joined != nil && served != nil && led != nil {
+		row.mib("read_until_listed", joined.read)
+		row.mib("peak_memory", served.peakMemory)
+		row.mib("leader_memory", led.memory)
+		row.mib("leader_peak_memory", led.peakMemory)
+	}
+	r.publish(row)
+	return c.RemoveReader(ctx, reader)
+}
+
+// dashboard lists an hour of a Zipf table 200 times a second: mostly the last, often another of the last day, and seldom any.
+func (r *run) dashboard(ctx context.Context, reader Node, took *samples) error {
+	const interval, largestTables = 5 * time.Millisecond, 10 // An hour of one of those is no panel's.
+	random := rand.New(rand.NewPCG(r.Seed, 4))
+	zipf := rand.NewZipf(random, tableSkew, 1, tableCount-largestTables-1)
+	listings, ctx := errgroup.WithContext(ctx)
+	for due, end := time.Now(), time.Now().Add(r.Duration); due.Before(end) && machine.Sleep(ctx, time.Until(due)); due = due.Add(interval) {
+		hours := 1
+		if die := random.IntN(100); die == 0 {
+			hours = historyHours
+		} else if die < 40 {
+			hours = 24
+		}
+		of := r.hourOf(r.plantedTable(largestTables+int(zipf.Uint64())), 1+random.IntN(hours))
+		listings.Go(func() error {
+			_, err := r.list(ctx, reader, of, 0)
+			took.add(time.Since(due))
+			return err
+		})
+	}
+	return listings.Wait()
+}
+
+func (l *load) joinAtOnce(ctx context.Context, c *localCluster) error {
+	leader, _, err := l.leader(ctx)
+	if err != nil {
+		return err
+	}
+	var took joining
+	crowd := make([]*keelsonNode, l.Crowd)
+	s, err := l.observe(ctx, func() error {
+		heal, err := c.Inject(ctx, Freeze, l.writers[(slices.Index(l.writers, leader)+1)%len(l.writers)])
+		if err != nil {
+			return err
+		}
+		err = machine.Each(machine.System(), crowd, func(turn int, _ *keelsonNode) (err error) {
+			crowd[turn], err = l.joinLight(ctx, c, turn, &took)
+			return err
+		})
+		return errors.Join(err, heal())
+	})
+	if err != nil {
+		return err
+	}
+	row := Row{"crowd", []Figure{{"readers", float64(l.Crowd)}}}
+	row.spread("ready", &took.ready)
+	row.spread("listed", &took.listed)
+	l.publish(s.row(row))
+	for _, reader := range crowd {
+		err = errors.Join(err, c.RemoveReader(ctx, reader))
+	}
+	return err
+}
