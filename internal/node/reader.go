@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -65,6 +66,8 @@ func (n *Node) runReader(ctx context.Context, id identity) error {
 	loops.start(func(ctx context.Context) error { return r.rememberWriters(ctx, id) })
 	if n.cfg.Role == model.Compactor {
 		n.maintainer.compact(loops.ctx, self.ID)
+	} else {
+		loops.start(n.pager.Run)
 	}
 	return loops.wait()
 }
@@ -155,7 +158,11 @@ func (r *reader) LoadCheckpoint() {
 		defer cancel(nil)
 		r.group.Go(func() { cancel(r.awaitSilentBucket(ctx)) })
 		store := r.cfg.Bucket.As(transfer.Archive)
-		loaded, err := checkpoint.LoadBeside(ctx, r.cfg.Runtime, store, r.epoch, r.cfg.Replica.View())
+		var paged func(*snapshot.Manifest) bool
+		if r.cfg.Role == model.Reader { // A compactor runs the rules, which need every file.
+			paged = r.node.pager.Pages
+		}
+		loaded, err := checkpoint.LoadAs(ctx, r.cfg.Runtime, store, r.epoch, r.cfg.Replica.View(), paged)
 		if err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
 		}
@@ -177,7 +184,7 @@ func (r *reader) awaitSilentBucket(ctx context.Context) error {
 // TestBucket implements learner.World.
 func (r *reader) TestBucket() {
 	r.group.Go(func() {
-		_, err := r.cfg.Bucket.Within(learner.TestTimeout).GetRange(r.ctx, testedKey(r.cfg.Replica.View()), 0, 1)
+		_, err := r.cfg.Bucket.Within(learner.TestTimeout).GetRange(r.ctx, r.testedKey(), 0, 1)
 		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
 			err = nil // The store answers this node as it would any other.
 		}
@@ -187,12 +194,12 @@ func (r *reader) TestBucket() {
 
 // testedKey is the same on all learners, so that a fault of one object or table is one that they share.
 // It is a data file's if there is any, since a policy may deny those alone.
-func testedKey(view *state.View) string {
-	if view != nil {
-		for table := range view.Tables() {
-			for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-				return file.Key
-			}
+func (r *reader) testedKey() string {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(r.ctx, learner.TestTimeout)
+	defer cancel()
+	if view := r.cfg.Replica.View(); view != nil {
+		if file, found := r.node.pager.FirstFile(ctx, view); found {
+			return file.Key
 		}
 	}
 	return layout.ClaimKey

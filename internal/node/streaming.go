@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -41,7 +42,11 @@ func (w *writer) serveSnapshot(call peer.Call) {
 		if w.applied() == 0 || w.node.waitApplied(waiting, call.Purpose().MinIndex) != nil {
 			return
 		}
-		if snapshot.Write(&paced{ctx: ctx, runtime: runtime, out: conn}, w.cfg.Replica.View()) == nil {
+		view, write := w.cfg.Replica.View(), snapshot.Write
+		if most := call.Purpose().MaxFiles; most > 0 && uint64(view.Catalog().Len()) > most && view.Level() >= level.Five {
+			write = snapshot.WriteWithoutFiles
+		}
+		if write(&paced{ctx: ctx, runtime: runtime, out: conn}, view) == nil {
 			_ = conn.Flush() // The receiver sees any failure as a snapshot cut short.
 		}
 	})
@@ -74,7 +79,11 @@ func (p *paced) Write(data []byte) (written int, err error) {
 }
 
 func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roster.Member, minIndex uint64) (fetched *state.State, err error) {
-	conn, err := n.dial(ctx, self, from, peer.Purpose{Kind: peer.Snapshot, MinIndex: minIndex})
+	purpose := peer.Purpose{Kind: peer.Snapshot, MinIndex: minIndex}
+	if n.cfg.Role == model.Reader {
+		purpose.MaxFiles = n.pager.MaxFiles()
+	}
+	conn, err := n.dial(ctx, self, from, purpose)
 	if err != nil {
 		return nil, err
 	}

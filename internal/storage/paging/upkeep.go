@@ -21,8 +21,9 @@ const (
 )
 
 // Pages reports whether a reader should page a checkpoint. One whose view is whole goes on serving that while
-// it fetches what it lacks, if there is room. The view may be nil.
-func (p *Pager) Pages(m *snapshot.Manifest, view *state.View) bool {
+// it fetches what it lacks, if there is room.
+func (p *Pager) Pages(m *snapshot.Manifest) bool {
+	view := p.Replica.View()
 	files, bytes := m.CatalogSize()
 	if view == nil || view.Catalog().Paged() || files == 0 {
 		return bytes > min(p.room(), smallCatalog)
