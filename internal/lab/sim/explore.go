@@ -121,6 +121,7 @@ func newScenario(seed uint64, at level.Level, trace io.Writer, traceMessages boo
 	if endures(seed) && dice.IntN(2) == 0 {
 		cfg.Settings.Horizon, cfg.Tail, cfg.Batches = roomyHorizon, voter.DefaultTail, voter.Batches{}
 	}
+	cfg.ReaderMemory = int64(oneOf(0, 0, 256, 16<<10)) // The least caches nothing, and a catalog soon outgrows the other.
 	c := New(cfg)
 	c.Latency, c.Disorder = c.between(100*time.Microsecond, 8*time.Millisecond), pick(c, 0, 0, 0.002, 0.02, 0.1)
 	s := &scenario{

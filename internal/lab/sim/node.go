@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -32,6 +33,8 @@ type Node struct {
 	// Skew is the error of its wall clock, and Load is what its database reports.
 	Skew time.Duration
 	Load float64
+	// Memory, if set, is the heap of the processes that it starts from now on.
+	Memory int64
 	// Sync is how long its disk takes over a write.
 	Sync time.Duration
 	// SteadyBucket takes the jitter out of BucketLatency.
@@ -100,6 +103,9 @@ func (c *Cluster) Add(role model.Role) *Node {
 	n.address, n.logger = n.Name, slog.New(recorder{n})
 	if len(c.Zones) > 0 {
 		n.Zone = c.Zones[n.index%len(c.Zones)]
+	}
+	if role == model.Reader {
+		n.Memory = c.ReaderMemory
 	}
 	n.replaceDirectory(Directory{})
 	c.Nodes = append(c.Nodes, n)
@@ -190,7 +196,8 @@ func (p *process) run() (err error) {
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Zone: n.Zone, Dir: dataDir, ExpectWriters: c.Writers,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: p.chargeCPU, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
-		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
+		Budget: budget.New(budget.Config{Role: n.Role, Heap: n.Memory}),
+		Tail:   c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop

@@ -64,6 +64,8 @@ type reader struct {
 	*process
 	core  *learner.Core
 	ready bool
+	// listed is the last index at which its listings were checked.
+	listed uint64
 }
 
 // observer is the node.Observer of a process: the one place where the checks see inside a node.
@@ -155,6 +157,7 @@ func (o observer) Ticked(core *learner.Core) {
 	}
 	o.c.checkServing(o.node.learner)
 	o.c.checkLabel(o.node)
+	o.c.checkListings(o.node.learner)
 }
 
 func (o observer) Proposing(command []byte) {

@@ -22,6 +22,9 @@ var essentialPlants = []plant{
 	{"an understated staleness", Reads, nil, []edit{
 		{"cluster/learner/news.go", ".Add(-bound)", ""},
 	}},
+	{"a listing that is short when a block cannot be fetched", Reads, nil, []edit{
+		{"storage/paging/pager.go", "first.CompareAndSwap(nil, &err)", "_ = err"},
+	}},
 	{"a rolled-back disk allowed to vote", Saved, nil, []edit{
 		{"cluster/voter/core.go", "; stored.Fresh {", "; true {"},
 	}},
@@ -31,6 +34,9 @@ var essentialPlants = []plant{
 var basicPlants = []plant{
 	{"voting below the floor", Disks, nil, []edit{
 		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
+	}},
+	{"a paged reader that drops a layer which its checkpoint has only in part", Reads, nil, []edit{
+		{"state/catalog/paged.go", "return l.last <= index", "return true"},
 	}},
 	{"a refusal after an attempt in doubt", Saved, nil, []edit{
 		{"cluster/requests/queue.go", "r.InDoubt && at.Index == 0", "false && at.Index == 0"},
