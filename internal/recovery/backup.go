@@ -17,10 +17,9 @@ type Backup struct {
 	Stale bool
 }
 
-// WriteBackup writes a backup file.
-func WriteBackup(w io.Writer, view *state.View, stale bool) error {
-	err := snapshot.Write(w, view)
-	if err == nil && stale {
+// EndBackup makes a backup file of the snapshot that has just been written.
+func EndBackup(w io.Writer, stale bool) (err error) {
+	if stale {
 		_, err = io.WriteString(w, staleMark)
 	}
 	return err

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -330,7 +331,7 @@ func TestRetentionStaysLateUnlessTheOperatorConfirmsTheTime(t *testing.T) {
 // staleBackup goes through the file's format.
 func staleBackup(s *state.State) recovery.Request {
 	var file bytes.Buffer
-	if err := recovery.WriteBackup(&file, s.View(), true); err != nil {
+	if err := errors.Join(snapshot.Write(&file, s.View()), recovery.EndBackup(&file, true)); err != nil {
 		panic(err)
 	}
 	return recovery.Request{From: must(recovery.ReadBackup(&file))}

@@ -39,7 +39,12 @@ func (s *State) loadScalars(summary *logpb.Summary) {
 }
 
 // Maps returns the large parts of the state.
-func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), v.ids, v.voids} }
+func (v *View) Maps() []packed.View {
+	return append([]packed.View{v.catalog.Records()}, v.VerdictMaps()...)
+}
+
+// VerdictMaps returns all of Maps but the catalog.
+func (v *View) VerdictMaps() []packed.View { return []packed.View{v.ids, v.voids} }
 
 // JobParts returns the stored form of the jobs.
 func (v *View) JobParts() (parts []packed.Part) {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"io"
 	"iter"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
@@ -42,6 +43,11 @@ func (s *Service) Cached(view *state.View) Look {
 	ended, end := context.WithCancel(context.Background())
 	end()
 	return func() (*state.View, func() error) { return s.Fetching(ended, view, 1) }
+}
+
+// WriteSnapshot writes the whole state of a view.
+func (s *Service) WriteSnapshot(ctx context.Context, w io.Writer, view *state.View) error {
+	return s.pager.WriteSnapshot(ctx, w, view)
 }
 
 // ReadWhole is Read for a caller that needs every file. Its refusal makes a client try its next node.

@@ -29,7 +29,7 @@ const (
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
 func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupRequest], stream *connect.ServerStream[api.BackupResponse]) error {
-	view, err := r.node.ReadWhole(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
+	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,10 @@ func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupReq
 		return err
 	}
 	pieces := bufio.NewWriterSize(pieceWriter{stream}, backupPieceBytes)
-	if err := recovery.WriteBackup(pieces, view, req.Msg.Stale); err != nil {
+	if err := r.node.WriteSnapshot(ctx, pieces, view); err != nil {
+		return err
+	}
+	if err := recovery.EndBackup(pieces, req.Msg.Stale); err != nil {
 		return err
 	}
 	return pieces.Flush()

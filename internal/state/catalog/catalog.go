@@ -36,6 +36,7 @@ func (c *Catalog) Edits() Edits { return c.edits }
 // Swap removes the files that Lookup finds for those in remove. It adds files that are valid and
 // not live, at the index given to Begin.
 func (c *Catalog) Swap(add, remove []model.File) {
+	c.mustBeWhole()
 	for i := range remove {
 		f := &remove[i]
 		c.scratch.Key = appendKey(c.scratch.Key[:0], f.Table, f.ID, f.Span)
@@ -52,6 +53,7 @@ func (c *Catalog) Swap(add, remove []model.File) {
 
 // Revise stores a new AsOf for a file that Lookup has returned.
 func (c *Catalog) Revise(f model.File) {
+	c.mustBeWhole()
 	encode(&c.scratch, &f, f.Index)
 	if record, ok := c.files.Delete(c.scratch.Key); ok {
 		c.edits = c.edits.with(superseded, record)
@@ -84,11 +86,19 @@ func (c *Catalog) Apply(edits Edits) error {
 
 // Lookup is View.Lookup, and faster for files that are named in the order of a listing.
 func (c *Catalog) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
+	c.mustBeWhole()
 	c.scratch.Key = appendKey(c.scratch.Key[:0], table, id, span)
 	if record, ok := c.files.Get(c.scratch.Key); ok {
 		return fileOf(record, table, span)
 	}
 	return model.File{}, false
+}
+
+// mustBeWhole stops a rule that is run on a paged catalog, where it would come to a wrong result.
+func (c *Catalog) mustBeWhole() {
+	if c.paged != nil {
+		panic(errPaged)
+	}
 }
 
 // Current returns a view that is valid until the next change.

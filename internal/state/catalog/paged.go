@@ -113,7 +113,19 @@ func (v View) Flatten(files *packed.Map) (finish func(*Catalog)) {
 
 func (l layer) applyTo(files *packed.Map) {
 	files.Stamp = l.last
-	for record := range l.Records(packed.Range{}) {
+	ApplyLayer(files, l.View)
+}
+
+// Layers returns those of a paged view from the oldest, and the files under them if it has no Base.
+func (v View) Layers() (layers []packed.View, held packed.View) {
+	layers = v.maps()
+	slices.Reverse(layers)
+	return layers[1:], layers[0]
+}
+
+// ApplyLayer edits the files of a base by a layer.
+func ApplyLayer(files *packed.Map, layer packed.View) {
+	for record := range layer.Records(packed.Range{}) {
 		if isTombstone(&record) {
 			files.Delete(record.Key)
 		} else {

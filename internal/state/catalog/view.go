@@ -62,17 +62,24 @@ func fileOf(record packed.Record, table string, span model.Span) (model.File, bo
 // Tables yields, in order, the tables that have a file.
 func (v View) Tables() iter.Seq[string] {
 	if v.paged == nil {
-		return slices.Values(tablesIn(v.files))
+		return tablesOf(v.files)
 	}
 	return slices.Values(slices.DeleteFunc(tablesIn(v.stack()...), v.lacks))
+}
+
+func tablesOf(files packed.View) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		key, ok := files.FirstKey(nil)
+		for ok && yield(string(tableOf(key))) {
+			key, ok = files.FirstKey(slices.Concat(tableOf(key), []byte{1}))
+		}
+	}
 }
 
 // tablesIn returns, in order, the tables that have a record in any of the maps.
 func tablesIn(maps ...packed.View) (tables []string) {
 	for _, m := range maps {
-		for last, ok := m.Before([]byte{0xff}); ok; last, ok = m.Before(tableOf(last.Key)) { // No UTF-8 has that byte.
-			tables = append(tables, string(tableOf(last.Key)))
-		}
+		tables = slices.AppendSeq(tables, tablesOf(m))
 	}
 	slices.Sort(tables)
 	return slices.Compact(tables)

@@ -33,7 +33,10 @@ type Manifest struct {
 	// From level 5 a checkpoint has an index, and the sections of its maps are empty.
 	Index *Index `protobuf:"bytes,5,opt,name=index,proto3" json:"index,omitempty"`
 	// Set in a stream for a reader that has no room for the files. It has no pages. The hash then leaves the verdicts out.
-	OmittedFiles  *MapIndex `protobuf:"bytes,6,opt,name=omitted_files,json=omittedFiles,proto3" json:"omitted_files,omitempty"`
+	OmittedFiles *MapIndex `protobuf:"bytes,6,opt,name=omitted_files,json=omittedFiles,proto3" json:"omitted_files,omitempty"`
+	// In a paged reader's backup, so many further maps come before the jobs. They edit the files, in their order: a record
+	// replaces the one with its key, or removes that if it has no value.
+	Layers        uint32 `protobuf:"varint,7,opt,name=layers,proto3" json:"layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +111,13 @@ func (x *Manifest) GetOmittedFiles() *MapIndex {
 		return x.OmittedFiles
 	}
 	return nil
+}
+
+func (x *Manifest) GetLayers() uint32 {
+	if x != nil {
+		return x.Layers
+	}
+	return 0
 }
 
 // Index finds the runs of the maps by their keys. Its pages are parts too, so a reader fetches only those that it needs.
@@ -388,14 +398,15 @@ var File_keelson_log_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/log/v1/snapshot.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/command.proto\"\x9e\x02\n" +
+	"\x1dkeelson/log/v1/snapshot.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/command.proto\"\xb6\x02\n" +
 	"\bManifest\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.keelson.log.v1.SummaryR\asummary\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12*\n" +
 	"\x05packs\x18\x03 \x03(\v2\x14.keelson.log.v1.PackR\x05packs\x123\n" +
 	"\bsections\x18\x04 \x03(\v2\x17.keelson.log.v1.SectionR\bsections\x12+\n" +
 	"\x05index\x18\x05 \x01(\v2\x15.keelson.log.v1.IndexR\x05index\x12=\n" +
-	"\romitted_files\x18\x06 \x01(\v2\x18.keelson.log.v1.MapIndexR\fomittedFiles\"f\n" +
+	"\romitted_files\x18\x06 \x01(\v2\x18.keelson.log.v1.MapIndexR\fomittedFiles\x12\x16\n" +
+	"\x06layers\x18\a \x01(\rR\x06layers\"f\n" +
 	"\x05Index\x12,\n" +
 	"\x04maps\x18\x01 \x03(\v2\x18.keelson.log.v1.MapIndexR\x04maps\x12/\n" +
 	"\x06tables\x18\x02 \x01(\v2\x17.keelson.log.v1.SectionR\x06tables\"\xa7\x01\n" +

@@ -78,6 +78,20 @@ func (v View) Records(within Range) iter.Seq[Record] {
 	}
 }
 
+// FirstKey returns the least key that is not below from. It costs far less than an iterator.
+func (v View) FirstKey(from []byte) ([]byte, bool) {
+	if v.root == nil {
+		return nil, false
+	}
+	var p path
+	for r := p.descend(v.root, from); r != nil; r = p.advance() {
+		if key, ok := r.firstKey(from); ok {
+			return key, true
+		}
+	}
+	return nil, false
+}
+
 // Before returns the last record whose key is below limit.
 func (v View) Before(limit []byte) (Record, bool) {
 	if v.root == nil {

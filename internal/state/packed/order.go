@@ -69,6 +69,23 @@ func (r *run) sortedTail(ranks []uint64, within Range) []uint64 {
 	return ranks
 }
 
+// firstKey returns the least live key that is not below from.
+func (r *run) firstKey(from []byte) (least []byte, ok bool) {
+	first, _ := r.block.search(from)
+	for first < r.block.records && r.dead.has(first) {
+		first++
+	}
+	if ok = first < r.block.records; ok {
+		least = r.read(first, nil).Key
+	}
+	for slot := r.block.records; slot < r.slots(); slot++ {
+		if key, _ := r.tailKey(slot); !r.dead.has(slot) && (!ok || bytes.Compare(key, least) < 0) && bytes.Compare(key, from) >= 0 {
+			least, ok = key, true
+		}
+	}
+	return least, ok
+}
+
 // before returns the last live record whose key is below limit.
 func (r *run) before(limit []byte) (Record, bool) {
 	last, _ := r.block.search(limit)

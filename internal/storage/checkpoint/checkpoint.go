@@ -183,7 +183,7 @@ func ReadBase(ctx context.Context, on machine.Runtime, store bucket.Store, key s
 	if err != nil {
 		return nil, err
 	}
-	if err := manifest.Expand(ctx, on, loadWidth, packsIn(store)); err != nil {
+	if err := manifest.Expand(ctx, on, loadWidth, Packs(store)); err != nil {
 		return nil, fmt.Errorf("read the index of %s: %w", key, err)
 	}
 	return manifest, nil
@@ -201,13 +201,13 @@ func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key st
 	}
 	switch ranges := Ranges(on, store, loadWidth); {
 	case paged == nil || !manifest.HasIndex():
-		if err = manifest.Expand(ctx, on, loadWidth, packsIn(store)); err == nil {
-			s, err = manifest.Beside(held).Load(ctx, on, loadWidth, packsIn(store))
+		if err = manifest.Expand(ctx, on, loadWidth, Packs(store)); err == nil {
+			s, err = manifest.Beside(held).Load(ctx, on, loadWidth, Packs(store))
 		}
 	case paged(manifest):
 		s, err = manifest.LoadPaged(ctx, ranges)
 	default:
-		s, err = manifest.Beside(held).LoadWhole(ctx, ranges, packsIn(store))
+		s, err = manifest.Beside(held).LoadWhole(ctx, ranges, Packs(store))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", key, err)
@@ -215,7 +215,8 @@ func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key st
 	return s, nil
 }
 
-func packsIn(store bucket.Store) snapshot.Fetch {
+// Packs returns a way to read whole packs from a bucket.
+func Packs(store bucket.Store) snapshot.Fetch {
 	return func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
 		data, _, err := store.Get(ctx, pack.Name)
 		if err == nil && len(data) != int(pack.Bytes) {

@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"iter"
 	"log/slog"
 	"slices"
@@ -22,6 +24,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -112,6 +116,40 @@ func (p *Pager) Tables(ctx context.Context, view *state.View) ([]string, error) 
 	return obtain(ctx, p, view, Request{},
 		func(ctx context.Context, from source) ([]string, error) { return from.tables(ctx, view.Catalog()) },
 		func(reply Reply) ([]string, error) { return reply.Tables, nil })
+}
+
+// FirstFile returns the first file of the first table, if there is one and it can be had.
+func (p *Pager) FirstFile(ctx context.Context, view *state.View) (_ model.File, found bool) {
+	var tables iter.Seq[string]
+	if view.Catalog().Base() == nil {
+		tables = view.Tables()
+	} else {
+		fetched, _ := p.Tables(ctx, view) // A failure gives none.
+		tables = slices.Values(fetched)
+	}
+	view, _ = p.Fetching(ctx, view, 1)
+	for table := range tables {
+		for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+			return file, true
+		}
+		break
+	}
+	return model.File{}, false
+}
+
+// WriteSnapshot writes the whole state of a view, as snapshot.Read takes it. What it wrote before an error cannot be read.
+func (p *Pager) WriteSnapshot(ctx context.Context, w io.Writer, view *state.View) error {
+	if !view.Catalog().Paged() {
+		return snapshot.Write(w, view)
+	}
+	err := errNoIndex
+	if base := manifestOf(view.Catalog()); base == nil || base.HasIndex() {
+		err = snapshot.WritePaged(ctx, w, view, p.Runtime, checkpoint.Packs(p.Background))
+	}
+	if err != nil {
+		return fmt.Errorf("this reader does not hold its whole catalog, and could not pass on the rest from the bucket; ask a writer: %w", err)
+	}
+	return nil
 }
 
 // room is the most that the cache may hold.

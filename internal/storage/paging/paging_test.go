@@ -192,3 +192,22 @@ func TestAPagedStateKeepsTheIDsThatAreAheadOfTheClock(t *testing.T) {
 		t.Error("a backup of it would let that change be applied again")
 	}
 }
+
+func TestAPagedReadersBackupIsWholeOrCannotBeRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5000, tiny)
+	for _, step := range []func(){r.churn, func() { r.checkpoint() }, r.churn, r.moveOn, r.churn} {
+		step()
+		var backup bytes.Buffer
+		got := must(snapshot.Read(must(&backup, r.WriteSnapshot(t.Context(), &backup, r.Replica.View())))).View()
+		if got.Catalog().Paged() || got.Catalog().Records().Hash() != r.writer.View().Catalog().Hash() {
+			t.Fatalf("the backup has %d files of %d", got.Catalog().Len(), r.writer.View().Catalog().Len())
+		}
+	}
+	must(0, r.store.Delete(t.Context(), r.manifest.Packs()[:1]))
+	var backup bytes.Buffer
+	written := r.WriteSnapshot(t.Context(), &backup, r.Replica.View())
+	if _, read := snapshot.Read(&backup); written == nil || read == nil {
+		t.Errorf("with a pack gone, writing gave %v, and reading %v", written, read)
+	}
+}

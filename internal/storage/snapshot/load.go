@@ -68,7 +68,13 @@ func (m *Manifest) Load(ctx context.Context, on machine.Runtime, width int, fetc
 	if m.omitted != nil && len(maps) == mapCount {
 		return m.readersState(catalog.NewPaged(m, int(m.omitted.Records), m.omitted.Hash), sections[idsMap], sections[mapCount], 0)
 	}
-	s, err := state.Load(m.summary, maps, dataOf(sections[len(maps)]))
+	if len(maps) == mapCount+int(m.layers) {
+		for _, layer := range maps[mapCount:] {
+			catalog.ApplyLayer(maps[filesMap], layer.View)
+		}
+		maps = maps[:mapCount]
+	}
+	s, err := state.Load(m.summary, maps, dataOf(sections[len(sections)-1]))
 	if err != nil {
 		return nil, damaged("%v", err)
 	}

@@ -61,6 +61,8 @@ type Manifest struct {
 	index    *index
 	// omitted describes the files, if the snapshot leaves them out.
 	omitted *logpb.MapIndex
+	// layers counts the sections that edit the files.
+	layers uint32
 	// held is set by Beside.
 	held *state.View
 }
@@ -96,7 +98,7 @@ func (m *Manifest) PackEntries() []*logpb.Pack { return m.packs }
 
 // Encode returns the stored form of the manifest.
 func (m *Manifest) Encode() ([]byte, error) {
-	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs, Index: m.index.encode(), OmittedFiles: m.omitted}
+	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs, Index: m.index.encode(), OmittedFiles: m.omitted, Layers: m.layers}
 	for i, parts := range m.sections {
 		if m.index != nil && i < len(m.index.maps) {
 			parts = nil
@@ -170,7 +172,7 @@ func ParseManifest(data []byte) (*Manifest, error) {
 			return nil, damaged("pack %q claims %d bytes", pack.Name, pack.Bytes)
 		}
 	}
-	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs, omitted: p.OmittedFiles}
+	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs, omitted: p.OmittedFiles, layers: p.Layers}
 	if h.format != formatOf(m.Level()) { // the checksum leaves the header out
 		return nil, damaged("the manifest has format %d, and holds a state of level %d", h.format, m.Level())
 	}

@@ -31,6 +31,58 @@ func WriteWithoutFiles(w io.Writer, view *state.View) error {
 	return write(w, m, p.fresh)
 }
 
+// WritePaged is Write for a view whose catalog is paged, and is read back whole. It passes on the packs of the base one at
+// a time, so it needs no room for the files.
+func WritePaged(ctx context.Context, w io.Writer, view *state.View, on machine.Runtime, fetch Fetch) error {
+	layers, held := view.Catalog().Layers()
+	m := &Manifest{summary: view.Summary(), hash: hashOf(view), layers: uint32(len(layers))}
+	var stored []Location
+	if base, ok := view.Catalog().Base().(*Manifest); ok {
+		var err error
+		if stored, err = base.expand(ctx, on, 1, fetch, filesMap); err != nil {
+			return err
+		}
+		m.packs = renumber(stored, base.packs)
+	}
+	var sections []section
+	for _, records := range slices.Concat([]packed.View{held}, view.VerdictMaps(), layers) {
+		sections = append(sections, sectionOfRuns(slices.Collect(records.Outlines())))
+	}
+	passed, p := m.packs, newPlanner(m, nil, nil)
+	m.sections = p.place(append(sections, sectionOfParts(view.JobParts())))
+	m.sections[filesMap] = append(m.sections[filesMap], stored...)
+
+	err := write(w, m, nil)
+	for i := 0; i < len(passed) && err == nil; i++ {
+		var data []byte
+		if data, err = fetch(ctx, passed[i], nil); err == nil {
+			err = CheckPack(passed[i], data)
+		}
+		if err == nil {
+			_, err = w.Write(data)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return writePacks(w, p.fresh)
+}
+
+// renumber returns those of some packs that hold any of the parts, and makes the parts refer to that list.
+func renumber(parts []Location, packs []*logpb.Pack) (used []*logpb.Pack) {
+	numbers := map[uint32]uint32{}
+	for i, at := range parts {
+		if at.Length == 0 {
+			continue
+		}
+		if _, seen := numbers[at.pack]; !seen {
+			numbers[at.pack], used = uint32(len(used)), append(used, packs[at.pack])
+		}
+		parts[i].pack = numbers[at.pack]
+	}
+	return used
+}
+
 func write(w io.Writer, manifest *Manifest, packs []*Pack) error {
 	data, err := manifest.Encode()
 	if err != nil {
@@ -39,6 +91,10 @@ func write(w io.Writer, manifest *Manifest, packs []*Pack) error {
 	if _, err := w.Write(data); err != nil {
 		return err
 	}
+	return writePacks(w, packs)
+}
+
+func writePacks(w io.Writer, packs []*Pack) error {
 	for _, pack := range packs {
 		if _, err := pack.buffers().WriteTo(w); err != nil {
 			return err
