@@ -43,7 +43,7 @@ func (w *writer) serveSnapshot(call peer.Call) {
 			return
 		}
 		view, write := w.cfg.Replica.View(), snapshot.Write
-		if most := call.Purpose().MaxFiles; most > 0 && uint64(view.Catalog().Len()) > most && view.Level() >= level.Five {
+		if most := call.Purpose().MaxBytes; most > 0 && view.Level() >= level.Five && uint64(view.Catalog().Bytes()) > most {
 			write = snapshot.WriteWithoutFiles
 		}
 		if write(&paced{ctx: ctx, runtime: runtime, out: conn}, view) == nil {
@@ -81,7 +81,7 @@ func (p *paced) Write(data []byte) (written int, err error) {
 func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roster.Member, minIndex uint64) (fetched *state.State, err error) {
 	purpose := peer.Purpose{Kind: peer.Snapshot, MinIndex: minIndex}
 	if n.cfg.Role == model.Reader {
-		purpose.MaxFiles = n.pager.MaxFiles()
+		purpose.MaxBytes = n.pager.MaxBytes()
 	}
 	conn, err := n.dial(ctx, self, from, purpose)
 	if err != nil {

@@ -50,7 +50,7 @@ type TCP struct {
 func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error) {
 	path := string(purpose.Kind)
 	if purpose.Kind == Snapshot {
-		path += fmt.Sprintf("?min=%d&files=%d", purpose.MinIndex, purpose.MaxFiles)
+		path += fmt.Sprintf("?min=%d&bytes=%d", purpose.MinIndex, purpose.MaxBytes)
 	}
 	conn, answer, err := t.open(ctx, to, path, from.header(to))
 	if err != nil {
@@ -168,8 +168,8 @@ type httpCall struct {
 
 func (c httpCall) Purpose() Purpose {
 	minIndex, _ := strconv.ParseUint(c.request.URL.Query().Get("min"), 10, 64) // Zero if it is absent.
-	maxFiles, _ := strconv.ParseUint(c.request.URL.Query().Get("files"), 10, 64)
-	return Purpose{Kind(strings.TrimPrefix(c.request.URL.Path, PathPrefix)), minIndex, maxFiles}
+	maxBytes, _ := strconv.ParseUint(c.request.URL.Query().Get("bytes"), 10, 64)
+	return Purpose{Kind(strings.TrimPrefix(c.request.URL.Path, PathPrefix)), minIndex, maxBytes}
 }
 
 func (c httpCall) Decline(why string) { http.Error(c.response, why, http.StatusServiceUnavailable) }

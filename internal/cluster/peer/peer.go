@@ -66,8 +66,8 @@ type Purpose struct {
 	Kind Kind
 	// MinIndex is the least that a snapshot must hold.
 	MinIndex uint64
-	// MaxFiles, if set, asks for a snapshot without its files if it has more. It counts from level 5.
-	MaxFiles uint64
+	// MaxBytes, if set, asks for a snapshot without its files if they take more. It counts from level 5.
+	MaxBytes uint64
 }
 
 // Kind is a kind of connection.

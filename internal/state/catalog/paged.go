@@ -156,6 +156,14 @@ func (v View) Held() (records int) {
 	return records
 }
 
+// Bytes returns about what those records take. It costs a few milliseconds for ten million.
+func (v View) Bytes() (total int64) {
+	for _, m := range v.maps() {
+		total += m.Bytes()
+	}
+	return total
+}
+
 // Over returns a paged view with some of the runs of its base. It answers only the queries whose Ranges lie in those.
 func (v View) Over(runs packed.View) View {
 	p := *v.paged

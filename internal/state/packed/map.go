@@ -52,6 +52,17 @@ func (t *tally) subtract(o tally) { t.count -= o.count; t.sum -= o.sum }
 // Len returns the number of records.
 func (v View) Len() int { return v.count }
 
+// Bytes returns those of the blocks and their tails. It visits every run.
+func (v View) Bytes() (total int64) {
+	if v.root != nil {
+		var p path
+		for r := p.descend(v.root, nil); r != nil; r = p.advance() {
+			total += int64(len(r.block.data) + len(r.tail))
+		}
+	}
+	return total
+}
+
 // Hash depends on the records alone, not on their history or layout.
 func (v View) Hash() uint64 { return v.sum }
 

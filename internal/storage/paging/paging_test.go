@@ -99,7 +99,7 @@ func TestWithNoSourceAListingFailsAndSaysWhy(t *testing.T) {
 func TestAReaderFetchesOnlyWhatItIsAskedForAndJoinsNeighbours(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 100_000, ample)
-	_, size := r.manifest.CatalogSize()
+	size := r.manifest.CatalogBytes()
 	if read := r.store.bytes.Swap(0); read > size/100 {
 		t.Errorf("it read %d bytes to start, of %d", read, size)
 	}
@@ -168,7 +168,7 @@ func TestAStateWithoutItsFilesIsServedByTheWriterUntilACheckpoint(t *testing.T) 
 func TestACheckpointAndAReloadCostWhatHasChanged(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 400_000, ample)
-	_, size := r.manifest.CatalogSize()
+	size := r.manifest.CatalogBytes()
 	held := r.writer.View()
 	r.log.Commit(r.log.Traffic(1), nil)
 	written := 0
@@ -188,7 +188,7 @@ func TestAPagedStateKeepsTheIDsThatAreAheadOfTheClock(t *testing.T) {
 	ahead := r.log.IDAt(r.log.Now.Add(time.Minute))
 	must(0, r.log.Apply(r.log.Encode(model.Change{ID: ahead, Add: r.log.Traffic(1)})).Err())
 	r.checkpoint()
-	if loaded := must(r.manifest.LoadPaged(t.Context(), r.filler.ranges())); !loaded.View().Answered(ahead) {
+	if loaded := must(r.manifest.LoadPaged(t.Context(), r.keeper.ranges())); !loaded.View().Answered(ahead) {
 		t.Error("a backup of it would let that change be applied again")
 	}
 }

@@ -69,7 +69,7 @@ type rig struct {
 	store      *store
 	// manifest is the newest checkpoint's.
 	manifest *snapshot.Manifest
-	filler   filler
+	keeper   keeper
 }
 
 func newRig(t testing.TB, files int, heap int64) *rig {
@@ -84,7 +84,7 @@ func newRig(t testing.TB, files int, heap int64) *rig {
 			return Answer(r.writer, request)
 		},
 	})
-	r.filler.Pager = r.Pager
+	r.keeper.Pager = r.Pager
 	r.log.Fill(files)
 	var stream bytes.Buffer
 	r.writer.Restore(must(snapshot.Read(must(&stream, snapshot.Write(&stream, r.log.State.View())))))
@@ -126,7 +126,7 @@ func (r *rig) moveOn() {
 	}
 }
 
-func (r *rig) keepUp() { must(0, r.upkeep(r.t.Context(), r.Replica.View(), &r.filler)) }
+func (r *rig) keepUp() { must(0, r.keeper.upkeep(r.t.Context(), r.Replica.View())) }
 
 // anySelection favours the large tables, and spans that cut them.
 func (r *rig) anySelection() model.Selection {

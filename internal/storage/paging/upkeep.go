@@ -15,40 +15,38 @@ const (
 	upkeepInterval = 500 * time.Millisecond
 	// smallCatalog is one pack. Such a catalog is loaded whole as soon as it would be paged.
 	smallCatalog = 8 << 20
-	// fileBytes is about what a whole catalog takes for a file that has no meta, and editBytes what a layer takes for an edit.
-	fileBytes = 64
-	editBytes = 128
+	// A whole catalog is weighed this often, and whenever its files have grown by one in weighGrowth.
+	weighInterval = 30 * time.Second
+	weighGrowth   = 32
 )
 
 // Pages reports whether a reader should page a checkpoint. One whose view is whole goes on serving that while
 // it fetches what it lacks, if there is room.
 func (p *Pager) Pages(m *snapshot.Manifest) bool {
-	view := p.Replica.View()
-	files, bytes := m.CatalogSize()
-	if view == nil || view.Catalog().Paged() || files == 0 {
-		return bytes > min(p.room(), smallCatalog)
+	if view := p.Replica.View(); view == nil || view.Catalog().Paged() {
+		return m.CatalogBytes() > min(p.room(), smallCatalog)
 	}
-	return bytes-bytes/files*int64(view.Catalog().Len()) > p.room()
+	return uint64(m.CatalogBytes()) > p.MaxBytes()
 }
 
-// MaxFiles returns about how many files a reader has room for, if it were sent them whole.
-func (p *Pager) MaxFiles() uint64 {
-	files := uint64(p.room()/fileBytes) + 1
+// MaxBytes returns the size of the largest catalog that a reader has room to load whole. It is never zero.
+func (p *Pager) MaxBytes() uint64 {
+	bytes := p.room() + 1
 	if view := p.Replica.View(); view != nil && !view.Catalog().Paged() {
-		files += uint64(view.Catalog().Len())
+		bytes += view.Catalog().Bytes() // The two share most of that.
 	}
-	return files
+	return uint64(bytes)
 }
 
 // Run keeps as much of the replica's catalog in memory as there is room for, until ctx ends.
 func (p *Pager) Run(ctx context.Context) error {
-	filler := filler{Pager: p}
+	k := keeper{filler: filler{Pager: p}}
 	for failing := false; p.Runtime.Sleep(ctx, upkeepInterval) == nil; {
 		view := p.Replica.View()
 		if view == nil || view.Level() < level.Five { // Below that a reader runs the rules, which need every file.
 			continue
 		}
-		err := p.upkeep(ctx, view, &filler)
+		err := k.upkeep(ctx, view)
 		if err != nil && !failing && ctx.Err() == nil {
 			p.Logger.Warn("cannot read the catalog's checkpoint; trying again", "error", err)
 		}
@@ -57,24 +55,45 @@ func (p *Pager) Run(ctx context.Context) error {
 	return nil
 }
 
-func (p *Pager) upkeep(ctx context.Context, view *state.View, filler *filler) error {
+// keeper is what Run remembers from one round to the next.
+type keeper struct {
+	filler
+	scale scale
+}
+
+func (k *keeper) upkeep(ctx context.Context, view *state.View) error {
 	switch files := view.Catalog(); {
 	case !files.Paged():
-		if filler.forget(); outgrown(files.Len(), p.room()) {
-			p.Logger.Info("the catalog has outgrown this reader's memory, and will be paged from the next checkpoint", "files", files.Len())
-			p.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) { c.PageOut() })
+		if k.forget(); outgrown(k.scale.weigh(files, k.Runtime.Now()), k.room()) {
+			k.Logger.Info("the catalog has outgrown this reader's memory, and will be paged from the next checkpoint", "files", files.Len())
+			k.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) { c.PageOut() })
+			k.scale = scale{}
 		}
-	case p.rebaseIsDue(view):
-		return p.rebase(ctx, view)
+	case k.rebaseIsDue(view):
+		return k.rebase(ctx, view)
 	case manifestOf(files) != nil && manifestOf(files).HasIndex():
-		return filler.fill(ctx, manifestOf(files))
+		return k.fill(ctx, manifestOf(files))
 	}
 	return nil
 }
 
 // outgrown reports whether a whole catalog is to be paged again. The room is what the catalog leaves, so it falls by two
 // fifths when one that just fits is made whole. The margin beyond that keeps a catalog from going back and forth.
-func outgrown(files int, room int64) bool { return int64(files)*fileBytes > 3*room }
+func outgrown(bytes, room int64) bool { return bytes > 3*room }
+
+// scale remembers what a whole catalog last weighed.
+type scale struct {
+	files int
+	bytes int64
+	at    time.Time
+}
+
+func (s *scale) weigh(files catalog.View, now time.Time) int64 {
+	if s.at.IsZero() || files.Len() > s.files+s.files/weighGrowth || now.Sub(s.at) > weighInterval {
+		*s = scale{files.Len(), files.Bytes(), now}
+	}
+	return s.bytes
+}
 
 // rebaseIsDue reports whether a paged catalog should move to the newest checkpoint. Each move costs the blocks that have
 // changed, so it stays until its layers are large, or half of the grace has passed that its packs would have.
@@ -84,7 +103,7 @@ func (p *Pager) rebaseIsDue(view *state.View) bool {
 		return newest >= files.Since()
 	}
 	age := time.Duration(view.Clock().Wall - base.Summary().GetWall()).Abs()
-	return newest > files.Since() && (int64(files.Held())*editBytes > p.room()/2 || age > view.Clock().Grace/2 || p.lost.Load() == base.Position())
+	return newest > files.Since() && (files.Bytes() > p.room()/3 || age > view.Clock().Grace/2 || p.lost.Load() == base.Position())
 }
 
 func (p *Pager) rebase(ctx context.Context, view *state.View) error {

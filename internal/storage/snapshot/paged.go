@@ -85,10 +85,8 @@ func (m *Manifest) mapOf(parts []packed.Part) (*packed.Map, error) {
 	return loaded, nil
 }
 
-// CatalogSize returns the number of files, and the bytes of the parts that hold them.
-func (m *Manifest) CatalogSize() (files, bytes int64) {
-	return int64(m.index.maps[filesMap].records), int64(m.index.maps[filesMap].bytes)
-}
+// CatalogBytes returns those of the parts that hold the files.
+func (m *Manifest) CatalogBytes() int64 { return int64(m.index.maps[filesMap].bytes) }
 
 // Pages returns those of the catalog that overlap a range. The caller must not change them.
 func (m *Manifest) Pages(within packed.Range) []Page { return m.index.maps[filesMap].within(within) }
