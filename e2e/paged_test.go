@@ -1,0 +1,81 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAReaderServesACatalogThatItHasNoRoomFor(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	writer, began := c.leader(), time.Now().Add(-time.Hour)
+	c.write("wind", []point{{"t1", began, 7}})
+	c.keelson("policy", "retention", "logs0", "30d", "--yes")
+	c.keelson("policy", "retention", "wind", "30d", "--yes")
+	// These take 150 MB, and are enough to bring the next checkpoint on.
+	const tables, filesEach = 40, 5000
+	for table := range tables {
+		files := make([]model.File, filesEach)
+		for i := range files {
+			files[i] = foreignFile(fmt.Sprint("logs", table), began.Add(time.Duration(i)*time.Millisecond))
+			files[i].Meta = make([]byte, 700)
+		}
+		_, err := c.client().Commit(c.ctx(), adding(files...))
+		c.check(err)
+	}
+	listing, err := c.client().List(c.ctx(), model.Selection{Table: "wind", Span: model.AllTime()}, model.Freshness{Linearizable: true})
+	c.check(err)
+	c.eventually("a checkpoint has the files", func(ctx context.Context) error {
+		manifest, err := checkpoint.Newest(ctx, c.objects(), checkpoint.AnyEpoch)
+		if err == nil && manifest.Position().Index < listing.Read.Index {
+			return fmt.Errorf("the newest ends at index %d", manifest.Position().Index)
+		}
+		return err
+	})
+
+	reader, err := c.NewNode(model.Reader)
+	c.check(err)
+	reader.Flags = append(reader.Flags, "--memory", "256MiB")
+	c.check(reader.Start())
+	c.check(reader.WaitReady(c.ctx()))
+	_, err = c.client(reader).Commit(c.ctx(), model.Change{ID: model.NewID(), Add: []model.File{foreignFile("logs1", began)}, Remove: c.files("logs1", writer)[:100]})
+	c.check(err)
+	if got, want := c.files("logs1", reader), c.files("logs1", writer); !reflect.DeepEqual(got, want) {
+		t.Fatalf("the reader lists %d files, which are not the writer's %d", len(got), len(want))
+	}
+
+	ask := func(args ...string) outcome { return c.try(append(args, "--url", reader.URL())...) }
+	ask("status").expect(t, 0, "logs0")
+	ask("policy").expect(t, 0, "logs0", "wind")
+	ask("query", "wind", "power").expect(t, 0, "1 row")
+	ask("delete", "logs2", "--from", "now-1d", "--to", "now", "--dry-run").expect(t, 0, "5000 of the table's 5000 files")
+	ask("backup", filepath.Join(t.TempDir(), "paged.backup"), "--stale").expect(t, 0, "199902 files")
+	ask("audit").expect(t, 1, "does not hold its whole catalog")
+
+	want := c.files("logs3", writer)
+	c.Bucket.Kill()
+	listing, err = c.client(reader).List(c.ctx(), model.Selection{Table: "logs3", Span: model.AllTime()}, model.Freshness{})
+	if err != nil || !reflect.DeepEqual(listing.Files, want) {
+		t.Fatalf("with no bucket, the reader lists %d files of %d: %v", len(listing.Files), len(want), err)
+	}
+	_, metrics, err := c.get(c.ctx(), reader.URL()+"/metrics")
+	if err != nil || !strings.Contains(metrics, "keelson_catalog_paged 1") || strings.Contains(metrics, `keelson_catalog_fetches_total{source="writer"} 0`) {
+		t.Errorf("the reader is not paged, or has not asked the writer: %v", err)
+	}
+	writer.Kill()
+	code, answer, err := c.post(c.ctx(), reader.URL()+"/keelson.v1.CatalogService/ListFiles", "application/json", strings.NewReader(`{"table":"logs4"}`))
+	if err != nil || code != 503 || !strings.Contains(answer, "neither from the bucket") {
+		t.Errorf("with no source, a listing gave %d %.300s: %v", code, answer, err)
+	}
+}
