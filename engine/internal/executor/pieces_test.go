@@ -3,6 +3,7 @@ package executor
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -40,7 +41,7 @@ func TestARowGroupOfTooMuchTextIsDecodedInPieces(t *testing.T) {
 		n.Land("m", output, nil)
 		n.Files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.Span{Max: deleted - 1}}}
 		check := func(when string) {
-			notes, request := 0, reading.Request{Selection: reading.Selection{Span: model.AllTime()}, Files: []*model.File{&n.Files[0]}}
+			notes, request := new(atomic.Int64), reading.Request{Selection: reading.Selection{Span: model.AllTime()}, Files: []*model.File{&n.Files[0]}}
 			err := reading.NewReader(n.Budget, model.QueryWork, n, 0).Each(t.Context(), request, func(g *reading.Group) error {
 				for _, c := range g.Columns {
 					if held := len(strings.Join(c.Texts, "")); held > 32<<20 {
@@ -50,14 +51,14 @@ func TestARowGroupOfTooMuchTextIsDecodedInPieces(t *testing.T) {
 						if at := g.Times[c.Row(i)]; text != noteAt(at) {
 							return fmt.Errorf("the note at %d is %.9q", at, text)
 						} else if at >= deleted {
-							notes++
+							notes.Add(1) // Visits run side by side.
 						}
 					}
 				}
 				return nil
 			})
-			if want := 3300 + rows/2 - 1; err != nil || notes != want {
-				t.Errorf("packed %v, %s: %d of %d notes: %v", packed, when, notes, want, err)
+			if want := int64(3300 + rows/2 - 1); err != nil || notes.Load() != want {
+				t.Errorf("packed %v, %s: %d of %d notes: %v", packed, when, notes.Load(), want, err)
 			}
 		}
 		check("as it was merged")
