@@ -27,12 +27,13 @@ type input struct {
 	test       pointTest
 }
 
-func (s *store) inputOf(opt eval.IteratorOptions) input {
-	// For a rate the evaluator reaches one step further back, which overflows if the range has no start.
-	if step := int64(opt.Interval.Duration); step > 0 && opt.StartTime > opt.EndTime && opt.StartTime > influxql.MaxTime/4*3 {
-		opt.StartTime = influxql.MinTime
+func (s *store) inputOf(opt eval.IteratorOptions) *input {
+	// For a rate the evaluator reaches one step further back, which overflows if the range has no start. It then
+	// fills from the earliest instant on, as if that were the start.
+	if step := int64(opt.Interval.Duration); opt.StartTime > opt.EndTime && opt.StartTime > influxql.MaxTime-maxColumnTerms*min(step, influxql.MaxTime/maxColumnTerms/2) {
+		opt.StartTime = influxql.MinTime + 1
 	}
-	in, expr := input{opt: opt, test: newPointTest(opt.Condition)}, opt.Expr
+	in, expr := &input{opt: opt, test: newPointTest(opt.Condition)}, opt.Expr
 	if call, ok := expr.(*influxql.Call); ok {
 		in.function, expr = call.Name, call.Args[0]
 	}
@@ -42,7 +43,7 @@ func (s *store) inputOf(opt eval.IteratorOptions) input {
 }
 
 // canAggregate goes by the declared types, so that it decides alike before and after the read.
-func (s *store) canAggregate(in input) bool {
+func (s *store) canAggregate(in *input) bool {
 	if len(fieldsIn(in.opt.Condition)) > 0 || s.isCast(in.field.Val) || slices.ContainsFunc(in.opt.Aux, func(ref influxql.VarRef) bool { return isField(&ref) }) {
 		return false
 	}
@@ -56,7 +57,7 @@ func (s *store) canAggregate(in input) bool {
 }
 
 // fields returns those that must be read for the input. It may repeat some.
-func (in input) fields() (fields []string) {
+func (in *input) fields() (fields []string) {
 	refs := append(fieldsIn(in.opt.Expr), fieldsIn(in.opt.Condition)...)
 	for i := range in.opt.Aux {
 		refs = append(refs, fieldsIn(&in.opt.Aux[i])...)
@@ -68,7 +69,7 @@ func (in input) fields() (fields []string) {
 }
 
 // groupBy includes the tags that are selected beside a function, whose point the evaluator then picks among the groups.
-func (in input) groupBy() []string {
+func (in *input) groupBy() []string {
 	tags := slices.Clone(in.opt.GetDimensions())
 	for _, ref := range in.opt.Aux {
 		if in.aggregated {
@@ -80,7 +81,7 @@ func (in input) groupBy() []string {
 }
 
 // rowsWanted returns how many raw rows of each series the evaluator will use at most, or zero for all.
-func (in input) rowsWanted() int {
+func (in *input) rowsWanted() int {
 	if in.opt.Expr != nil || in.opt.Limit == 0 {
 		return 0
 	}
@@ -97,7 +98,7 @@ type readKey struct {
 	aggregated, ascending, fills bool
 }
 
-func (in input) key(table string) readKey {
+func (in *input) key(table string) readKey {
 	opt := in.opt
 	key := readKey{
 		table: table, tags: fmt.Sprintf("%q %q %q", opt.Dimensions, slices.Sorted(slices.Values(opt.GetDimensions())), in.groupBy()),

@@ -19,7 +19,7 @@ type sample struct {
 type samples func() (sample, bool)
 
 // iterator returns the points of a read for one of its inputs. It opens one series of the answer at a time.
-func (s *store) iterator(r *read, in input) eval.Iterator {
+func (s *store) iterator(r *read, in *input) eval.Iterator {
 	left := r.members
 	return iteratorTypes[in.resultType()].concat(func() (eval.Iterator, error) {
 		var parts eval.Iterators
@@ -42,14 +42,14 @@ func (s *store) iterator(r *read, in input) eval.Iterator {
 }
 
 // fieldType is that of the points that the function is applied to.
-func (in input) fieldType() influxql.DataType {
+func (in *input) fieldType() influxql.DataType {
 	if in.field == nil || !isField(in.field) || in.field.Type == influxql.AnyField {
 		return influxql.Float
 	}
 	return in.field.Type
 }
 
-func (in input) resultType() influxql.DataType {
+func (in *input) resultType() influxql.DataType {
 	switch in.function {
 	case "count":
 		return influxql.Integer
@@ -59,7 +59,7 @@ func (in input) resultType() influxql.DataType {
 	return in.fieldType()
 }
 
-func (s *store) memberIterator(r *read, m *member, in input) (eval.Iterator, error) {
+func (s *store) memberIterator(r *read, m *member, in *input) (eval.Iterator, error) {
 	if in.aggregated {
 		return iteratorTypes[in.resultType()].of(r.table, m.tags, s.aggregates(m, in), &s.meter), nil
 	}
@@ -82,7 +82,7 @@ func (s *store) memberIterator(r *read, m *member, in input) (eval.Iterator, err
 
 // aggregates gives one value for each step. The planner has joined all parts of it, so the evaluator's counts of 32 bits
 // never weigh a mean.
-func (s *store) aggregates(m *member, in input) samples {
+func (s *store) aggregates(m *member, in *input) samples {
 	field := in.field.Val
 	rows, kinds, t := m.rows[field], s.declared[field], in.resultType()
 	isCast := in.function != "count" && slices.Contains(s.traits.casts[field], in.field.Type)

@@ -20,6 +20,9 @@ const (
 	// maxFilled bounds the values that GROUP BY time fills in, which no point pays for.
 	maxFilled = 10_000_000
 	maxCount  = 100_000
+	// maxStep keeps the evaluator's arithmetic on times from overflowing.
+	maxStep = 5300 * week
+	week    = 7 * 24 * time.Hour
 	// holt_winters cannot be stopped once it has its points, so these keep it to seconds.
 	maxForecastCount = 400
 	maxForecastSteps = 10_000
@@ -47,8 +50,28 @@ func checkSize(query *influxql.Query) (err error) {
 	return err
 }
 
+// hasStrayWildcard reports whether a function is given a wildcard that the evaluator does not expand, as in pow(2, median(*)).
+// It would panic on that in a goroutine of its own, where nothing can recover.
+func hasStrayWildcard(column *influxql.Field) (stray bool) {
+	var innermost *influxql.Call
+	for call, ok := column.Expr.(*influxql.Call); ok && len(call.Args) > 0; call, ok = call.Args[0].(*influxql.Call) {
+		innermost = call
+	}
+	influxql.WalkFunc(column, func(n influxql.Node) {
+		if call, ok := n.(*influxql.Call); ok && call != innermost && len(call.Args) > 0 {
+			switch call.Args[0].(type) {
+			case *influxql.Wildcard, *influxql.RegexLiteral:
+				stray = true
+			}
+		}
+	})
+	return stray
+}
+
 func (t traits) check() error {
 	switch {
+	case t.strayWildcard:
+		return model.Refuse(model.Invalid, "a wildcard can only be the first argument of a function that is a whole column: name the fields")
 	case t.forecasts && t.count > maxForecastCount:
 		return model.Refuse(model.Invalid, "holt_winters takes numbers of points up to %d", maxForecastCount)
 	case t.count > maxCount:
@@ -62,6 +85,9 @@ func (s *store) checkReads(reads []*read) error {
 	var inputs, series int
 	var filled float64
 	for _, r := range reads {
+		if r.opt.Interval.Duration > maxStep {
+			return model.Refuse(model.Invalid, "the step is over %d weeks", maxStep/week)
+		}
 		if err := r.checkZone(); err != nil {
 			return err
 		}
@@ -77,15 +103,16 @@ func (s *store) checkReads(reads []*read) error {
 		return model.Refuse(model.Invalid, "holt_winters is given %.0f steps, and the limit is %d", filled, maxForecastSteps)
 	case filled > maxFilled:
 		return model.Refuse(model.Invalid, "the statement has at least %.0f steps in all of its series and columns, and the limit is %d: "+
-			"widen the step, narrow the time range, or use fill(none)", filled, maxFilled)
+			"widen the step, give the time range a later start, or use fill(none)", filled, maxFilled)
 	}
 	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + int64(inputs)*s.traits.count*heldPointBytes)
 }
 
-// filledSpan returns the first and last instant that the evaluator fills. With no start, that is the first point's.
+// filledSpan returns the first and last instant that the evaluator fills. With no start it begins at the first point,
+// but an offset hides from it that there is none.
 func (r *read) filledSpan() (first, last int64) {
-	if first = r.opt.StartTime; first > influxql.MinTime {
-		return first, r.opt.EndTime
+	if r.opt.StartTime > influxql.MinTime || r.opt.Interval.Offset != 0 {
+		return r.opt.StartTime, r.opt.EndTime
 	}
 	first = r.opt.EndTime
 	for _, m := range r.members {

@@ -19,7 +19,7 @@ import (
 // read is one question to the planner, and its answer.
 type read struct {
 	table  string
-	inputs []input
+	inputs []*input
 	// opt is that of the first input. The others differ only in their fields.
 	opt        eval.IteratorOptions
 	dimensions []string
@@ -38,7 +38,7 @@ type member struct {
 	extremes map[extreme]int64
 }
 
-func newRead(table string, in input) *read {
+func newRead(table string, in *input) *read {
 	return &read{table: table, opt: in.opt, dimensions: in.opt.GetDimensions()}
 }
 
@@ -57,13 +57,14 @@ func (r *read) addMember(series points.Series) *member {
 	return m
 }
 
-// groups counts the series that the evaluator makes of the members.
-func (r *read) groups() int {
-	ids := map[string]bool{}
-	for _, m := range r.members {
-		ids[m.tags.ID()] = true
+// groups counts the series that the evaluator makes of the members, which are arranged.
+func (r *read) groups() (count int) {
+	for i, m := range r.members {
+		if i == 0 || m.tags.ID() != r.members[i-1].tags.ID() {
+			count++
+		}
 	}
-	return len(ids)
+	return count
 }
 
 // arrange puts the members in the order of the answer.

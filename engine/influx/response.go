@@ -3,10 +3,12 @@ package influx
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -30,9 +32,9 @@ type format struct {
 
 // seriesHead is all of a series but its rows.
 type seriesHead struct {
-	Name    string            `json:"name,omitempty"`
-	Tags    map[string]string `json:"tags,omitempty"`
-	Columns []string          `json:"columns"`
+	name    string
+	tags    map[string]string
+	columns []string
 }
 
 // response encodes InfluxDB's JSON a row at a time, so that only the text is held.
@@ -53,9 +55,43 @@ func newResponse(f format, held model.Reservation) *response { return &response{
 
 func (r *response) write(text string) { r.body = append(r.body, text...) }
 
-func (r *response) writeJSON(value any) {
-	text, _ := json.Marshal(value) // It is given only strings.
-	r.body = append(r.body, text...)
+// writeString leaves to package json only the strings that may need an escape, since few do.
+func (r *response) writeString(text string) {
+	if strings.ContainsFunc(text, func(c rune) bool {
+		return c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&'
+	}) {
+		quoted, _ := json.Marshal(text) // No string fails.
+		r.body = append(r.body, quoted...)
+	} else {
+		r.body = append(append(append(r.body, '"'), text...), '"')
+	}
+}
+
+// endList replaces the comma behind the last item of a list.
+func (r *response) endList(end string) { r.body = append(r.body[:len(r.body)-1], end...) }
+
+func (r *response) writeHead(head *seriesHead) {
+	if r.write(`{`); head.name != "" {
+		r.write(`"name":`)
+		r.writeString(head.name)
+		r.write(`,`)
+	}
+	if len(head.tags) > 0 {
+		r.write(`"tags":{`)
+		for _, name := range slices.Sorted(maps.Keys(head.tags)) {
+			r.writeString(name)
+			r.write(`:`)
+			r.writeString(head.tags[name])
+			r.write(`,`)
+		}
+		r.endList(`},`)
+	}
+	r.write(`"columns":[`)
+	for _, name := range head.columns {
+		r.writeString(name)
+		r.write(`,`)
+	}
+	r.endList(`],"values":[`)
 }
 
 func (r *response) beginStatement(id int) { r.id, r.start, r.head = id, len(r.body), nil }
@@ -67,7 +103,7 @@ func (r *response) endStatement(failure error) {
 		r.body = r.body[:r.start]
 		r.openResult()
 		r.write(`,"error":`)
-		r.writeJSON(failure.Error())
+		r.writeString(failure.Error())
 	case r.head == nil:
 		r.openResult()
 	default:
@@ -106,8 +142,7 @@ func (r *response) openSeries(head *seriesHead) {
 		r.openResult()
 		r.write(`,"series":[`)
 	}
-	r.writeJSON(head)
-	r.body = append(r.body[:len(r.body)-len(`}`)], `,"values":[`...)
+	r.writeHead(head)
 	r.head, r.rows = head, 0
 }
 
@@ -126,7 +161,7 @@ func (r *response) addRow(values ...any) error {
 		}
 		r.write(`,`)
 	}
-	r.body[len(r.body)-1] = ']'
+	r.endList(`]`)
 	return r.charge()
 }
 
@@ -158,7 +193,7 @@ func (r *response) writeValue(value any) error {
 	case bool:
 		r.body = strconv.AppendBool(r.body, v)
 	case string:
-		r.writeJSON(v)
+		r.writeString(v)
 	case time.Time:
 		if r.epoch > 0 {
 			r.body = strconv.AppendInt(r.body, v.UnixNano()/int64(r.epoch), 10)

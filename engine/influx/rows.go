@@ -18,7 +18,7 @@ type rowCursor struct {
 	// columns has the input's field, if any, then its opt.Aux, and from selected on what its condition names.
 	columns  []column
 	selected int
-	in       input
+	in       *input
 }
 
 // column is a field or a tag of a rowCursor.
@@ -53,7 +53,7 @@ func newPointTest(condition influxql.Expr) (t pointTest) {
 	return t
 }
 
-func (s *store) newRowCursor(table string, series points.Series, fields map[string][]points.Point, in input) *rowCursor {
+func (s *store) newRowCursor(table string, series points.Series, fields map[string][]points.Point, in *input) *rowCursor {
 	c := &rowCursor{ascending: in.opt.Ascending, in: in}
 	add := func(refs ...influxql.VarRef) {
 		for _, ref := range refs {

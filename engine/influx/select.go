@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -73,8 +74,7 @@ func (s *store) build(ctx context.Context, statement *influxql.SelectStatement, 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	// The evaluator would take the end of a context for the end of the points. The meter stops it with an error.
-	cursor, err := prepared.Select(context.WithoutCancel(ctx))
+	cursor, err := prepared.Select(ctx)
 	return cursor, invalid(err)
 }
 
@@ -128,6 +128,7 @@ func (s *store) readAll(ctx context.Context) error {
 		if err := s.run(ctx, r); err != nil {
 			return err
 		}
+		r.arrange()
 	}
 	return s.checkReads(reads)
 }
@@ -138,7 +139,6 @@ func (s *store) evaluate(ctx context.Context, statement *influxql.SelectStatemen
 	}
 	for _, r := range s.reads {
 		r.noteKinds(s.found, s.declared)
-		r.arrange()
 	}
 	statement, err := s.keepStrings(statement)
 	if err != nil {
@@ -152,19 +152,18 @@ func (s *store) evaluate(ctx context.Context, statement *influxql.SelectStatemen
 	defer cursor.Close()
 	var row eval.Row
 	var series *eval.Series
+	columns := influxql.VarRefs(cursor.Columns()).Strings()
 	for cursor.Scan(&row) && s.meter.rowDone() == nil {
 		if series == nil || !series.SameSeries(row.Series) {
 			series = new(row.Series)
-			s.out.beginSeries(seriesHead{series.Name, series.Tags.KeyValues(), influxql.VarRefs(cursor.Columns()).Strings()})
+			s.out.beginSeries(seriesHead{series.Name, series.Tags.KeyValues(), columns})
 		}
 		if err := s.out.addRow(row.Values...); err != nil {
 			return err
 		}
 	}
-	if s.meter.err != nil { // Some of the evaluator's iterators drop an error.
-		return s.meter.err
-	}
-	return invalid(cursor.Err())
+	// The evaluator takes the end of the context for the end of the points, and some of its iterators drop an error.
+	return cmp.Or(context.Cause(ctx), s.meter.err, invalid(cursor.Err()))
 }
 
 // CreateIterator is called once for each column of the statement, or once for all columns of raw points.
@@ -181,13 +180,16 @@ func (s *store) CreateIterator(_ context.Context, m *influxql.Measurement, opt e
 			return nil, model.Refuse(model.Invalid, "the types of the fields have changed what the statement reads: name each with its type, as in power::float")
 		}
 	}
-	if len(iterators) == 1 {
+	switch len(iterators) {
+	case 0: // The evaluator panics if it has to close a nil one.
+		return s.iterator(&read{}, in), nil
+	case 1:
 		return iterators[0], nil
 	}
 	return iterators.Merge(opt)
 }
 
-func (s *store) note(table string, in input) {
+func (s *store) note(table string, in *input) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := in.key(table)
@@ -214,7 +216,7 @@ func invalid(err error) error {
 
 // spanOf takes the evaluator's first and last instants for no bound.
 func spanOf(first, last int64) model.Span {
-	if first <= influxql.MinTime {
+	if first <= influxql.MinTime+1 {
 		first = math.MinInt64
 	}
 	if last >= influxql.MaxTime {

@@ -30,7 +30,7 @@ func (s *session) show(name string, columns []string, rows nameRows, p page) err
 	sorted := slices.SortedFunc(maps.Keys(rows), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
 	for i, row := range paged(sorted, p) {
 		if i == 0 {
-			s.out.beginSeries(seriesHead{Name: name, Columns: columns})
+			s.out.beginSeries(seriesHead{name: name, columns: columns})
 		}
 		if err := s.out.addRow([]any{row[0], row[1]}[:len(columns)]...); err != nil {
 			return err
@@ -67,7 +67,7 @@ func (s *session) showRetentionPolicies(ctx context.Context, statement *influxql
 		others[s.placeOf(table, database).retentionPolicy] = true
 	}
 	delete(others, defaultRetentionPolicy)
-	s.out.beginSeries(seriesHead{Columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"}})
+	s.out.beginSeries(seriesHead{columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"}})
 	for _, name := range append([]string{defaultRetentionPolicy}, slices.Sorted(maps.Keys(others))...) {
 		if err := s.out.addRow(name, "0s", "168h0m0s", int64(1), name == defaultRetentionPolicy); err != nil {
 			return err

@@ -12,8 +12,9 @@ type traits struct {
 	// casts holds the types that it gives to each field, as in power::integer.
 	casts map[string][]influxql.DataType
 	// untyped holds the names that it reads from a table with no type, and wildcard is set if it selects others.
-	untyped  map[string]bool
-	wildcard bool
+	untyped       map[string]bool
+	wildcard      bool
+	strayWildcard bool
 	// showsTime is set if a row may carry the time of a minimum or a maximum, and ranks if top or bottom ask for those.
 	showsTime, ranks bool
 	// buffers is set if a function holds all points of a step.
@@ -32,6 +33,8 @@ func traitsOf(statement *influxql.SelectStatement) traits {
 		switch n := n.(type) {
 		case *influxql.Distinct:
 			t.buffers, t.untyped[n.Val] = true, true
+		case *influxql.Field:
+			t.strayWildcard = t.strayWildcard || hasStrayWildcard(n)
 		case *influxql.Call:
 			t.noteCall(n)
 		case *influxql.SelectStatement:
