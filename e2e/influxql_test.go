@@ -1,7 +1,9 @@
 package e2e_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -172,4 +174,45 @@ func TestEachQueryOfTheDashboardShowsTheSampleData(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The release kept no schema, so the names of its rows must come from the files, both before and after the upgrade is finished.
+func TestInfluxQLReadsWhatTheLastReleaseWrote(t *testing.T) {
+	t.Parallel()
+	b := fromTheLastRelease(t)
+	c := start(t, local.Config{Binary: b.released, Writers: 1})
+	writer := c.leader()
+	c.check(c.postLines(c.ctx(), writer, "wind,retired=yes once=true,count=7i 0"))
+	for day := range 40 {
+		c.check(c.postLines(c.ctx(), writer, fmt.Sprintf(`wind,turbine=a power=0.5,state="run" %d`, time.Duration(1+day)*24*time.Hour)))
+	}
+	c.check(c.postLines(c.ctx(), writer, `old,turbine=gone power=1.5,energy=9007199254740993i,state="run" 0`))
+	c.keelson("policy", "rollup", "old", "--into", "old_1h", "--window", "1h")
+	c.keelson("policy", "retention", "old", "30d", "--yes")
+	c.eventually("the raw points have expired", func(context.Context) error {
+		if files := c.files("old"); len(files) > 0 {
+			return fmt.Errorf("%s is left", files[0].Key)
+		}
+		return nil
+	})
+	writer.Binary = b.current
+	c.check(errors.Join(writer.Restart(), writer.WaitReady(c.ctx())))
+
+	answers := map[string]string{
+		"SELECT * FROM wind LIMIT 1":                      `["time","count","once","power","retired","state","turbine"],"values":[["1970-01-01T00:00:00Z",7,true,null,"yes",null,null]]`,
+		"SHOW FIELD KEYS FROM wind":                       `[["count","integer"],["once","boolean"],["power","float"],["state","string"]]`,
+		"SHOW FIELD KEYS FROM old":                        `[["energy","integer"],["power","float"],["state","string"]]`,
+		"SELECT sum(*), count(state) FROM old GROUP BY *": `{"turbine":"gone"},"columns":["time","sum_energy","sum_power","count"],"values":[["1970-01-01T00:00:00Z",9007199254740993,1.5,1]]`,
+	}
+	ask := func() {
+		t.Helper()
+		for statement, want := range answers {
+			c.try("query", statement, "--json").expect(t, 0, want)
+		}
+		c.try("query", "SELECT last(power) FROM old").expect(t, 1, "first and last")
+	}
+	ask()
+	c.keelson("upgrade", "finish", "--yes")
+	c.check(c.postLines(c.ctx(), writer, "wind,turbine=b power=2 5"))
+	ask()
 }

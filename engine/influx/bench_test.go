@@ -6,11 +6,15 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
+
+const fleet = 14_000
 
 // BenchmarkPanels times whole requests whose files are in the reader's cache.
 func BenchmarkPanels(b *testing.B) {
-	const fleet = 14_000
 	c := startCluster(b)
 	var lines, all []string
 	for n := range fleet {
@@ -33,4 +37,32 @@ func BenchmarkPanels(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkTagValues has a daily point of each turbine for three years, in a bucket that takes 40 ms.
+func BenchmarkTagValues(b *testing.B) {
+	const days, perWrite = 1095, 15
+	c := startCluster(b)
+	for first := 0; first < days; first += perWrite {
+		var lines []string
+		for n := range fleet * perWrite {
+			lines = append(lines, fmt.Sprintf("m,site=s%d,turbine=t%d power=%d.25 %d", n%fleet/100, n%fleet, n, (first+n/fleet)*86_400_000))
+		}
+		c.write(lines...)
+	}
+	c.onGet.Store(new(func(*http.Request) { time.Sleep(40 * time.Millisecond) }))
+	ask := func() {
+		if got := c.ask("SHOW TAG VALUES FROM m WITH KEY = turbine"); len(got.Series) != 1 || len(got.Series[0].Values) != fleet {
+			b.Fatalf("%.200s", spell(got))
+		}
+	}
+	began := time.Now()
+	ask()
+	cold, gets := time.Since(began), c.gets.Load()
+	for b.Loop() {
+		ask()
+	}
+	b.ReportMetric(cold.Seconds(), "cold-s")
+	b.ReportMetric(float64(gets), "cold-GETs")
+	b.ReportMetric(float64(len(c.list(b.Context(), "m", model.AllTime()).Files)), "files")
 }

@@ -1,6 +1,7 @@
 package influx_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -21,6 +22,8 @@ var modelFunctions = map[string]func([]float64) float64{
 	"mean":  func(v []float64) float64 { return total(v) / float64(len(v)) },
 	"min":   slices.Min[[]float64],
 	"max":   slices.Max[[]float64],
+	"first": func(v []float64) float64 { return v[0] },
+	"last":  func(v []float64) float64 { return v[len(v)-1] },
 	"median": func(v []float64) float64 {
 		slices.Sort(v)
 		return (v[len(v)/2] + v[(len(v)-1)/2]) / 2
@@ -125,6 +128,8 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 			}
 			c.refuses("SELECT mean(power) FROM turbines WHERE wind > 3", "turbines_")
 			c.refuses("SELECT power FROM turbines LIMIT 1", "turbines_")
+			highest := slices.MaxFunc(readings, func(a, b reading) int { return cmp.Compare(a.power, b.power) })
+			c.answers("SELECT max(power) FROM turbines", fmt.Sprintf("turbines [%d %v]", highest.at.Truncate(narrowest(highest.at)).UnixMilli(), highest.power))
 			latest := readings[len(readings)-1]
 			c.answers("SELECT power FROM turbines ORDER BY time DESC LIMIT 1", fmt.Sprintf("turbines [%d %v]", latest.at.UnixMilli(), latest.power))
 			c.answers("SHOW TAG VALUES WITH KEY = turbine WHERE site = 's0'", "turbines [turbine t0] [turbine t6]")

@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,8 +16,18 @@ import (
 // extreme is the min or the max of a field.
 type extreme struct{ function, field string }
 
-// zoomSteps are the widths by which the search for an extreme closes in.
-var zoomSteps = []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Nanosecond}
+// zoomSteps returns the widths by which the search for an extreme closes in. They include the windows of a table's rollups.
+func (s *store) zoomSteps(table string) []time.Duration {
+	steps := []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Nanosecond}
+	for tables := []string{table}; len(tables) > 0; tables = tables[1:] {
+		lineage := s.snapshot.State().Lineage(tables[0])
+		steps, tables = append(steps, max(lineage.Grain, 1)), append(tables, lineage.Rollups...)
+	}
+	own := max(s.snapshot.State().Lineage(table).Grain, 1)
+	steps = slices.DeleteFunc(steps, func(step time.Duration) bool { return step%own != 0 })
+	slices.SortFunc(steps, func(a, b time.Duration) int { return cmp.Compare(b, a) })
+	return slices.Compact(steps)
+}
 
 // locateExtremes finds when each minimum and maximum was first reached. A summary does not say, and the raw points of
 // a year are too many to read. So it finds the day, then that day's hour, and so on. Where the raw points have expired, the
@@ -32,7 +43,7 @@ func (s *store) locateExtremes(ctx context.Context, r *read, selector query.Sele
 		z := zoom{store: s, read: r, extreme: extreme{in.function, in.field.Val}, selector: selector, groupBy: groupBy}
 		z.selector.Fields = []string{z.field}
 		members := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return len(m.rows[z.field]) == 0 })
-		if err := z.search(ctx, members, selector.Span, zoomSteps); err != nil {
+		if err := z.search(ctx, members, selector.Span, s.zoomSteps(r.table)); err != nil {
 			return err
 		}
 	}
@@ -60,7 +71,7 @@ func (z zoom) search(ctx context.Context, members []*member, span model.Span, st
 	selector.Span = span
 	groups, err := z.store.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: steps[0]}, Needs: query.Sums})
 	if model.ReasonOf(err) == query.Expired {
-		return nil
+		return z.search(ctx, members, span, steps[1:])
 	} else if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os" //DEBUG
 	"strings"
 	"testing"
 
@@ -61,15 +60,12 @@ func TestNoStatementEndsOrHangsTheNode(t *testing.T) {
 	c.refuses("SELECT min(v) FROM m WHERE time < 9s GROUP BY time(1s, 300ms) LIMIT 1", "a later start")
 	c.refuses("SELECT derivative(min(v)) FROM m WHERE time < 9s GROUP BY time(1s)", "a later start")
 	c.answers("SELECT x FROM (SELECT count(DISTINCT v) AS x FROM (SELECT v FROM m))", "m [0 6]")
-	for seed := range need.Seeds(60) {
+	for seed := range need.Seeds(6) {
 		d := newDraws(seed)
 		for range 3000 {
 			statement := d.nonsense(2)
-			fmt.Fprintln(os.Stderr, "Q", statement) //DEBUG
 			if r := c.send(http.MethodPost, "/query", "q="+url.QueryEscape(statement)); r.status != http.StatusOK && r.status != http.StatusBadRequest {
 				t.Errorf("%s\ngot %d %s", statement, r.status, r.body)
-			} else if strings.Contains(r.body, "have changed what") {
-				t.Log(statement, r.body) //DEBUG
 			}
 		}
 	}

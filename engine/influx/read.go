@@ -92,8 +92,8 @@ func (m *member) firstTime() int64 {
 	return first
 }
 
-// noteKinds records the kinds of the values that the inputs will be given.
-func (r *read) noteKinds(found, declared names.Schema) {
+// noteKinds records the kinds of the values that the inputs will be given, and refuses any that is known to be imprecise.
+func (r *read) noteKinds(found, declared names.Schema) error {
 	for _, m := range r.members {
 		for field, some := range m.points {
 			kinds := found[field]
@@ -112,6 +112,9 @@ func (r *read) noteKinds(found, declared names.Schema) {
 		for _, m := range r.members {
 			rows := m.rows[field]
 			for i := range rows {
+				if err := rows[i].Inexact(); err != nil && needsOf[in.function] == query.Sums {
+					return err
+				}
 				if p := valueOf(&rows[i], in.function, all); p.Kind != 0 {
 					kinds = kinds.With(p.Kind)
 				}
@@ -119,6 +122,7 @@ func (r *read) noteKinds(found, declared names.Schema) {
 		}
 		found[field] = kinds
 	}
+	return nil
 }
 
 func (s *store) run(ctx context.Context, r *read) error {

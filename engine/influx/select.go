@@ -25,6 +25,11 @@ import (
 // So no core is held while the bucket is slow, and each field gets the type of the values that were really found.
 func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStatement) (err error) {
 	defer refusePanic(&err)
+	influxql.WalkFunc(statement, func(n influxql.Node) {
+		if inner, ok := n.(*influxql.SelectStatement); ok {
+			inner.RewriteDistinct() // The evaluator forgets this in subqueries, and then panics.
+		}
+	})
 	st := &store{
 		session: s, traits: traitsOf(statement), meter: meter{ctx: ctx, turn: cores.Turn{Cores: s.cores}, memory: s.snapshot},
 		tables: map[string][]string{}, declared: names.Schema{}, found: names.Schema{}, reads: map[readKey]*read{},
@@ -138,7 +143,9 @@ func (s *store) evaluate(ctx context.Context, statement *influxql.SelectStatemen
 		return err
 	}
 	for _, r := range s.reads {
-		r.noteKinds(s.found, s.declared)
+		if err := r.noteKinds(s.found, s.declared); err != nil {
+			return err
+		}
 	}
 	statement, err := s.keepStrings(statement)
 	if err != nil {

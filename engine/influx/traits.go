@@ -31,8 +31,6 @@ func traitsOf(statement *influxql.SelectStatement) traits {
 	t := traits{casts: map[string][]influxql.DataType{}, untyped: map[string]bool{}}
 	influxql.WalkFunc(statement, func(n influxql.Node) {
 		switch n := n.(type) {
-		case *influxql.Distinct:
-			t.buffers, t.untyped[n.Val] = true, true
 		case *influxql.Field:
 			t.strayWildcard = t.strayWildcard || hasStrayWildcard(n)
 		case *influxql.Call:

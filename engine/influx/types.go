@@ -87,8 +87,6 @@ func (s *store) keepStrings(statement *influxql.SelectStatement) (_ *influxql.Se
 	if len(mixed) == 0 {
 		return statement, nil
 	}
-	statement = statement.Clone()
-	statement.RewriteDistinct()
 	if statement, err = statement.RewriteFields(eval.FieldMapper{FieldMapper: s}); err != nil {
 		return nil, invalid(err)
 	}

@@ -30,6 +30,8 @@ func TestAFieldThatChangedItsTypeLosesNoPoint(t *testing.T) {
 	c.rollUp("m", "m_1m", time.Minute)
 	c.awaitWhole("m_1m", time.Unix(120, 0))
 	ask()
+	c.answers("SELECT max(v) FROM m_1m", "m_1m [60000 4]")
+	c.refuses("SELECT v FROM m_1m", "no single points")
 }
 
 func TestIntegersStayExactOnceAStrayFloatIsDeleted(t *testing.T) {

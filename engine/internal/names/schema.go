@@ -74,9 +74,14 @@ func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table stri
 }
 
 // beforeRollup replaces the parts of a summary with the kinds that it was made of. A summary counts integers,
-// unsigned integers and booleans alike, so they are taken for the first unless some raw file tells.
+// unsigned integers and booleans alike, so they are taken for the first unless a raw file or a last value tells.
 func (k Kinds) beforeRollup() Kinds {
 	raw := k & (1<<points.Count - 1)
+	for kind := points.Float; kind <= points.Boolean; kind++ {
+		if k.Has(points.LastOffset + kind) {
+			raw = raw.With(kind)
+		}
+	}
 	switch {
 	case !k.Has(points.IntegerCount) && k.Has(points.Sum):
 		raw = raw.With(points.Float)

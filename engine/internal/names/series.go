@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
@@ -18,6 +20,8 @@ type tableSeries struct {
 	numbers map[points.Series]int
 	series  []points.Series
 	files   map[model.ID]bitset
+	// filling lets one query at a time read files, since a dashboard sends all of its variables at once.
+	filling *semaphore.Weighted
 }
 
 type bitset []uint64
@@ -50,14 +54,15 @@ func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table stri
 	if span.Min > span.Max {
 		return nil, nil
 	}
-	s := seriesLookup{lookup: x.begin(snapshot), table: table}
+	s := seriesLookup{lookup: x.begin(snapshot)}
+	s.table = s.seriesOf(table)
 	if err := s.eachBatch(ctx, table, span, func(files []model.File, within model.Span) error { return s.include(ctx, files, within) }); err != nil {
 		return nil, err
 	}
 	var found []points.Series
 	s.mu.Lock()
 	for n := range s.visible.without(nil) {
-		found = append(found, s.tables[table].series[n])
+		found = append(found, s.table.series[n])
 	}
 	s.mu.Unlock()
 	return found, snapshot.Grow(int64(len(found)) * entryBytes)
@@ -65,21 +70,17 @@ func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table stri
 
 type seriesLookup struct {
 	*lookup
-	table   string
+	table   *tableSeries
 	visible bitset
 }
 
 // include adds the visible series of some files.
 func (s *seriesLookup) include(ctx context.Context, files []model.File, within model.Span) error {
-	if len(files) == 0 {
-		return nil
-	}
-	unread := s.unread(files)
-	sets, err := s.read(ctx, unread, model.AllTime())
-	if err != nil {
+	if err := s.fill(ctx, files); err != nil {
 		return err
 	}
-	if sets, err = s.read(ctx, s.decide(files, within, unread, sets), within); err != nil {
+	sets, err := s.read(ctx, s.decide(files, within), within)
+	if err != nil {
 		return err
 	}
 	for _, set := range sets {
@@ -87,33 +88,59 @@ func (s *seriesLookup) include(ctx context.Context, files []model.File, within m
 			s.visible.add(n)
 		}
 	}
+	return nil
+}
+
+// fill puts the series of some files in the cache.
+func (s *seriesLookup) fill(ctx context.Context, files []model.File) error {
+	if len(s.unread(files)) == 0 {
+		return nil
+	}
+	if err := s.table.filling.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.table.filling.Release(1)
+	unread := s.unread(files)
+	sets, err := s.read(ctx, unread, model.AllTime())
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	for i, file := range unread {
+		s.table.files[file.ID] = sets[i]
+		s.bytes += int64(8*cap(sets[i])) + entryBytes
+	}
+	s.mu.Unlock()
 	return s.account()
+}
+
+func (c *cache) seriesOf(table string) *tableSeries {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tables[table] == nil {
+		c.tables[table] = &tableSeries{numbers: map[points.Series]int{}, files: map[model.ID]bitset{}, filling: semaphore.NewWeighted(1)}
+		c.bytes += int64(len(table)) + 4*entryBytes
+	}
+	return c.tables[table]
 }
 
 func (s *seriesLookup) unread(files []model.File) (unread []*model.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tables[s.table] == nil {
-		s.tables[s.table] = &tableSeries{numbers: map[points.Series]int{}, files: map[model.ID]bitset{}}
-	}
 	for _, file := range files {
-		if _, known := s.tables[s.table].files[file.ID]; !known {
+		if _, known := s.table.files[file.ID]; !known {
 			unread = append(unread, unhidden(file))
 		}
 	}
 	return unread
 }
 
-// decide caches the series of the files that were just read, and adds all that the cache shows to be visible. It returns the
-// files that have another series, which may or may not be hidden by its times.
-func (s *seriesLookup) decide(files []model.File, within model.Span, read []*model.File, sets []bitset) (doubtful []*model.File) {
+// decide adds the series that the cache shows to be visible. It returns the files that have another, which
+// may or may not be hidden by the times of its rows.
+func (s *seriesLookup) decide(files []model.File, within model.Span) (doubtful []*model.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.tables[s.table]
-	for i, file := range read {
-		t.files[file.ID] = sets[i]
-		s.bytes += int64(8*cap(sets[i])) + entryBytes
-	}
+	t := s.table
 	for i := range files {
 		file := &files[i]
 		whole, exact := hidingWhole(*file, within)
@@ -171,7 +198,7 @@ func (s *seriesLookup) read(ctx context.Context, files []*model.File, within mod
 			return err
 		}
 		s.mu.Lock()
-		t := s.tables[s.table]
+		t := s.table
 		for _, run := range g.Runs {
 			spelling = g.AppendSeries(spelling[:0], run.From)
 			n, known := t.numbers[points.Series(spelling)]

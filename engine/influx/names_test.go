@@ -1,0 +1,78 @@
+package influx_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Each turbine has only a few points in three years, so a delete or a time range often takes its last one.
+func TestTagValuesAreThoseOfThePointsThatAreLeft(t *testing.T) {
+	const turbines, years = 40, 3 * 365 * 24 * time.Hour
+	for seed := range need.Seeds(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, d := startCluster(t), newDraws(seed)
+			instant := func() time.Time { return d.start.Add(-time.Duration(d.Int64N(int64(years)))).Truncate(time.Second) }
+			someSpan := func() model.Span {
+				a, b := instant().UnixNano(), instant().UnixNano()
+				return model.Span{Min: min(a, b), Max: max(a, b)}
+			}
+			var left []reading
+			agrees := func(where string, span model.Span) {
+				t.Helper()
+				values := map[string]bool{}
+				for _, r := range left {
+					if span.Holds(r.at.UnixNano()) {
+						values[fmt.Sprint("turbine t", r.turbine)] = true
+					}
+				}
+				want := strings.Join(slices.Sorted(maps.Keys(values)), "] [")
+				if want != "" {
+					want = "m [" + want + "]"
+				}
+				c.answers("SHOW TAG VALUES FROM m WITH KEY = turbine"+where, want)
+			}
+			for round := range 30 {
+				if round == 15 {
+					c.rollUp("m", "m_1d", 24*time.Hour)
+					c.awaitWhole("m_1d", d.start)
+				}
+				if round%10 == 0 {
+					var more []reading
+					for range turbines / 2 {
+						more = append(more, reading{turbine: d.IntN(turbines), at: instant()})
+					}
+					c.write(linesOf("m", more)...)
+					left = append(left, more...)
+				}
+				turbine, span := left[d.IntN(len(left))].turbine, []model.Span{someSpan(), someSpan(), model.AllTime()}[d.IntN(3)]
+				c.delete("m", map[string]string{"turbine": fmt.Sprint("t", turbine)}, span)
+				left = slices.DeleteFunc(left, func(r reading) bool { return r.turbine == turbine && span.Holds(r.at.UnixNano()) })
+				agrees("", model.AllTime())
+				span = someSpan()
+				agrees(fmt.Sprintf(" WHERE time >= %d AND time <= %d", span.Min, span.Max), span)
+			}
+		})
+	}
+}
+
+func TestNamesAndTypesNeedNoFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m,retired=yes once=true 0")
+	for day := range 40 {
+		c.write(fmt.Sprintf("m,k=a v=1 %d", (1+day)*40*86_400_000))
+	}
+	c.answers("SHOW FIELD KEYS", "m [once boolean] [v float]")
+	c.answers("SHOW TAG KEYS", "m [k] [retired]")
+	if gets := c.gets.Load(); gets > 0 {
+		t.Errorf("the reader made %d requests", gets)
+	}
+}
