@@ -21,6 +21,17 @@ Only the last was built. The others were rejected on paper.
 A patch has two forms. From a view that the follower still holds, it is a delta of protobuf fields and of timelines. From anywhere else, it holds each changed record whole,
 and needs only a watermark: the directory's generation and the ends of the queues.
 
+## What it gained
+
+These are single runs of `keelson bench feeds --batch`, on three cores of a busy machine. Sharing, compression and effects landed together, and were not measured apart.
+
+| 400 feeds at 2,000 changes a second | The release of level 4 | Effects |
+|---|---|---|
+| Bytes of feed for an entry, with swaps and news | 145 | 56 |
+| Save p99; visible p99, in ms | 95; 148 | 92; 142 |
+
+The times show no gain there. In a unit test, a batch of 200 one-file changes to tables without rollups takes 31 bytes a change.
+
 ## What I got wrong
 
 - A difference of two views does not fit a state between them, since a table may have come and gone. The lists of the directory now note when they lose a name.

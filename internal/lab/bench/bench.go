@@ -43,6 +43,7 @@ type Options struct {
 
 	Ladder []float64 `default:"2000,4000,8000,12000,16000,24000,32000,48000,64000,80000,100000" help:"Rates that the ladder climbs." json:"-"`
 	Fleet  []int     `default:"60,400,1000" help:"Numbers of readers that the fleet grows to." json:"-"`
+	Feeds  int       `default:"2000" help:"Stand-ins for readers that the followers feed." json:"-"`
 	Churn  int       `default:"50" help:"Readers that come and go in each stretch of churn." json:"-"`
 	Expire int       `default:"3000000" help:"Files that expire at once." json:"-"`
 

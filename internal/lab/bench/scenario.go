@@ -57,6 +57,7 @@ var allScenarios = []scenario{
 	{name: "zone", run: (*run).zone, alone: true},
 	{name: "ladder", run: (*run).ladder},
 	{name: "fleet", run: (*run).fleet, alone: true},
+	{name: "feeds", run: (*run).feeds, alone: true},
 	{name: "crowd", run: (*run).crowd, fault: CutBucket, alone: true},
 	{name: "soak", run: (*run).soak, alone: true},
 }
