@@ -118,6 +118,9 @@ type Run struct {
 	low, high []byte // its least and greatest keys, dead or alive
 }
 
+// Bounds returns its least and greatest keys, dead or alive.
+func (r Run) Bounds() (low, high []byte) { return r.low, r.high }
+
 // Load checks a stored run, except for its digests. It keeps the block's data. Calls may be
 // concurrent.
 func Load(stored Stored) (Run, error) {

@@ -3,15 +3,14 @@ package replica
 import (
 	"fmt"
 
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 )
 
 // Rearrange lets a caller change how the catalog is held, and not what it holds. Apply waits meanwhile.
-func (r *Replica) Rearrange(change func(newest *state.View, files *catalog.Catalog)) {
+func (r *Replica) Rearrange(change func(*catalog.Catalog)) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	change(r.View(), r.state.Catalog())
+	change(r.state.Catalog())
 	if r.received == r.Position() { // A catalog that is ahead is shown with the rest of its state.
 		view := r.state.View()
 		r.mu.Lock()

@@ -1,7 +1,9 @@
 package paging
 
 import (
+	"bytes"
 	"container/list"
+	"slices"
 	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
@@ -36,6 +38,8 @@ type entry struct {
 	// opened is the run that this block and the edits with that digest last made.
 	opened *packed.Run
 	edits  packed.Digest
+	// listed is set on a block of files that a listing has read.
+	listed bool
 }
 
 func newCache(memory *budget.Budget) *cache {
@@ -93,7 +97,7 @@ func (c *cache) peek(wanted []snapshot.Location) (parts []packed.Part, lacking [
 }
 
 // open returns the run of a block and its edits, which counts as a use of both. While the block is cached, so is the run.
-func (c *cache) open(stored packed.Stored) (packed.Run, error) {
+func (c *cache) open(stored packed.Stored, listed bool) (packed.Run, error) {
 	c.mu.Lock()
 	c.use(stored.Edits.Digest)
 	if e := c.use(stored.Block.Digest); e != nil && e.opened != nil && e.edits == stored.Edits.Digest {
@@ -111,7 +115,7 @@ func (c *cache) open(stored packed.Stored) (packed.Run, error) {
 	if e := c.use(stored.Block.Digest); e != nil {
 		bytes := cost(stored.Block.Name().Length) + cost(max(1, stored.Edits.Name().Length)) // The run has a copy of the edits.
 		c.bytes += bytes - e.bytes
-		e.opened, e.edits, e.bytes = &run, stored.Edits.Digest, bytes
+		e.opened, e.edits, e.listed, e.bytes = &run, stored.Edits.Digest, listed, bytes
 		c.evict()
 	}
 	return run, nil
@@ -124,6 +128,20 @@ func (c *cache) use(digest packed.Digest) *entry {
 	}
 	c.recent.MoveToFront(element)
 	return element.Value.(*entry)
+}
+
+// listedRanges returns, by their first keys, the ranges of the cached runs that a listing has read.
+func (c *cache) listedRanges() (ranges []packed.Range) {
+	c.mu.Lock()
+	for element := c.recent.Front(); element != nil; element = element.Next() {
+		if e := element.Value.(*entry); e.listed {
+			low, high := e.opened.Bounds()
+			ranges = append(ranges, packed.Range{From: low, To: slices.Concat(high, []byte{0})})
+		}
+	}
+	c.mu.Unlock()
+	slices.SortFunc(ranges, func(a, b packed.Range) int { return bytes.Compare(a.From, b.From) })
+	return ranges
 }
 
 // keepOnly drops all other parts than some.

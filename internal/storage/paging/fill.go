@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -105,12 +104,7 @@ func (f *filler) ranges() snapshot.Ranges {
 func (f *filler) survey(ctx context.Context, base *snapshot.Manifest) (runs []candidate, indexBytes int64, _ error) {
 	current := map[packed.Digest]bool{base.Tables().Digest: true}
 	for wanted := range slices.Chunk(snapshot.LocationsOf(base.Pages(packed.Range{})), pagesAtOnce) {
-		pages, lacking := f.cache.peek(wanted)
-		err := f.read(ctx, base, f.ranges(), wanted, lacking, func(i int, page packed.Part) error {
-			pages[i] = page
-			f.cache.add(page)
-			return nil
-		})
+		pages, err := f.load(ctx, base, f.ranges(), wanted)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -146,13 +140,13 @@ func (f *filler) makeWhole() error {
 		return err
 	}
 	var sealed catalog.View
-	f.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) {
+	f.Replica.Rearrange(func(c *catalog.Catalog) {
 		c.Seal()
 		sealed = c.Freeze()
 	})
 	if manifestOf(sealed) == f.base {
 		finish := sealed.Flatten(files)
-		f.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) { finish(c) })
+		f.Replica.Rearrange(func(c *catalog.Catalog) { finish(c) })
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func (s source) batch(ctx context.Context, files catalog.View, q catalog.Query, 
 	opened, size := make([]packed.Run, len(runs)), 0
 	for i := range opened {
 		stored := packed.Stored{Block: parts[2*i], Edits: parts[2*i+1]}
-		if opened[i], err = s.cache.open(stored); err != nil {
+		if opened[i], err = s.cache.open(stored, true); err != nil {
 			return batch{}, err
 		}
 		size += len(stored.Block.Data) + len(stored.Edits.Data)
@@ -153,7 +153,7 @@ func (s source) locate(ctx context.Context, q catalog.Query, limit int) (runs []
 
 func (s source) runsIn(pages []packed.Part, within packed.Range, limit int) (runs []snapshot.Run, _ error) {
 	for _, page := range pages {
-		opened, err := s.cache.open(packed.Stored{Block: page})
+		opened, err := s.cache.open(packed.Stored{Block: page}, false)
 		if err != nil {
 			return nil, err
 		}
@@ -175,9 +175,15 @@ func (s source) parts(ctx context.Context, wanted []snapshot.Location) ([]packed
 		return nil, errUncached
 	}
 	s.counts.fromBucket.Add(1)
-	return parts, s.read(ctx, s.base, checkpoint.Ranges(s.Runtime, s.Bucket, readWidth), wanted, lacking, func(i int, part packed.Part) error {
+	return s.load(ctx, s.base, checkpoint.Ranges(s.Runtime, s.Bucket, readWidth), wanted)
+}
+
+// load returns some parts, and caches those that it had to fetch.
+func (p *Pager) load(ctx context.Context, base *snapshot.Manifest, from snapshot.Ranges, wanted []snapshot.Location) ([]packed.Part, error) {
+	parts, lacking := p.cache.peek(wanted)
+	return parts, p.read(ctx, base, from, wanted, lacking, func(i int, part packed.Part) error {
 		parts[i] = part
-		s.cache.add(part)
+		p.cache.add(part)
 		return nil
 	})
 }

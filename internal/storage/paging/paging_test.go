@@ -211,3 +211,15 @@ func TestAPagedReadersBackupIsWholeOrCannotBeRead(t *testing.T) {
 		t.Errorf("with a pack gone, writing gave %v, and reading %v", written, read)
 	}
 }
+
+func TestAListingInUseDoesNotWaitAfterAMoveToANewerCheckpoint(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 20_000, ample)
+	r.compare(r.now(), largest)
+	r.log.Commit(r.log.Traffic(200), nil)
+	r.checkpoint()
+	r.moveOn()
+	r.store.down.Store(true)
+	r.writerDown.Store(true)
+	r.compare(r.now(), largest)
+}

@@ -97,7 +97,7 @@ func newRig(t testing.TB, files int, heap int64) *rig {
 // feed gives the reader an entry's edits, and then moves it to that index.
 func (r *rig) feed(e state.Entry) {
 	r.writer.Apply([]state.Entry{e})
-	r.Replica.Rearrange(func(_ *state.View, files *catalog.Catalog) {
+	r.Replica.Rearrange(func(files *catalog.Catalog) {
 		files.Begin(e.Index)
 		must(0, files.Apply(r.log.State.Edits()))
 	})
@@ -118,7 +118,7 @@ func (r *rig) checkpoint() checkpoint.Draft {
 
 // moveOn rebases the reader on the newest checkpoint, and deletes all other packs.
 func (r *rig) moveOn() {
-	r.Replica.Rearrange(func(_ *state.View, files *catalog.Catalog) { files.Rebase(r.manifest) })
+	r.moveTo(r.t.Context(), r.Replica.View().Catalog(), r.manifest)
 	for o, err := range bucket.Objects(r.t.Context(), r.store, "_keelson/checkpoints/packs/") {
 		if !slices.Contains(r.manifest.Packs(), must(o, err).Key) {
 			must(0, r.store.Delete(r.t.Context(), []string{o.Key}))

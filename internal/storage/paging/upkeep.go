@@ -2,6 +2,7 @@ package paging
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -13,6 +14,8 @@ import (
 
 const (
 	upkeepInterval = 500 * time.Millisecond
+	// warmPatience bounds how long a move to a checkpoint waits for its blocks.
+	warmPatience = 10 * time.Second
 	// smallCatalog is one pack. Such a catalog is loaded whole as soon as it would be paged.
 	smallCatalog = 8 << 20
 	// A whole catalog is weighed this often, and whenever its files have grown by one in weighGrowth.
@@ -66,7 +69,7 @@ func (k *keeper) upkeep(ctx context.Context, view *state.View) error {
 	case !files.Paged():
 		if k.forget(); outgrown(k.scale.weigh(files, k.Runtime.Now()), k.room()) {
 			k.Logger.Info("the catalog has outgrown this reader's memory, and will be paged from the next checkpoint", "files", files.Len())
-			k.Replica.Rearrange(func(_ *state.View, c *catalog.Catalog) { c.PageOut() })
+			k.Replica.Rearrange(func(c *catalog.Catalog) { c.PageOut() })
 			k.scale = scale{}
 		}
 	case k.rebaseIsDue(view):
@@ -107,15 +110,48 @@ func (p *Pager) rebaseIsDue(view *state.View) bool {
 }
 
 func (p *Pager) rebase(ctx context.Context, view *state.View) error {
-	key := view.Jobs().Checkpoint().Keys[0]
-	base, err := checkpoint.ReadManifest(ctx, p.Background, key)
+	base, err := checkpoint.ReadManifest(ctx, p.Background, view.Jobs().Checkpoint().Keys[0])
 	if err == nil && base.HasIndex() {
-		p.Replica.Rearrange(func(now *state.View, c *catalog.Catalog) {
-			// The state may have been replaced meanwhile, by one of another history.
-			if keys := now.Jobs().Checkpoint().GetKeys(); len(keys) > 0 && keys[0] == key {
-				c.Rebase(base)
-			}
-		})
+		p.moveTo(ctx, view.Catalog(), base)
 	}
+	return err
+}
+
+// moveTo first fetches what has changed of the blocks in use. Those are the newest, and so the likeliest to have.
+func (p *Pager) moveTo(ctx context.Context, from catalog.View, base *snapshot.Manifest) {
+	ctx, cancel := p.Runtime.WithTimeout(ctx, warmPatience)
+	defer cancel()
+	_ = p.warm(ctx, base) // Listings fetch whatever is left.
+	p.Replica.Rearrange(func(c *catalog.Catalog) {
+		// The state may have been replaced meanwhile, by one of another history.
+		if c.Current().Base() == from.Base() {
+			c.Rebase(base)
+		}
+	})
+}
+
+// warm fetches the runs of a base that take the place of those which listings have read.
+func (p *Pager) warm(ctx context.Context, base *snapshot.Manifest) error {
+	ranges, from := p.cache.listedRanges(), checkpoint.Ranges(p.Runtime, p.Background, readWidth)
+	var pages, parts []snapshot.Location
+	for _, within := range ranges {
+		pages = append(pages, snapshot.LocationsOf(base.Pages(within))...)
+	}
+	if _, err := p.load(ctx, base, from, slices.Compact(pages)); err != nil {
+		return err
+	}
+	cached := source{p, base, false}
+	for _, within := range ranges {
+		pages, err := cached.parts(ctx, snapshot.LocationsOf(base.Pages(within)))
+		if err != nil {
+			return err
+		}
+		runs, err := cached.runsIn(pages, within, maxBatchRuns)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, snapshot.PartsOf(runs)...)
+	}
+	_, err := p.load(ctx, base, from, parts)
 	return err
 }
