@@ -31,6 +31,8 @@ These are single runs of `keelson bench feeds --batch`, on three cores of a busy
 | Save p99; visible p99, in ms | 95; 148 | 92; 142 |
 
 The times show no gain there. In a unit test, a batch of 200 one-file changes to tables without rollups takes 31 bytes a change.
+With 2,000 feeds at 10,000 changes a second, neither build finished within 40 s on those cores, so the targets of 30 and 60 ms are unmeasured.
+With 100 feeds at that rate, an entry took 51.5 bytes.
 
 ## What I got wrong
 
