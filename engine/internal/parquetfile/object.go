@@ -16,7 +16,18 @@ const (
 	// Neighbouring ranges share a request of up to joinedBytes.
 	joinedBytes     = 8 << 20
 	parallelFetches = 8
+	// A sparing reader still takes up to gapBytes that it has no use for, if that saves a request.
+	gapBytes = 128 << 10
 )
+
+// SparingTailBytes returns how much of an object OpenSparingly fetches: all of a small one, and of any other about its footer.
+func SparingTailBytes(size int64) int64 {
+	const footerFraction = 512
+	if size <= 2*gapBytes {
+		return size
+	}
+	return min(blockBytes/2+size/footerFraction, TailBytes)
+}
 
 // Fetch reads a range of an object.
 type Fetch func(ctx context.Context, offset, length int64) ([]byte, error)
@@ -26,6 +37,8 @@ type object struct {
 	fetch Fetch
 	tail  extent
 	seal  seal
+	// It fetches lead bytes before those of the footer that it needs, and joins ranges that are up to gap apart.
+	lead, gap int64
 }
 
 // byteRange excludes its end.
@@ -44,8 +57,8 @@ func (e extent) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // openObject fetches a tail that holds the footer.
-func openObject(ctx context.Context, fetch Fetch, size int64) (o object, err error) {
-	o = object{fetch: fetch, tail: extent{offset: size}}
+func openObject(ctx context.Context, o object, size int64) (_ object, err error) {
+	o.tail = extent{offset: size}
 	if o.seal, err = readSeal(size, func(offset int64) ([]byte, error) { return o.from(ctx, offset) }); err != nil {
 		return o, err
 	}
@@ -58,7 +71,7 @@ func (o *object) from(ctx context.Context, offset int64) ([]byte, error) {
 		return nil, errors.New("the file is damaged: its footer points outside it")
 	}
 	if offset < o.tail.offset {
-		more, err := o.get(ctx, byteRange{max(0, offset-TailBytes) / blockBytes * blockBytes, o.tail.offset})
+		more, err := o.get(ctx, byteRange{max(0, offset-o.lead) / blockBytes * blockBytes, o.tail.offset})
 		if err != nil {
 			return nil, err
 		}
@@ -91,7 +104,7 @@ func (o *object) getAll(ctx context.Context, ranges []byteRange) ([]extent, erro
 			continue
 		}
 		first, joined := i, o.blocksOf(ranges[i])
-		for i++; i < len(ranges) && ranges[i].start <= min(joined.end, o.tail.offset-1) && joined.end-joined.start < joinedBytes; i++ {
+		for i++; i < len(ranges) && ranges[i].start <= min(joined.end+o.gap, o.tail.offset-1) && joined.end-joined.start < joinedBytes; i++ {
 			joined.end = o.blocksOf(ranges[i]).end
 		}
 		served := extents[first:i]

@@ -51,6 +51,8 @@ type aggregate struct {
 	shape
 	seriesOf func(slot uint32) points.Series
 	lines    map[lineKey]*line
+	// order holds the lines as they were made, which is often sorted already.
+	order []*line
 	// bySlot is by field. It holds nil for the slots that have yet to be seen.
 	bySlot map[string][]*line
 	// lineTagBytes is that of the lines' own tags.
@@ -66,10 +68,19 @@ type lineKey struct {
 // line holds the rows of one field of a group.
 type line struct {
 	lineKey
+	// steps is made for the second row, since many answers have thousands of lines of one.
 	steps map[int64]*answerRow
 	last  *answerRow
 	// tagBytes is what each of its rows takes in the answer for its tags.
 	tagBytes int
+}
+
+// appendRows appends them in no order.
+func (l *line) appendRows(rows []*answerRow) []*answerRow {
+	if l.steps == nil && l.last != nil {
+		return append(rows, l.last)
+	}
+	return slices.AppendSeq(rows, maps.Values(l.steps))
 }
 
 type answerRow struct {
@@ -174,11 +185,11 @@ func (a *aggregate) Size() int64 {
 func (a *aggregate) line(key lineKey) *line {
 	l := a.lines[key]
 	if l == nil {
-		l = &line{lineKey: key, steps: map[int64]*answerRow{}, tagBytes: len(key.tags)}
+		l = &line{lineKey: key, tagBytes: len(key.tags)}
 		for _, name := range a.GroupBy {
 			l.tagBytes += len(name)
 		}
-		a.lines[key], a.lineTagBytes = l, a.lineTagBytes+len(key.tags)
+		a.lines[key], a.order, a.lineTagBytes = l, append(a.order, l), a.lineTagBytes+len(key.tags)
 	}
 	return l
 }
@@ -189,7 +200,15 @@ func (a *aggregate) rowOf(l *line, at int64) (*answerRow, error) {
 	case last != nil && last.step.Holds(at):
 	case last != nil && last.next != nil && last.next.step.Holds(at):
 		l.last = last.next
+	case last == nil:
+		if err := a.addRow(l); err != nil {
+			return nil, err
+		}
+		l.last = &answerRow{step: a.Step.Of(at), Row: Row{Start: at}}
 	default:
+		if l.steps == nil {
+			l.steps = map[int64]*answerRow{last.step.Min: last}
+		}
 		step := a.Step.Of(at)
 		if l.steps[step.Min] == nil {
 			if err := a.addRow(l); err != nil {
@@ -211,7 +230,7 @@ func (a *aggregate) addRow(l *line) error {
 		return model.Refuse(model.Invalid, "the answer has over %d rows: %s", maxQueryRows, advice)
 	}
 	memory := rowBytes
-	if len(l.steps) == 0 {
+	if l.last == nil {
 		memory += tagsBytes + l.tagBytes
 	}
 	return a.grow(memory, l.tagBytes, advice)
@@ -220,8 +239,10 @@ func (a *aggregate) addRow(l *line) error {
 // all yields the rows in no order.
 func (a *aggregate) all() iter.Seq2[*line, *answerRow] {
 	return func(yield func(*line, *answerRow) bool) {
-		for _, l := range a.lines {
-			for _, row := range l.steps {
+		var rows []*answerRow
+		for _, l := range a.order {
+			rows = l.appendRows(rows[:0])
+			for _, row := range rows {
 				if !yield(l, row) {
 					return
 				}
@@ -247,42 +268,65 @@ func (a *aggregate) unrecorded() map[int64]bool {
 }
 
 // include adds rows that count other points.
-func (a *aggregate) include(other *aggregate) error {
-	for l, from := range other.all() {
-		row, err := a.rowOf(a.line(l.lineKey), from.Start)
-		if err != nil {
-			return err
-		}
-		row.Start, row.old = min(row.Start, from.Start), row.old || from.old
-		row.First.KeepFirst(from.First)
-		row.Last.KeepLast(from.Last)
-		if row.Count == 0 {
-			row.Summary = from.Summary
-		} else {
-			from.Parts(row.Add)
+func (a *aggregate) include(other partial) error {
+	for _, part := range other {
+		l := a.line(part.lineKey)
+		for i := range part.rows {
+			row, err := a.rowOf(l, part.rows[i].Start)
+			if err != nil {
+				return err
+			}
+			row.include(&part.rows[i])
 		}
 	}
 	return nil
 }
 
+func (r *Row) include(other *Row) {
+	r.Start, r.old = min(r.Start, other.Start), r.old || other.old
+	r.First.KeepFirst(other.First)
+	r.Last.KeepLast(other.Last)
+	if r.Count == 0 {
+		r.Summary = other.Summary
+	} else {
+		other.Parts(r.Add)
+	}
+}
+
+// partial returns a copy of its rows, with the lines in order of their tags.
+func (a *aggregate) partial() partial {
+	lines, rows := make(partial, 0, len(a.lines)), make([]Row, 0, a.rows)
+	var steps []*answerRow
+	slices.SortFunc(a.order, func(x, y *line) int { return a.compareGroups(x.tags, y.tags) })
+	for _, l := range a.order {
+		steps = l.appendRows(steps[:0])
+		slices.SortFunc(steps, func(x, y *answerRow) int { return cmp.Compare(x.Start, y.Start) })
+		for _, row := range steps {
+			rows = append(rows, row.Row)
+		}
+		lines, rows = append(lines, partialLine{l.lineKey, slices.Clip(rows)}), rows[len(rows):]
+	}
+	return lines
+}
+
 // result returns the groups in order of their tags.
 func (a *aggregate) result() (groups []Group) {
-	for _, l := range slices.SortedFunc(maps.Values(a.lines), func(x, y *line) int { return a.compareGroups(x.tags, y.tags) }) {
+	for _, l := range a.partial() {
 		if len(groups) == 0 || groups[len(groups)-1].Tags != l.tags {
 			groups = append(groups, Group{l.tags, map[string][]Row{}})
 		}
-		rows := make([]Row, len(l.steps))
-		for i, start := range slices.Sorted(maps.Keys(l.steps)) {
-			if rows[i] = l.steps[start].Row; a.Step.Every != 0 {
-				rows[i].Start = start
-			}
+		for i := 0; i < len(l.rows) && a.Step.Every != 0; i++ {
+			l.rows[i].Start = a.Step.Of(l.rows[i].Start).Min
 		}
-		groups[len(groups)-1].Fields[l.field] = rows
+		groups[len(groups)-1].Fields[l.field] = l.rows
 	}
 	return groups
 }
 
 func (s *shape) compareGroups(x, y points.Series) int {
+	if len(s.GroupBy) == 1 {
+		return cmp.Compare(x, y)
+	}
 	for _, name := range s.GroupBy {
 		if order := strings.Compare(x.Tag(name), y.Tag(name)); order != 0 {
 			return order

@@ -65,8 +65,8 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 2 * fewFiles
 		n := newFakeNode()
-		for hour := range files {
-			n.MustLoad(t, fmt.Sprintf("wind kw=1 %d", time.Duration(hour)*time.Hour))
+		for nanosecond := range files { // They are too close in time to be read in several slices.
+			n.MustLoad(t, fmt.Sprintf("wind kw=1 %d", nanosecond))
 		}
 		listed := n.FilesOf("wind", model.AllTime())
 		if got := n.Total(t, "wind", "kw"); len(listed) != files || got.Count != files {
@@ -76,6 +76,7 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 		for _, file := range listed {
 			stored += int64(file.Bytes)
 		}
+		n.Queries = New(n, n) // The first one has cached the answer.
 		n.LeaveRoom(model.QueryMemory, smallQueryBytes*5/4+stored)
 		if _, err := n.Query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("with room for all but its files: %v", err)

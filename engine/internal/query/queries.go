@@ -63,7 +63,8 @@ type Service struct {
 	cores    model.Cores
 	memory   model.Memory
 	admitted *semaphore.Weighted
-	turns    turns
+	// connections is of the requests that large queries have under way.
+	connections share
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 }
@@ -74,7 +75,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 	return &Service{
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
-		admitted: semaphore.NewWeighted(maxQueries), turns: newTurns(keelson.UploadsAtOnce()), small: smallQueryBytes,
+		admitted: semaphore.NewWeighted(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
 	}
 }
 
@@ -150,21 +151,20 @@ func (s *Snapshot) read(ctx context.Context, table string, selection reading.Sel
 	if err != nil {
 		return err
 	}
-	return s.service.readListing(ctx, listing, selection, answer)
-}
-
-func (s *Service) readListing(ctx context.Context, listing iter.Seq[model.File], selection reading.Selection, answer answerer) error {
-	l := listed{selection: selection, memory: s.small}
+	l := listed{selection: selection, reader: s.Reader(), memory: s.service.small}
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
-	found, err := cores.Do(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles*listedFileBytes) })
+	found, err := cores.Do(waiting, s.service.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles*listedFileBytes) })
 	if err != nil {
 		return err
 	}
-	if err = s.read(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
-		size := s.memory.Size()
-		l.memory, l.large = cmp.Or(s.large, max(size/5, min(size/2, ampleQueryBytes))), true
-		err = s.read(ctx, l, found, answer)
+	if err := s.takeTurn(waiting, found.stored); err != nil {
+		return err
+	}
+	if err = s.reserveAndAnswer(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
+		size := s.service.memory.Size()
+		l.memory, l.large = cmp.Or(s.service.large, max(size/5, min(size/2, ampleQueryBytes))), true
+		err = s.reserveAndAnswer(ctx, l, found, answer)
 	}
 	switch {
 	case errors.Is(err, model.ErrTooLarge):
@@ -179,26 +179,22 @@ func (s *Service) reader(objects model.Objects) reading.Reader {
 	return reading.NewReader(s.catalog.Resources(), model.QueryWork, objects, min(queryAheadBytes, s.memory.Size()/4))
 }
 
-func (s *Service) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
-	l.reader = s.reader(s.objects)
+func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, found readable, answer answerer) error {
+	memory := l.memory + l.memory/4 + min(found.stored, l.reader.Ahead) + found.memory
+	release, err := s.share.take(ctx, memory)
+	if err != nil {
+		return err
+	}
+	defer release()
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
-	if found.stored <= s.cache.Size()/2 { // A larger one would push out all else, and its own start too.
-		l.reader.Objects = s.cache
-	} else {
-		release, err := s.turns.take(waiting, found.count)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	held, err := s.memory.Reserve(waiting, "", l.memory+l.memory/4+min(found.stored, l.reader.Ahead)+found.memory)
+	held, err := s.service.memory.Reserve(waiting, "", memory)
 	if err != nil {
 		return err
 	}
 	defer held.Release()
 	if len(found.files) < found.count {
-		if found, err = cores.Do(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, math.MaxInt64) }); err != nil {
+		if found, err = cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, math.MaxInt64) }); err != nil {
 			return err
 		}
 	}
@@ -208,7 +204,7 @@ func (s *Service) read(ctx context.Context, l listed, found readable, answer ans
 	}
 	err = answer(ctx, l)
 	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
-		s.cache.Forget(unread.Key) // It may have been damaged on the way.
+		s.service.cache.Forget(unread.Key) // It may have been damaged on the way.
 	}
 	return err
 }
@@ -226,13 +222,10 @@ func collectReadable(listing iter.Seq[model.File], selection *reading.Selection,
 	found := readable{listing: listing}
 	var lists model.DeleteLists
 	for file := range listing {
-		switch {
-		case allHidden(&file):
-		case !host.Owns(file):
-			return found, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
-		case !selection.MayPick(&file):
-		case found.count == maxQueryFiles:
-			return found, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		switch bears, err := bearsOn(&file, selection, found.count); {
+		case err != nil:
+			return found, err
+		case !bears:
 		case found.memory > maxListedBytes:
 			return found, model.Refuse(model.Invalid, "the query's files have too many pending deletes: narrow its time range, or ask again when they have finished")
 		default:
@@ -243,6 +236,21 @@ func collectReadable(listing iter.Seq[model.File], selection *reading.Selection,
 		}
 	}
 	return found, nil
+}
+
+// bearsOn reports whether a query that has so many files already must read another. It refuses one that it cannot.
+func bearsOn(file *model.File, selection *reading.Selection, already int) (bool, error) {
+	switch {
+	case allHidden(file):
+		return false, nil
+	case !host.Owns(*file):
+		return false, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+	case !selection.MayPick(file):
+		return false, nil
+	case already == maxQueryFiles:
+		return false, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+	}
+	return true, nil
 }
 
 // allHidden reports whether one delete or expiry has taken every row of a file, whoever wrote it.

@@ -17,6 +17,14 @@ type Snapshot struct {
 	state     model.State
 	freshness model.Freshness
 	taken     time.Time
+	cache     *reading.Access
+	// share bounds the memory of the reads that it has under way, so that they never wait in line behind each other.
+	share share
+
+	// turn is a lock. It guards the size of the files that it has read, and the end of its turn if it has taken one.
+	turn    share
+	stored  int64
+	endTurn func()
 
 	mu sync.Mutex
 	// kept counts the memory that the request holds until it ends.
@@ -49,11 +57,17 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 		s.admitted.Release(1)
 		return nil, err
 	}
-	return &Snapshot{service: s, state: state, freshness: freshness, taken: time.Now(), kept: answerSize{held: s.memory.Empty()}}, nil
+	return &Snapshot{
+		service: s, state: state, freshness: freshness, taken: time.Now(),
+		cache: s.cache.Access(), turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
+	}, nil
 }
 
 // Close gives back the request's place and memory.
 func (s *Snapshot) Close() {
+	if s.endTurn != nil {
+		s.endTurn()
+	}
 	s.kept.held.Release()
 	s.service.admitted.Release(1)
 }
@@ -62,7 +76,7 @@ func (s *Snapshot) Close() {
 func (s *Snapshot) State() model.State { return s.state }
 
 // Reader returns the means to read files through the node's cache.
-func (s *Snapshot) Reader() reading.Reader { return s.service.reader(s.service.cache) }
+func (s *Snapshot) Reader() reading.Reader { return s.service.reader(s.cache) }
 
 // Grow counts memory against the node's budget until Close, or refuses the request.
 func (s *Snapshot) Grow(bytes int64) error {

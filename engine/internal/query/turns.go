@@ -9,23 +9,33 @@ import (
 // readsPerQuery is about how many requests a query of many files needs under way to run at full speed.
 const readsPerQuery = 256
 
-// turns admits the queries that are too large for the cache, in order, for as long as the node has connections for
-// them. One that its client gives up keeps nothing. If any number shared the connections, each could so run out of
-// time, again and again.
-type turns struct {
-	reads *semaphore.Weighted
-	most  int
+// share hands out parts of an amount, in order. It lets through, by itself, what is larger than all of it.
+type share struct {
+	left *semaphore.Weighted
+	size int64
 }
 
-func newTurns(connections int) turns {
-	return turns{semaphore.NewWeighted(int64(connections)), min(connections, readsPerQuery)}
-}
+func newShare(size int64) share { return share{semaphore.NewWeighted(size), size} }
 
-// take waits for the turn of a query of so many files.
-func (t turns) take(ctx context.Context, files int) (release func(), err error) {
-	reads := int64(min(files, t.most))
-	if t.reads.Acquire(ctx, reads) != nil {
+func (s share) take(ctx context.Context, amount int64) (release func(), err error) {
+	amount = min(amount, s.size)
+	if s.left.Acquire(ctx, amount) != nil {
 		return nil, context.Cause(ctx)
 	}
-	return func() { t.reads.Release(reads) }, nil
+	return func() { s.left.Release(amount) }, nil
+}
+
+// takeTurn admits the queries that have more to read than the cache holds, in order, for as long as the node has
+// connections for them. If any number shared the connections, each could run out of time, again and again.
+// A query keeps its turn until it ends.
+func (s *Snapshot) takeTurn(ctx context.Context, stored int64) error {
+	unlock, err := s.turn.take(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if s.stored += stored; s.endTurn == nil && s.stored > s.service.cache.Size()/2 {
+		s.endTurn, err = s.service.connections.take(ctx, readsPerQuery)
+	}
+	return err
 }

@@ -37,7 +37,7 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 		})
 		n.Queries = New(n, slow)
 		n.Queries.cache = reading.NewCache(slow, budget.New(budget.Config{Heap: 1}))
-		n.Queries.turns = newTurns(fewReads)
+		n.Queries.connections = newShare(fewReads)
 		ctx, cancel := context.WithTimeout(t.Context(), deadline)
 		defer cancel()
 		var all sync.WaitGroup

@@ -2,14 +2,13 @@ package reading
 
 import (
 	"container/list"
-	"context"
 	"sync"
 
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Cache is a model.Objects that keeps the ranges which were last asked for. An object never changes, and
-// what is hidden in it comes from the listing, so nothing here can be out of date.
+// Cache keeps the ranges, footers and results that queries last used. An object never changes, and
+// what is hidden in it comes from the listing, so nothing here can be out of date. Queries reach it through an Access.
 type Cache struct {
 	objects model.Objects
 
@@ -22,15 +21,19 @@ type Cache struct {
 
 type byteRange struct{ offset, length int64 }
 
+// The entries that are no range of an object have impossible ones.
+var footerEntry, resultEntry = byteRange{offset: -1}, byteRange{offset: -2}
+
 type cached struct {
 	key string
 	byteRange
-	data []byte
+	value any
+	bytes int64
 }
 
 func (c *cached) size() int64 {
 	const overhead = 512
-	return int64(cap(c.data) + len(c.key) + overhead)
+	return c.bytes + int64(len(c.key)+overhead)
 }
 
 // NewCache keeps as much as no work needs.
@@ -40,28 +43,15 @@ func NewCache(objects model.Objects, resources model.Resources) *Cache {
 	return c
 }
 
-// GetRange returns bytes that must not be changed.
-func (c *Cache) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	r := byteRange{offset, length}
-	if data, found := c.get(key, r); found {
-		return data, nil
-	}
-	data, err := c.objects.GetRange(ctx, key, offset, length)
-	if err == nil {
-		c.put(&cached{key, r, data})
-	}
-	return data, err
-}
-
-func (c *Cache) get(key string, r byteRange) ([]byte, bool) {
+func (c *Cache) get(key string, r byteRange) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	element := c.byKey[key][r]
 	if element == nil {
-		return nil, false
+		return nil
 	}
 	c.recent.MoveToFront(element)
-	return element.Value.(*cached).data, true
+	return element.Value.(*cached).value
 }
 
 func (c *Cache) put(entry *cached) {

@@ -18,13 +18,34 @@ func (c *countedObjects) GetRange(_ context.Context, key string, _, length int64
 func TestTheCacheKeepsTheLatestThatFit(t *testing.T) {
 	var fetched countedObjects
 	cache := NewCache(&fetched, budget.New(budget.Config{Heap: 256_000})) // A writer caches a tenth.
+	unlimited := cache.Access()
+	unlimited.ranges.Store(1 << 30)
 	for _, key := range "abacaba" {
-		if _, err := cache.GetRange(t.Context(), string(key), 0, 10_000); err != nil {
+		if _, err := unlimited.GetRange(t.Context(), string(key), 0, 10_000); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if len(fetched) != 4 || fetched[3] != "b" || len(cache.byKey) != 2 {
 		t.Errorf("it fetched %v, and holds %d objects", fetched, len(cache.byKey))
+	}
+}
+
+func TestALongReadPushesLittleOutOfTheCache(t *testing.T) {
+	var fetched countedObjects
+	cache := NewCache(&fetched, budget.New(budget.Config{Heap: 2_560_000}))
+	read := func(key string, ranges int64) {
+		query := cache.Access()
+		for offset := range ranges {
+			if _, err := query.GetRange(t.Context(), key, offset, 10_000); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	read("short", 1)
+	read("long", 100)
+	read("long", 1)
+	if read("short", 1); len(fetched) != 101 {
+		t.Errorf("it made %d requests", len(fetched))
 	}
 }
 
@@ -34,7 +55,7 @@ func TestTheCacheGivesWayToWork(t *testing.T) {
 	resources := budget.New(budget.Config{Role: model.Reader, Heap: room})
 	cache := NewCache(&fetched, resources)
 	for offset := range int64(64) {
-		if _, err := cache.GetRange(t.Context(), "key", offset, 1<<20); err != nil {
+		if _, err := cache.Access().GetRange(t.Context(), "key", offset, 1<<20); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -33,10 +33,21 @@ func (s *shortReads) GetRange(ctx context.Context, key string, offset, length in
 	return s.objects.GetRange(ctx, key, offset, length)
 }
 
+// tailBytes returns how much of a file is fetched to open it.
+func (p *pipeline) tailBytes(file *model.File) int64 {
+	if _, cached := p.objects.(*Access); cached {
+		return parquetfile.SparingTailBytes(int64(file.Bytes))
+	}
+	return int64(min(file.Bytes, parquetfile.TailBytes))
+}
+
 // openAhead leaves a file with a long footer for awaitOpen.
 func (p *pipeline) openAhead(ctx context.Context, f *openFile) (err error) {
-	reads := &shortReads{objects: p.objects}
-	if f.reader, err = Open(ctx, reads, p.Files[f.position]); err != nil && reads.needed == 0 {
+	reads, open := &shortReads{objects: p.objects}, Open
+	if access, cached := p.objects.(*Access); cached {
+		reads.objects, open = access.cache.objects, access.open
+	}
+	if f.reader, err = open(ctx, reads, p.Files[f.position]); err != nil && reads.needed == 0 {
 		return err
 	}
 	f.footerBytes, reads.open = reads.needed, true

@@ -29,6 +29,7 @@ const (
 
 // Reader is the means to read with.
 type Reader struct {
+	// Objects may be an *Access, which keeps footers too and reads no more of a file than it must.
 	Objects model.Objects
 	// Cores decode the row groups. Waiting for the bucket takes none.
 	Cores model.Cores
@@ -89,10 +90,14 @@ type Request struct {
 
 // Open reads a file's footer.
 func Open(ctx context.Context, objects model.Objects, file *model.File) (*parquetfile.Reader, error) {
-	reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
-		return objects.GetRange(ctx, file.Key, offset, length)
-	}, int64(file.Bytes))
+	reader, err := parquetfile.Open(ctx, fetchOf(objects, file), int64(file.Bytes))
 	return reader, Blame(file, err)
+}
+
+func fetchOf(objects model.Objects, file *model.File) parquetfile.Fetch {
+	return func(ctx context.Context, offset, length int64) ([]byte, error) {
+		return objects.GetRange(ctx, file.Key, offset, length)
+	}
 }
 
 // FileError says which file could not be read.
@@ -179,7 +184,7 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 			continue
 		}
 		f := &openFile{position: position, opened: make(chan struct{})}
-		if f.held, err = p.tails.take(ctx, int64(min(file.Bytes, parquetfile.TailBytes))+footerBytes); err != nil {
+		if f.held, err = p.tails.take(ctx, p.tailBytes(file)+footerBytes); err != nil {
 			return err
 		}
 		if err := send(ctx, p.files, f); err != nil {

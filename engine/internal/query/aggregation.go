@@ -4,18 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// legsAtOnce is how many legs of one query are read side by side.
-const legsAtOnce = 6
 
 // Step divides time into the rows of an answer.
 type Step = planner.Step
@@ -84,14 +78,7 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 			return nil, err
 		}
 		total := newAggregate(shape{Aggregation: how}, nil)
-		err = s.eachPart(ctx, selector, how, legs, func(part *aggregate) error {
-			before := total.memory
-			if err := total.include(part); err != nil {
-				return err
-			}
-			return s.Grow(total.memory - before)
-		})
-		if err != nil {
+		if err := (&execution{s, selector, how, total}).run(ctx, legs); err != nil {
 			return nil, err
 		}
 		unrecorded := total.unrecorded()
@@ -104,38 +91,6 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 			t.Endless = append(t.Endless, model.Span{Min: points.WindowStart(at, t.Grain), Max: points.WindowEnd(at, t.Grain)})
 		}
 	}
-}
-
-// eachPart aggregates the legs, and hands on their rows one part at a time.
-func (s *Snapshot) eachPart(ctx context.Context, selector Selector, how Aggregation, legs []Leg, take func(*aggregate) error) error {
-	var mu sync.Mutex
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(legsAtOnce)
-	for _, leg := range legs {
-		reads.Go(func() error {
-			part, err := s.aggregateLeg(ctx, selector, how, leg)
-			if err != nil {
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			return take(part)
-		})
-	}
-	return reads.Wait()
-}
-
-func (s *Snapshot) aggregateLeg(ctx context.Context, selector Selector, how Aggregation, leg Leg) (part *aggregate, err error) {
-	selection := selector.within(leg.Span)
-	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
-	selection.NoSums, selection.NoFirst, selection.NoLast = how.Needs&Sums == 0, how.Needs&First == 0, how.Needs&Last == 0
-	err = s.read(ctx, leg.Table, selection, func(ctx context.Context, l listed) (err error) {
-		if part, err = aggregateOf(ctx, l, shape{how, leg.Span, leg.Grain, s.state.Lineage(leg.Table).RoundedUntil}); err != nil {
-			return err
-		}
-		return s.readTexts(ctx, l, part)
-	})
-	return part, err
 }
 
 // readTexts completes the first and last values that are strings, since a tally counts those without reading them.
@@ -191,7 +146,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 		case result == nil:
 			result = part
 		default:
-			err = result.include(part)
+			err = result.include(part.partial())
 		}
 		if err != nil {
 			return nil, err

@@ -1,0 +1,123 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+)
+
+const (
+	// A query reads up to mostSlicesAtOnce side by side, and one for each memoryPerSlice of the queries' memory.
+	mostSlicesAtOnce = 48
+	memoryPerSlice   = 64 << 20
+)
+
+// execution carries out one plan of an aggregation.
+type execution struct {
+	*Snapshot
+	Selector
+	Aggregation
+	total *aggregate
+}
+
+// run adds the legs, which are in order of time, to the total.
+func (e *execution) run(ctx context.Context, legs []Leg) error {
+	if lines, known := e.lastValues(); known {
+		return e.runNewestFirst(ctx, legs, lines)
+	}
+	var all []slice
+	for _, leg := range legs {
+		parts, err := e.slicesOf(ctx, leg)
+		if err != nil {
+			return err
+		}
+		all = append(all, parts...)
+	}
+	return e.add(ctx, all)
+}
+
+// lastValues returns the most values that the answer can have, if it is only of last values and the query names all of its groups.
+func (e *execution) lastValues() (count int, known bool) {
+	count = len(e.Fields)
+	for _, name := range e.GroupBy {
+		count = min(count*len(e.Tags[name]), maxQueryRows+1)
+	}
+	return count, count > 0 && e.Needs == Last && e.Step.Every == 0
+}
+
+// runNewestFirst reads ever more slices at a time, until it has all of the lines. No older slice can change a last value.
+func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) error {
+	batch := 1
+	for _, leg := range slices.Backward(legs) {
+		parts, err := e.slicesOf(ctx, leg)
+		for ; err == nil && len(parts) > 0 && len(e.total.lines) < lines; batch = min(2*batch, mostSlicesAtOnce) {
+			older := max(len(parts)-batch, 0)
+			parts, err = parts[:older], e.add(ctx, parts[older:])
+		}
+		if err != nil || len(e.total.lines) == lines {
+			return err
+		}
+	}
+	return nil
+}
+
+// add reads slices side by side, and adds them in order, so that a sum rounds alike whichever of them were cached.
+func (e *execution) add(ctx context.Context, parts []slice) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(int(min(1+e.service.memory.Size()/memoryPerSlice, mostSlicesAtOnce)))
+	previous := make(chan struct{})
+	close(previous)
+	for _, part := range parts {
+		turn, done := previous, make(chan struct{})
+		previous = done
+		reads.Go(func() error {
+			result, err := e.resultOf(ctx, part)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			before := e.total.memory
+			if err := e.total.include(result); err != nil {
+				return err
+			}
+			defer close(done)
+			return e.Grow(e.total.memory - before)
+		})
+	}
+	return reads.Wait()
+}
+
+func (e *execution) resultOf(ctx context.Context, part slice) (result partial, err error) {
+	if cached, found := e.cache.Result(part.key).(partial); found {
+		return cached, nil
+	}
+	err = e.read(ctx, part.Table, e.selection(part.Leg), func(ctx context.Context, l listed) error {
+		rows, err := aggregateOf(ctx, l, shape{e.Aggregation, part.Span, part.Grain, e.state.Lineage(part.Table).RoundedUntil})
+		if err == nil {
+			err = e.readTexts(ctx, l, rows)
+		}
+		if err == nil {
+			result = rows.partial()
+		}
+		return err
+	})
+	if err == nil && part.key != "" {
+		e.cache.KeepResult(part.key, result, result.size())
+	}
+	return result, err
+}
+
+func (e *execution) selection(leg Leg) reading.Selection {
+	selection := e.within(leg.Span)
+	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
+	selection.NoSums, selection.NoFirst, selection.NoLast = e.Needs&Sums == 0, e.Needs&First == 0, e.Needs&Last == 0
+	return selection
+}

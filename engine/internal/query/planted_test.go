@@ -1,0 +1,31 @@
+package query
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/patch"
+)
+
+func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for name, plant := range map[string]struct{ file, old, replacement string }{
+		"a key without deletes":      {"slice.go", "chain(h.ofDeletes, file.Index)", "file.Index"},
+		"a key without expiry":       {"slice.go", "range file.Expired", "range file.Expired[:0]"},
+		"a key without late files":   {"slice.go", "part.Span, within)", "part.Span, within[:1])"},
+		"a guess for an old window":  {"../tally/ends.go", " || at != window", ""},
+		"an end that nothing stored": {"scan.go", "Point{Time: edge, Kind: points.Unrecorded}", "Point{}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := patch.New(t)
+			p.Replace(plant.file, plant.old, plant.replacement)
+			output := p.Test(".", "-run=TestAggregatesAgreeWithAMapOfPoints", "-rapid.checks=5000", "-rapid.shrinktime=0", "-rapid.nofailfile")
+			if !strings.Contains(output, "the answer differs") {
+				t.Errorf("the bug was not caught: %.2000s", output)
+			}
+		})
+	}
+}
