@@ -28,3 +28,18 @@ type Fold interface {
 	// Size estimates its memory in bytes.
 	Size() int64
 }
+
+// StripedFold is a Fold that keeps the sums of each stripe apart, by the StripeTag that it was begun with. So a
+// change that sums cannot take costs only the stripes that it touches, and sums that do not all fit are kept in part.
+// Finish may be given some of the stripes, with the Inputs of all, and reads those that the fold lacks.
+type StripedFold interface {
+	Fold
+	// Update does the reading that Finish would do for these Inputs, in as many stripes as fit.
+	Update(ctx context.Context, objects Objects, inputs []File) error
+	// Encode does the encoding that Finish would do, and keeps that of each stripe until it changes.
+	Encode(ctx context.Context) error
+	// Limit sets its memory in bytes, and drops the stripes that no longer fit.
+	Limit(ctx context.Context, bytes int64) error
+	// Stripes returns how many it has the sums of.
+	Stripes() int
+}

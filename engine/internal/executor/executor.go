@@ -29,11 +29,13 @@ type Executor struct {
 	resources model.Resources
 	// pileBytes is the most that a rewrite decodes before it writes, unless its task says.
 	pileBytes int64
+	// stripedBytes is the size from which sums are kept by stripe.
+	stripedBytes int64
 }
 
 // New returns an executor for the tables of a catalog.
 func New(c host.Catalog) *Executor {
-	return &Executor{catalog: c, resources: c.Resources(), pileBytes: mostPileBytes}
+	return &Executor{catalog: c, resources: c.Resources(), pileBytes: mostPileBytes, stripedBytes: stripedBytes}
 }
 
 func (e *Executor) summingReader(objects model.Objects, ahead int64) reading.Reader {

@@ -3,7 +3,6 @@ package executor
 import (
 	"context"
 	"errors"
-	"math"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -13,50 +12,50 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// fold is the model.Fold. Every rollup is one, if only one that is finished at once.
+// fold is the model.StripedFold.
 type fold struct {
 	executor *Executor
-	task     model.RollupTask
-	// Each Add holds one of users, and Finish all.
-	users *semaphore.Weighted
-	// summing is nil once the sums have outgrown the budget.
+	// summing is nil once the sums are of no more use.
 	summing atomic.Pointer[summing]
+
+	// turn guards the use of summing, and the rest.
+	turn    *semaphore.Weighted
+	task    model.RollupTask
+	encoded encodedResults
 }
 
-const (
-	allUsers = math.MaxInt64
-	// foldGrowth is about the most by which sums in memory are larger than the files that they come from.
-	foldGrowth = 16
-)
+var _ model.StripedFold = (*fold)(nil)
+
+// foldGrowth is about the most by which sums in memory are larger than the files that they come from.
+const foldGrowth = 16
 
 // BeginFold implements model.Folder.
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	task = e.withMemory(task)
-	task.Inputs = nil
-	f := &fold{executor: e, task: task, users: semaphore.NewWeighted(allUsers)}
-	f.summing.Store(e.newSumming(tallyConfig(task)))
+	task.Inputs, task.Budget.Splittable = nil, false // No more memory is to be had, so it keeps what fits.
+	f := &fold{executor: e, task: task, turn: semaphore.NewWeighted(1)}
+	f.summing.Store(newSumming(tallyConfig(task), e.stripedBytes))
 	return f
 }
 
-func (f *fold) Add(ctx context.Context, objects model.Objects, files ...model.File) error {
-	if err := f.users.Acquire(ctx, 1); err != nil {
+// use gives the sums to one caller at a time, and discards them after an error that may have left them wrong.
+func (f *fold) use(ctx context.Context, do func(*summing) error) error {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer f.users.Release(1)
+	defer f.turn.Release(1)
+	return f.useLocked(ctx, do)
+}
+
+func (f *fold) useLocked(ctx context.Context, do func(*summing) error) error {
 	s := f.summing.Load()
 	if s == nil {
 		return model.ErrTooLarge
 	}
-	// The sums count as a cache only between calls. Their growth within one is bounded here, for all folds together.
-	memory := f.executor.resources.Memory(model.RollupMemory)
-	held, err := memory.Reserve(ctx, "", min(foldGrowth*int64(bytesOf(files)), memory.Size()/3))
-	if err != nil {
-		return err
-	}
-	defer held.Release()
-	err = s.read(ctx, f.executor.readerFor(objects, f.task), s.files.claim(files))
-	if !harmless(ctx, err) {
+	err := do(s)
+	if f.encoded.keep(s.tally().Holds); !harmless(ctx, err) {
 		f.summing.Store(nil)
+		f.encoded.keep(func(*tally.Result) bool { return false })
 	}
 	return err
 }
@@ -67,104 +66,92 @@ func harmless(ctx context.Context, err error) bool {
 	return err == nil || errors.As(err, &unread) || errors.Is(err, ctx.Err())
 }
 
+func (f *fold) Add(ctx context.Context, objects model.Objects, files ...model.File) error {
+	return f.use(ctx, func(s *summing) error {
+		// The sums count as a cache only between calls. Their growth within one is bounded here, for all folds together.
+		memory := f.executor.resources.Memory(model.RollupMemory)
+		held, err := memory.Reserve(ctx, "", min(foldGrowth*int64(bytesOf(files)), memory.Size()/3))
+		if err != nil {
+			return err
+		}
+		defer held.Release()
+		return s.read(ctx, f.executor.readerFor(objects, f.task), s.files.claim(files))
+	})
+}
+
 func (f *fold) Replace(inputs, outputs []model.File) {
 	if s := f.summing.Load(); s != nil {
 		s.files.replace(inputs, outputs)
 	}
 }
 
+func (f *fold) Update(ctx context.Context, objects model.Objects, listing []model.File) error {
+	return f.use(ctx, func(s *summing) error {
+		return s.complete(ctx, f.executor.readerFor(objects, f.task), listing, tally.AllStripes)
+	})
+}
+
+func (f *fold) Encode(ctx context.Context) error {
+	return f.use(ctx, func(s *summing) error {
+		results, err := f.executor.resultsOf(ctx, s.tally(), tally.AllStripes)
+		if err != nil {
+			return err
+		}
+		return f.executor.newRollupOutput(f.task, nil, &f.encoded).encodeAhead(ctx, results)
+	})
+}
+
+func (f *fold) Limit(ctx context.Context, bytes int64) error {
+	return f.use(ctx, func(s *summing) error {
+		if s.limit(bytes); f.Size() > bytes {
+			f.encoded.keep(func(*tally.Result) bool { return false })
+		}
+		return nil
+	})
+}
+
+func (f *fold) Stripes() int {
+	if s := f.summing.Load(); s != nil {
+		return s.tally().Kept().Len()
+	}
+	return 0
+}
+
 func (f *fold) Size() int64 {
 	if s := f.summing.Load(); s != nil {
-		return s.tally.Size()
+		return s.tally().Size() + f.encoded.bytes.Load()
 	}
 	return 0
 }
 
 func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
-	if err := f.users.Acquire(ctx, allUsers); err != nil {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer f.users.Release(allUsers)
+	defer f.turn.Release(1)
 	task = f.executor.withMemory(task)
-	s, config := f.summing.Load(), tallyConfig(task)
-	if s == nil || s.tally.Span != config.Span || s.tally.Window != config.Window ||
-		!s.tally.Striping.Covers(config.Striping) || !config.Striping.Covers(s.tally.Striping) {
+	if !f.serves(task) {
 		return f.executor.StreamRollup(ctx, objects, task, sink)
 	}
-	reader, used := f.executor.readerFor(objects, task), s.files.any()
-	if !used { // Otherwise the sums have their memory, and wait for no backlog.
-		held, err := f.executor.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory+min(reader.Ahead, int64(bytesOf(task.Inputs))))
-		if err != nil {
+	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.encoded)}
+	missing := stripesOfTask(task)
+	err := f.useLocked(ctx, func(s *summing) (err error) {
+		if err := s.complete(ctx, f.executor.readerFor(objects, task), task.Inputs, missing); err != nil {
 			return err
 		}
-		defer held.Release()
-	}
-	err := s.complete(ctx, reader, task.Inputs)
-	// A file that was replaced may be gone from the bucket, though the listed ones are all there.
-	if errors.Is(err, errAstray) || used && errors.Is(err, model.ErrNoObject) {
-		s = f.executor.newSumming(tallyConfig(f.task))
-		f.summing.Store(s)
-		err = s.complete(ctx, reader, task.Inputs)
-	}
-	if !harmless(ctx, err) {
-		f.summing.Store(nil)
-	}
-	if large, ok := errors.AsType[*tally.TooLarge](err); ok && !task.Budget.Splittable {
-		return f.executor.rollUpInShares(ctx, objects, task, large.Halves[:], sink)
-	}
-	if err != nil {
+		r.ready, err = f.executor.resultsOf(ctx, s.tally(), missing)
+		missing &^= s.tally().Kept()
+		return err
+	})
+	if err != nil && !errors.Is(err, model.ErrTooLarge) {
 		return err
 	}
-	out := f.executor.newRollupOutput(task, sink)
-	if err := out.write(ctx, s.tally.Result(s.sums), nil, tally.Share{}); err != nil {
-		return err
-	}
-	return out.finish()
+	return r.run(ctx, missing)
 }
 
-// summing is the sums of some files.
-type summing struct {
-	tally *tally.Tally
-	sums  *tally.Sums
-	files *foldedFiles
-}
-
-func (e *Executor) newSumming(config tally.Config) *summing {
-	sums := &tally.Sums{EndsOf: e.endsOf(config.Window)}
-	return &summing{tally.New(config, sums), sums, newFoldedFiles(config.Selection)}
-}
-
-func (s *summing) read(ctx context.Context, reader reading.Reader, claimed []*foldedFile) error {
-	sources := make([]*tally.Source, len(claimed))
-	for i, file := range claimed {
-		sources[i] = &file.Source
-	}
-	err := s.tally.Add(ctx, reader, sources)
-	s.files.release(claimed, err == nil)
-	return err
-}
-
-// complete makes the sums those of a listing. Nothing else may be reading.
-func (s *summing) complete(ctx context.Context, reader reading.Reader, listing []model.File) error {
-	missing, newer, err := s.files.compare(listing)
-	if err != nil {
-		return err
-	}
-	if err := s.read(ctx, reader, missing); err != nil {
-		return err
-	}
-	// A repair costs several times as much for each point as counting it did.
-	const mostRepaired = 8
-	before := len(s.tally.Spoiled())
-	s.tally.Hide(newer.deletes)
-	s.files.accept(newer)
-	spoiled := s.tally.Spoiled()
-	if len(spoiled)-before > 1+int(s.tally.Slots())/mostRepaired {
-		return errAstray
-	}
-	if len(spoiled) == 0 {
-		return nil
-	}
-	s.sums.Forget(spoiled)
-	return s.tally.Repair(ctx, reader, s.files.sourcesOf(listing))
+// serves reports whether the sums have the task's windows and series, and can tell its stripes apart.
+func (f *fold) serves(task model.RollupTask) bool {
+	own := f.task
+	sameStripes := own.StripeTag == task.StripeTag || own.StripeTag == "" && stripesOfTask(task) == tally.AllStripes
+	return own.Span == task.Span && own.Window == task.Window && sameStripes && stripesOfTask(task)&^stripesOfTask(own) == 0
 }

@@ -33,10 +33,14 @@ func TestAFoldAgreesWithAMapOfPointsWhateverItIsGiven(t *testing.T) {
 		w.Executor.pileBytes = rapid.SampledFrom([]int64{200, mostPileBytes}).Draw(t, "row groups")
 		w.task = model.RollupTask{Table: "raw", Into: "r", Window: 8, Span: model.Span{Min: -8, Max: 7}}
 		w.task.Budget.Memory = rapid.SampledFrom([]int64{0, 0, 0, 16_000}).Draw(t, "memory")
+		w.task.StripeTag = rapid.SampledFrom([]string{"", "a", "a", "b"}).Draw(t, "stripe tag")
+		w.Rules.StripeTag = rapid.SampledFrom([]string{"", "a", "a"}).Draw(t, "stripe tag of files")
+		w.Executor.stripedBytes = rapid.SampledFrom([]int64{1, 1, 8000, stripedBytes}).Draw(t, "striped from")
 		w.fold, w.Grains["r"] = w.Executor.BeginFold(w.task), w.task.Window
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "erase": w.erase, "expire": w.expire,
 			"add": w.add, "add all": w.addAll, "merge": w.merge, "finish": w.finish, "finish again": w.finish,
+			"update": w.update, "encode": w.encode, "limit": w.limit, "split": w.split,
 		})
 	})
 }
@@ -79,6 +83,36 @@ func (w *folding) addAll(t *rapid.T) {
 	_ = w.fold.Add(context.Background(), w.flaky(t), w.FilesOf("raw", model.AllTime())...)
 }
 
+func (w *folding) update(t *rapid.T) {
+	_ = w.fold.(model.StripedFold).Update(context.Background(), w.flaky(t), w.FilesOf("raw", w.task.Span))
+}
+
+func (w *folding) encode(*rapid.T) { _ = w.fold.(model.StripedFold).Encode(context.Background()) }
+
+func (w *folding) limit(t *rapid.T) {
+	_ = w.fold.(model.StripedFold).Limit(context.Background(), rapid.SampledFrom([]int64{0, 12_000, 24_000, 1 << 30, 1 << 30}).Draw(t, "limit"))
+}
+
+// split merges files into one for each stripe.
+func (w *folding) split(t *rapid.T) {
+	inputs := w.someFiles(t)
+	var sink model.Outputs
+	task := model.RewriteTask{Inputs: inputs, StripeTag: w.Rules.StripeTag, Budget: model.Budget{Files: model.StripeCount}}
+	if task.StripeTag == "" {
+		t.Skip()
+	}
+	if _, err := w.Executor.StreamRewrite(context.Background(), w, task, &sink); err != nil || len(sink.All()) == 0 {
+		t.Skip(err)
+	}
+	before := w.Index
+	for _, output := range sink.All() {
+		w.Land("raw", output, inputs)
+	}
+	if rapid.IntRange(0, 3).Draw(t, "told") > 0 {
+		w.fold.Replace(inputs, slices.DeleteFunc(slices.Clone(w.Files), func(f model.File) bool { return f.Index <= before }))
+	}
+}
+
 func (w *folding) merge(t *rapid.T) {
 	inputs := w.someFiles(t)
 	w.MustRewrite(t, inputs)
@@ -93,13 +127,24 @@ func (w *folding) merge(t *rapid.T) {
 func (w *folding) finish(t *rapid.T) {
 	task := w.task
 	task.Inputs = w.FilesOf("raw", task.Span)
-	var sink model.Outputs
-	if err := w.fold.Finish(context.Background(), w.flaky(t), task, &sink); errors.Is(err, errFlaky) {
-		return
-	} else if err != nil {
-		t.Fatal(err)
+	halves := []model.Stripes{0}
+	if task.StripeTag != "" && rapid.Bool().Draw(t, "in two jobs") {
+		stripe := model.StripeOf(anyTag.Draw(t, "stripe"))
+		halves = []model.Stripes{stripe, ^stripe}
 	}
-	w.Land("r", append(sink.All(), model.Output{})[0], w.FilesOf("r", model.AllTime()))
+	var sink model.Outputs
+	for _, task.Stripes = range halves {
+		if err := w.fold.Finish(context.Background(), w.flaky(t), task, &sink); errors.Is(err, errFlaky) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.Land("r", model.Output{}, w.FilesOf("r", model.AllTime()))
+	for _, output := range sink.All() {
+		output.Stripes = 0 // The node would take them for those of its own tag.
+		w.Land("r", output, nil)
+	}
 	for _, field := range fieldNames {
 		w.compareField(t, "r", field, nil, []string{"a", "b"}, task.Span, 8)
 	}

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -11,17 +10,16 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// errAstray says that it is best, or the only way, to sum a listing afresh.
-var errAstray = errors.New("the sums are not of the listed files")
-
 // foldedFiles knows which files are in a fold's sums, and which others stand for them. It does no I/O.
 type foldedFiles struct {
-	selection reading.Selection
+	selection tally.Config
 
 	mu    sync.Mutex
 	known map[model.ID]*foldedFile
 	// emptied holds the replacements that left no file.
 	emptied []*replacement
+	// tallies counts how often all files were to be read again.
+	tallies int
 }
 
 type foldedFile struct {
@@ -32,15 +30,16 @@ type foldedFile struct {
 	from *replacement
 	// begun is set if the sums may hold a part of it, and summed if they hold all.
 	claimed, begun, summed bool
+	// replaced is set once other files stand for it.
+	replaced bool
 }
 
 type replacement struct {
 	// inputs are as they were last listed.
-	inputs  []model.File
-	outputs int
+	inputs []model.File
 }
 
-func newFoldedFiles(selection reading.Selection) *foldedFiles {
+func newFoldedFiles(selection tally.Config) *foldedFiles {
 	return &foldedFiles{selection: selection, known: map[model.ID]*foldedFile{}}
 }
 
@@ -76,6 +75,26 @@ func (f *foldedFiles) claim(files []model.File) (claimed []*foldedFile) {
 	return claimed
 }
 
+// claimAgain is claim for a new tally, which is to hold all that the last one was given.
+func (f *foldedFiles) claimAgain() (claimed []*foldedFile) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.tallies++
+	for _, file := range f.known {
+		if file.Source, file.honoured = (tally.Source{File: file.File}), file.File.PendingDeletes; file.from == nil {
+			file.claimed, file.begun, file.summed, claimed = true, false, false, append(claimed, file)
+		}
+	}
+	slices.SortFunc(claimed, func(a, b *foldedFile) int { return a.File.ID.Compare(b.File.ID) })
+	return claimed
+}
+
+func (f *foldedFiles) clear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.known, f.emptied = map[model.ID]*foldedFile{}, nil
+}
+
 func (f *foldedFiles) release(claimed []*foldedFile, summed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -93,9 +112,9 @@ func (f *foldedFiles) replace(inputs, outputs []model.File) {
 	if !slices.ContainsFunc(inputs, known) || slices.ContainsFunc(outputs, known) {
 		return
 	}
-	r := &replacement{inputs, len(outputs)}
+	r := &replacement{inputs}
 	for i := range inputs {
-		f.entry(&inputs[i])
+		f.entry(&inputs[i]).replaced = true
 	}
 	for i := range outputs {
 		f.entry(&outputs[i]).from = r
@@ -110,6 +129,8 @@ type newerDeletes struct {
 	deletes []model.Delete
 	// lists holds all of the pending deletes of the files that have one.
 	lists map[*foldedFile][]model.Delete
+	// tally is the number of the one that lacks them.
+	tally int
 }
 
 // comparison walks from a listing down to the files that were read for it.
@@ -118,37 +139,45 @@ type comparison struct {
 	newerDeletes
 	missing []*foldedFile
 	reached map[*foldedFile]bool
-	// outputs counts those that have been reached.
-	outputs map[*replacement]int
-	astray  bool
+	// entered holds those of which an output has been reached.
+	entered map[*replacement]bool
+	stale   tally.StripeSet
 	// The last two lists that were compared, and the deletes that only the first has.
 	honoured, listed, retired []model.Delete
 }
 
-// compare claims the files that the sums lack. It returns errAstray unless the listing accounts for
-// each file in the sums exactly once.
-func (f *foldedFiles) compare(listing []model.File) (missing []*foldedFile, newer newerDeletes, err error) {
+// compare claims the files that the sums lack. The stale stripes are those in which the listing does not account for each
+// file in the sums exactly once. It forgets such files, so the caller must drop these stripes.
+func (f *foldedFiles) compare(listing []model.File) (missing []*foldedFile, newer newerDeletes, stale tally.StripeSet) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	c := comparison{foldedFiles: f, reached: map[*foldedFile]bool{}, outputs: map[*replacement]int{}}
-	c.lists = map[*foldedFile][]model.Delete{}
+	c := comparison{foldedFiles: f, reached: map[*foldedFile]bool{}, entered: map[*replacement]bool{}}
+	c.lists, c.tally = map[*foldedFile][]model.Delete{}, f.tallies
+	for i := range listing {
+		if file := f.known[listing[i].ID]; file != nil && file.replaced { // A stripe may have been recounted without it.
+			return nil, newer, tally.AllStripes
+		}
+	}
 	c.reach(listing)
 	for _, r := range f.emptied {
 		c.reach(r.inputs)
 	}
-	for r, reached := range c.outputs {
-		c.astray = c.astray || reached != r.outputs
-	}
-	for _, file := range f.known {
-		c.astray = c.astray || file.begun && !c.reached[file]
-	}
-	if c.astray {
-		return nil, newer, errAstray
+	for id, file := range f.known {
+		if c.reached[file] {
+			continue
+		}
+		if delete(f.known, id); file.begun || c.entered[file.from] {
+			c.stale |= c.stripesOf(&file.File)
+		}
 	}
 	for _, file := range c.missing {
 		file.claimed = true
 	}
-	return c.missing, c.newerDeletes, nil
+	return c.missing, c.newerDeletes, c.stale
+}
+
+func (f *foldedFiles) stripesOf(file *model.File) tally.StripeSet {
+	return tally.StripesOf(file.Striping, f.selection.Striping.Tag)
 }
 
 func (c *comparison) reach(files []model.File) {
@@ -159,13 +188,14 @@ func (c *comparison) reach(files []model.File) {
 		}
 		file := c.entry(listed)
 		if c.reached[file] {
-			c.astray = true
+			c.stale = tally.AllStripes
 			return
 		}
 		c.reached[file] = true
 		switch {
 		case file.from != nil:
-			if c.outputs[file.from]++; c.outputs[file.from] == 1 {
+			if !c.entered[file.from] {
+				c.entered[file.from] = true
 				c.reach(file.from.inputs)
 			}
 		case !file.begun:
@@ -181,7 +211,7 @@ func (c *comparison) reach(files []model.File) {
 func (c *comparison) compareHiding(file *foldedFile, listed *model.File) {
 	outside := func(span model.Span) bool { return !span.Overlaps(c.selection.Span) }
 	if !slices.Equal(slices.DeleteFunc(slices.Clone(file.File.Expired), outside), slices.DeleteFunc(slices.Clone(listed.Expired), outside)) {
-		c.astray = true
+		c.stale = tally.AllStripes
 	}
 	if reading.SameList(file.honoured, listed.PendingDeletes) {
 		return
@@ -191,7 +221,11 @@ func (c *comparison) compareHiding(file *foldedFile, listed *model.File) {
 		c.deletes = append(c.deletes, without(without(c.listed, c.honoured), c.deletes)...)
 	}
 	// A delete leaves a file that it hides nothing of. If it has left for another reason, rows are back.
-	c.astray = c.astray || slices.ContainsFunc(c.retired, func(d model.Delete) bool { return d.Index > listed.Seen() })
+	for _, d := range c.retired {
+		if d.Index > listed.Seen() {
+			c.stale |= c.selection.StripesHiddenBy(d) & c.stripesOf(listed)
+		}
+	}
 	c.lists[file] = listed.PendingDeletes
 }
 
@@ -220,6 +254,23 @@ func (f *foldedFiles) accept(newer newerDeletes) {
 	}
 }
 
+// newSources returns the files of a listing, for a recount.
+func (f *foldedFiles) newSources(listing []model.File) (sources []*tally.Source) {
+	for _, file := range f.relevant(listing) {
+		sources = append(sources, &tally.Source{File: file})
+	}
+	return sources
+}
+
+// recounted records the cohorts that a recount has found in the files.
+func (f *foldedFiles) recounted(sources []*tally.Source) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, source := range sources {
+		f.known[source.File.ID].Cohorts.Include(&source.Cohorts)
+	}
+}
+
 // sourcesOf returns the files of a listing that has been compared and read.
 func (f *foldedFiles) sourcesOf(listing []model.File) (sources []*tally.Source) {
 	f.mu.Lock()
@@ -243,5 +294,6 @@ func (f *foldedFiles) cohortsOf(id model.ID, inherited map[*replacement]tally.Co
 		}
 		inherited[file.from] = all
 	}
+	all.Include(&file.Cohorts)
 	return all
 }

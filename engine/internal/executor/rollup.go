@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
+	"slices"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
@@ -31,43 +32,99 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
-	return e.BeginFold(task).Finish(ctx, objects, task, sink)
+	task = e.withMemory(task)
+	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, nil)}
+	return r.run(ctx, stripesOfTask(task))
 }
 
-// rollUpInShares is for sums that outgrow the budget. It reads the inputs again for each share that fits.
-func (e *Executor) rollUpInShares(ctx context.Context, objects model.Objects, task model.RollupTask, shares []tally.Share, sink model.Sink) error {
-	out := e.newRollupOutput(task, sink)
-	endsOf := e.endsOf(task.Window) // The shares must agree, even if the level is raised between them.
-	for len(shares) > 0 {
-		// The first share to be written fixes the columns, so they must be all that any share may need.
-		config, possible := tallyConfig(task), parquetfile.NewSchema()
-		config.Share, shares = shares[0], shares[1:]
-		config.Opened = func(file *parquetfile.Reader) {
-			if !possible.Packed() {
-				possible.Grow(func() { possible.IncludeRollup(file, endsOf > 0) })
-			}
-		}
-		s := e.newSumming(config)
-		s.sums.EndsOf = endsOf
-		err := s.complete(ctx, e.readerFor(objects, task), task.Inputs)
-		if err == nil {
-			err = out.write(ctx, s.tally.Result(s.sums), possible, config.Share)
-		} else if large, ok := errors.AsType[*tally.TooLarge](err); ok {
-			shares, err = append(shares, large.Halves[:]...), nil
-		}
+// rollup puts out the rows of one task. What does not fit in its memory at once is summed in several passes.
+type rollup struct {
+	executor *Executor
+	objects  model.Objects
+	task     model.RollupTask
+	out      *rollupOutput
+	// ready holds the results that have yet to be written.
+	ready  []*tally.Result
+	passes []rollupPass
+}
+
+// rollupPass is the series for which the inputs are read once.
+type rollupPass struct {
+	stripes tally.StripeSet
+	share   tally.Share
+}
+
+// run writes what is ready, and the missing stripes. With none missing it takes no memory, and so waits for no backlog.
+func (r *rollup) run(ctx context.Context, missing tally.StripeSet) error {
+	if missing != 0 {
+		ahead := min(r.executor.readerFor(r.objects, r.task).Ahead, int64(bytesOf(r.task.Inputs)))
+		held, err := r.executor.resources.Memory(model.RollupMemory).Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead)
 		if err != nil {
 			return err
 		}
+		defer held.Release()
+		r.passes = []rollupPass{{stripes: missing}}
 	}
-	return out.finish()
+	for len(r.passes) > 0 {
+		if err := r.nextPass(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.out.write(ctx, r.ready, nil, tally.Share{}); err != nil {
+		return err
+	}
+	return r.out.finish()
 }
 
-// endsOf returns the tally.Sums.EndsOf of a rollup that begins now.
-func (e *Executor) endsOf(window time.Duration) time.Duration {
-	if e.catalog.Level() < host.EndsLevel {
-		return 0
+// nextPass leaves to later passes whatever proves not to fit.
+func (r *rollup) nextPass(ctx context.Context) error {
+	p := r.passes[0]
+	r.passes = r.passes[1:]
+	config := tallyConfig(r.task)
+	config.Striping.Stripes, config.Share, config.Opened = model.Stripes(p.stripes), p.share, r.out.foresee
+	s := newSumming(config, r.executor.stripedBytes)
+	err := s.complete(ctx, r.executor.readerFor(r.objects, r.task), r.task.Inputs, p.stripes)
+	kept := p.stripes & s.tally().Kept()
+	if kept != p.stripes {
+		r.passes = append(r.passes, rollupPass{p.stripes &^ kept, p.share})
 	}
-	return window
+	if large, ok := errors.AsType[*tally.TooLarge](err); ok && !r.task.Budget.Splittable {
+		r.passes = append(r.passes, rollupPass{kept, large.Halves[0]}, rollupPass{kept, large.Halves[1]})
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	results, err := r.executor.resultsOf(ctx, s.tally(), kept)
+	if r.ready = append(r.ready, results...); err != nil || len(r.passes) == 0 {
+		return err
+	}
+	results, r.ready = r.ready, nil
+	return r.out.write(ctx, results, r.out.possible, p.share)
+}
+
+// resultsOf returns those that have rows.
+func (e *Executor) resultsOf(ctx context.Context, t *tally.Tally, stripes tally.StripeSet) ([]*tally.Result, error) {
+	results, err := onCores(ctx, e.resources.Cores(model.RollupWork), t.Results(stripes), func(get func() *tally.Result) (*tally.Result, error) { return get(), nil })
+	return slices.DeleteFunc(results, func(r *tally.Result) bool { return r == nil || len(r.Slots) == 0 }), err
+}
+
+// onCores maps the items side by side, each on a core.
+func onCores[T, R any](ctx context.Context, c model.Cores, items []T, do func(T) (R, error)) ([]R, error) {
+	var tasks errgroup.Group
+	results := make([]R, len(items))
+	tasks.SetLimit(c.Size()) // Other rollups get their turn in between.
+	for i, item := range items {
+		tasks.Go(func() (err error) {
+			results[i], err = cores.Do(ctx, c, func() (R, error) { return do(item) })
+			return err
+		})
+	}
+	return results, tasks.Wait()
+}
+
+func stripesOfTask(task model.RollupTask) tally.StripeSet {
+	return tally.StripesOf(model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}, task.StripeTag)
 }
 
 // withMemory gives a task that names no memory a third of the rollups' part.
@@ -78,9 +135,11 @@ func (e *Executor) withMemory(task model.RollupTask) model.RollupTask {
 
 func tallyConfig(task model.RollupTask) tally.Config {
 	memory := task.Budget.Memory
+	// A task of several windows reads less in halves than in passes.
+	provisional, long := task.Budget.Splittable && memory < ampleBytes, uint64(task.Span.Max-task.Span.Min) >= uint64(task.Window)
 	return tally.Config{
 		Selection: reading.Selection{Span: task.Span, Striping: model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}},
-		Window:    task.Window, Memory: memory, Provisional: task.Budget.Splittable && memory < ampleBytes,
+		Window:    task.Window, Memory: memory, Provisional: provisional, Sheds: !task.Budget.Splittable || !provisional && !long,
 	}
 }
 

@@ -1,9 +1,9 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -31,96 +31,171 @@ type rollupOutput struct {
 	executor *Executor
 	task     model.RollupTask
 	sink     model.Sink
+	// encoded is nil unless the results outlive the task.
+	encoded *encodedResults
 
-	parts []*output
+	// possible has every column that a rollup of the files which were opened may need.
+	possible, schema parquetfile.Schema
+	parts            []*output
 	// groupCells is about how many cells a row group takes.
 	groupCells uint64
-	// partOf is by stripe. It is used if there are several parts and a stripe tag.
-	partOf [model.StripeCount]int
 }
 
-func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink) *rollupOutput {
-	return &rollupOutput{executor: e, task: task, sink: sink}
+func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink, encoded *encodedResults) *rollupOutput {
+	return &rollupOutput{executor: e, task: task, sink: sink, encoded: encoded, possible: parquetfile.NewSchema()}
 }
 
-// write adds the result of a share. The other shares may need further columns.
-func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further parquetfile.Schema, share tally.Share) error {
-	if len(result.Slots) == 0 {
+func (o *rollupOutput) foresee(file *parquetfile.Reader) {
+	if !o.possible.Packed() && o.parts == nil {
+		o.possible.Grow(func() { o.possible.IncludeRollup(file) })
+	}
+}
+
+// write adds the results of a pass. The first fixes the columns, so it must be given those that further passes may need.
+func (o *rollupOutput) write(ctx context.Context, results []*tally.Result, further parquetfile.Schema, share tally.Share) error {
+	if len(results) == 0 {
 		return nil
 	}
+	for _, r := range results {
+		if len(o.task.Landed) > 0 && slices.ContainsFunc(r.Slots, func(slot uint32) bool { return holds(o.task.Landed, r.Window(slot)) }) {
+			return model.ErrTooLarge
+		}
+	}
 	if o.parts == nil {
-		maps.Copy(result.Schema, further)
-		if err := o.begin(result, share); err != nil {
+		if err := o.begin(results, further, share); err != nil {
 			return err
 		}
 	}
 	writes, ctx := errgroup.WithContext(ctx)
-	for i, slots := range o.shareOut(result) {
-		writes.Go(func() error { return o.writePart(ctx, o.parts[i], result, slots) })
+	for i, rows := range o.shareOut(results) {
+		writes.Go(func() error { return o.writePart(ctx, o.parts[i], o.rowGroups(rows)) })
 	}
 	return writes.Wait()
 }
 
-// begin takes the first share to be like the others.
-func (o *rollupOutput) begin(first *tally.Result, share tally.Share) error {
-	slots, fields := share.Splits()
-	cells := first.Cells << (slots + fields)
-	schema := first.Schema.Fit(uint64(len(first.Slots))<<slots, cells)
-	worthwhile := min(cellsPerChunk*uint64(len(schema)), mostCellsPerGroup)
+// encodeAhead fills the cache with what a write of the results would encode.
+func (o *rollupOutput) encodeAhead(ctx context.Context, results []*tally.Result) error {
+	if len(results) == 0 {
+		return nil
+	}
+	if err := o.begin(results, nil, tally.Share{}); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(o.rowGroups(allRows(results)), func(g rowGroup) bool { return !g.alone() })
+	_, err := o.encode(ctx, o.parts[0].file, groups)
+	return err
+}
+
+// holds reports whether an instant is within one of some spans, which are in order.
+func holds(spans []model.Span, at int64) bool {
+	i, _ := slices.BinarySearchFunc(spans, at, func(span model.Span, at int64) int { return cmp.Compare(span.Max, at) })
+	return i < len(spans) && spans[i].Holds(at)
+}
+
+// begin takes any further passes to be like the first.
+func (o *rollupOutput) begin(first []*tally.Result, further parquetfile.Schema, share tally.Share) error {
+	var rows, cells uint64
+	var stripes tally.StripeSet
+	schema, all := parquetfile.NewSchema(), stripesOfTask(o.task)
+	for _, r := range first {
+		rows, cells, stripes = rows+uint64(len(r.Slots)), cells+r.Cells, stripes|r.Stripes
+		maps.Copy(schema, r.Schema)
+	}
+	passes := uint64(1)
+	if maps.Copy(schema, further); further != nil {
+		slots, fields := share.Splits()
+		passes = uint64(max(1, all.Len()/stripes.Len())) << (slots + fields)
+	}
+	o.schema = schema.Fit(rows*passes, cells*passes)
+	worthwhile := min(cellsPerChunk*uint64(len(o.schema)), mostCellsPerGroup)
 	o.groupCells = max(worthwhile, cellsPerGroup)
-	stripes := o.task.Stripes.Bits()
-	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart), int(max(1, first.Cells/worthwhile)), schema.MostAtOnce())
-	for range count {
-		file, err := parquetfile.NewWriter(o.task.Into, schema)
+	count := min(max(o.task.Budget.Files, 1), all.Len(), int(1+cells*passes/cellsPerPart), int(max(1, cells/worthwhile)), o.schema.MostAtOnce())
+	for left := count; left > 0; left-- {
+		file, err := parquetfile.NewWriter(o.task.Into, o.schema)
 		if err != nil {
 			return err
 		}
-		o.parts = append(o.parts, &output{file: file, stripes: o.task.Stripes, turn: new(cores.Turn), sink: o.sink})
-	}
-	if count == 1 || o.task.StripeTag == "" {
-		return nil
-	}
-	for _, part := range o.parts {
-		part.stripes = 0
-	}
-	for rank, rest := 0, stripes; rest != 0; rank, rest = rank+1, rest&(rest-1) {
-		stripe, part := bits.TrailingZeros64(rest), rank*count/bits.OnesCount64(stripes)
-		o.partOf[stripe] = part
-		o.parts[part].stripes |= 1 << stripe
+		part := &output{file: file, stripes: o.task.Stripes, turn: new(cores.Turn), sink: o.sink}
+		if count > 1 && o.task.StripeTag != "" {
+			own := all.First(all.Len() / left)
+			part.stripes, all = model.Stripes(own), all&^own
+		}
+		o.parts = append(o.parts, part)
 	}
 	return nil
 }
 
-// shareOut returns the slots of each part.
-func (o *rollupOutput) shareOut(result *tally.Result) [][]uint32 {
-	if len(o.parts) == 1 || o.task.StripeTag == "" {
-		return slices.Collect(slices.Chunk(result.Slots, 1+len(result.Slots)/len(o.parts)))
+func allRows(results []*tally.Result) (rows []tally.Rows) {
+	for _, r := range results {
+		rows = append(rows, tally.Rows{Of: r, Slots: r.Slots})
 	}
-	parts := make([][]uint32, len(o.parts))
-	for _, slot := range result.Slots {
-		i := o.partOf[bits.TrailingZeros64(model.StripeOf(result.Series(slot).Tag(o.task.StripeTag)).Bits())]
-		parts[i] = append(parts[i], slot)
+	return rows
+}
+
+// shareOut returns the rows of each part.
+func (o *rollupOutput) shareOut(results []*tally.Result) [][]tally.Rows {
+	if len(o.parts) == 1 {
+		return [][]tally.Rows{allRows(results)}
+	}
+	partOf := func(stripes model.Stripes) int {
+		return slices.IndexFunc(o.parts, func(part *output) bool { return part.stripes.Covers(stripes) })
+	}
+	parts := make([][]tally.Rows, len(o.parts))
+	for _, r := range results {
+		slots := make([][]uint32, len(o.parts))
+		switch {
+		case o.task.StripeTag == "":
+			slots = slices.Collect(slices.Chunk(r.Slots, 1+len(r.Slots)/len(o.parts)))
+		case r.Stripes.Len() == 1:
+			slots[partOf(model.Stripes(r.Stripes))] = r.Slots
+		default:
+			for _, slot := range r.Slots {
+				i := partOf(model.StripeOf(r.Series(slot).Tag(o.task.StripeTag)))
+				slots[i] = append(slots[i], slot)
+			}
+		}
+		for i := range slots {
+			if len(slots[i]) > 0 {
+				parts[i] = append(parts[i], tally.Rows{Of: r, Slots: slots[i]})
+			}
+		}
 	}
 	return parts
 }
 
-// writePart encodes a row group on each core at a time.
-func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tally.Result, slots []uint32) error {
-	rows := max(1, int(o.groupCells*uint64(len(result.Slots))/result.Cells))
-	summing := o.executor.resources.Cores(model.RollupWork)
-	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), summing.Size()) {
-		var encodings errgroup.Group
-		groups := make([][]parquetfile.Encoded, len(wave))
-		for i, slots := range wave {
-			encodings.Go(func() (err error) {
-				groups[i], err = cores.Do(ctx, summing, func() ([]parquetfile.Encoded, error) { return encodeSlots(part.file, result, slots) })
-				return err
-			})
+// rowGroup is the rows that are encoded together.
+type rowGroup []tally.Rows
+
+func (g rowGroup) alone() bool { return len(g) == 1 }
+
+// rowGroups lets small stripes share a row group. A large one has its own, which stay valid while other stripes change.
+func (o *rollupOutput) rowGroups(all []tally.Rows) (groups []rowGroup) {
+	const leastShare = 8
+	room := uint64(0) // in the last group
+	for _, rows := range all {
+		slots := uint64(len(rows.Of.Slots))
+		switch cells := rows.Of.Cells * uint64(len(rows.Slots)) / slots; {
+		case cells >= o.groupCells/leastShare:
+			for some := range slices.Chunk(rows.Slots, max(1, int(o.groupCells*slots/rows.Of.Cells))) {
+				groups, room = append(groups, rowGroup{{Of: rows.Of, Slots: some}}), 0
+			}
+		case cells < room:
+			groups[len(groups)-1], room = append(groups[len(groups)-1], rows), room-cells
+		default:
+			groups, room = append(groups, rowGroup{rows}), o.groupCells-cells
 		}
-		if err := encodings.Wait(); err != nil {
+	}
+	return groups
+}
+
+// writePart encodes a row group on each core at a time.
+func (o *rollupOutput) writePart(ctx context.Context, part *output, groups []rowGroup) error {
+	for wave := range slices.Chunk(groups, o.executor.resources.Cores(model.RollupWork).Size()) {
+		encoded, err := o.encode(ctx, part.file, wave)
+		if err != nil {
 			return err
 		}
-		for _, group := range slices.Concat(groups...) {
+		for _, group := range slices.Concat(encoded...) {
 			part.file.Append(group)
 		}
 		if err := part.spill(); err != nil {
@@ -130,10 +205,19 @@ func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tall
 	return nil
 }
 
-func encodeSlots(file *parquetfile.Writer, result *tally.Result, slots []uint32) (groups []parquetfile.Encoded, err error) {
+func (o *rollupOutput) encode(ctx context.Context, file *parquetfile.Writer, groups []rowGroup) ([][]parquetfile.Encoded, error) {
+	return onCores(ctx, o.executor.resources.Cores(model.RollupWork), groups, func(g rowGroup) ([]parquetfile.Encoded, error) {
+		if o.encoded == nil || !g.alone() {
+			return encodeRows(file, g)
+		}
+		return o.encoded.get(g[0], o.schema, func() ([]parquetfile.Encoded, error) { return encodeRows(file, g) })
+	})
+}
+
+func encodeRows(file *parquetfile.Writer, rows rowGroup) (groups []parquetfile.Encoded, err error) {
 	vectors := spareVectors.Get().(*points.Vectors)
 	defer spareVectors.Put(vectors)
-	result.Fill(vectors, slots)
+	tally.Fill(vectors, rows)
 	for portion := range file.Divided(vectors) {
 		group, err := file.Encode(portion)
 		if err != nil {

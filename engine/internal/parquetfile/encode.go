@@ -24,6 +24,9 @@ type Encoded struct {
 	span model.Span
 }
 
+// Len returns its size in bytes.
+func (e Encoded) Len() int { return len(e.data) }
+
 // Encode makes a row group. It may run beside any other use of the writer. No point may be in the
 // file twice, and the rows of a series should be together and in order of time.
 func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {

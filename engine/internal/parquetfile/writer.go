@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
@@ -98,12 +99,13 @@ func (w *Writer) Write(vectors *points.Vectors) error {
 	return err
 }
 
-// Append adds a row group that this writer has encoded.
+// Append adds a row group that a writer with the same schema has encoded. It leaves the group as it is.
 func (w *Writer) Append(group Encoded) {
 	if group.meta.NumRows == 0 {
 		return
 	}
 	offset := w.sealer.length + int64(len(w.held))
+	group.meta.Columns = slices.Clone(group.meta.Columns)
 	for i := range group.meta.Columns {
 		chunk := &group.meta.Columns[i].MetaData
 		if chunk.DataPageOffset += offset; chunk.DictionaryPageOffset != 0 { // which only the time's could be

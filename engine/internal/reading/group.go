@@ -30,6 +30,8 @@ type Group struct {
 	last          *openFile
 	fetched, done chan struct{}
 	awaitTurn     func() error
+	// inPieces is set if it is visited several times, and passed once done is closed.
+	inPieces, passed bool
 }
 
 // Decoded is all of a group's rows, and those that are selected and visible.
@@ -47,6 +49,20 @@ var scratch = sync.Pool{New: func() any { return new(Decoded) }}
 
 // AwaitTurn returns once the visits of all earlier groups have.
 func (g *Group) AwaitTurn() error { return g.awaitTurn() }
+
+// PassTurn lets the next group have its turn while this visit goes on. It must follow AwaitTurn.
+func (g *Group) PassTurn() {
+	if !g.inPieces {
+		g.pass()
+	}
+}
+
+func (g *Group) pass() {
+	if !g.passed {
+		g.passed = true
+		close(g.done)
+	}
+}
 
 func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group) error) error {
 	g.Decoded = scratch.Get().(*Decoded)
@@ -75,6 +91,7 @@ func (g *Group) visitCells(file *model.File, visit func(*Group) error) error {
 		return visit(g)
 	}
 	runs := slices.Clone(g.Runs)
+	g.inPieces = true
 	g.Horizon = min(g.Horizon, g.Span.Min) // A later piece may have any of its times.
 	for _, piece := range pieces {
 		g.Runs = g.Runs[:0]

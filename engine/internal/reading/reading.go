@@ -285,7 +285,7 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 			if g.last != nil {
 				p.closeFile(g.last)
 			}
-			close(g.done)
+			g.pass()
 			return nil
 		})
 	}

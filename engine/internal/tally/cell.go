@@ -3,6 +3,7 @@ package tally
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -41,8 +42,22 @@ func distinct(cells []cell, merge func(into *cell, other cell)) []cell {
 	return kept
 }
 
-// total adds cells of a field, which are sorted, to the totals.
+// total adds cells of a field, which are sorted, to the totals of the kept stripes.
 func (t *Tally) total(field string, cells []cell) error {
+	for len(cells) > 0 {
+		number := t.numberOf(cells[0].slot)
+		end := sort.Search(len(cells), func(i int) bool { return t.numberOf(cells[i].slot) > number })
+		if p := t.parts[number].Load(); p != nil {
+			if err := p.total(field, cells[:end]); err != nil {
+				return err
+			}
+		}
+		cells = cells[end:]
+	}
+	return nil
+}
+
+func (p *partition) total(field string, cells []cell) error {
 	var byKind [points.Kinds]Cells
 	for _, c := range cells {
 		k := &byKind[c.kind]
@@ -55,7 +70,7 @@ func (t *Tally) total(field string, cells []cell) error {
 	for kind := range byKind {
 		if k := &byKind[kind]; len(k.Bits) > 0 {
 			k.Field, k.Kind = field, points.Kind(kind)
-			if err := t.totals.Add(k); err != nil {
+			if _, err := p.add(k); err != nil {
 				return err
 			}
 		}

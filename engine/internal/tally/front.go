@@ -34,18 +34,18 @@ func (p *frontPage) floorFor(stamp uint32, bytes *int64) *[pageSlots]int64 {
 }
 
 // prove narrows the cells to those that are certainly new, and takes the others as doubts.
-func (t *Tally) prove(g *group, c *Cells, stamp uint32) *Cells {
+func (t *Tally) prove(g *group, in *partition, c *Cells) *Cells {
 	narrowed := narrowing{all: c.Pieces, kept: g.proven[:0]}
 	if !c.Kind.Summarises() { // which nothing overwrites
-		t.advance(c, stamp, &narrowed)
+		t.advance(g, in, c, &narrowed)
 		c.Pieces, g.proven = narrowed.pieces(), narrowed.kept
 	}
-	if len(t.states) == 0 {
+	if len(in.states) == 0 {
 		return c
 	}
 	narrowed = narrowing{all: c.Pieces, kept: g.unspoiled[:0]}
 	for i, p := range c.Pieces {
-		if t.stateOf(p.Slot) == spoiled {
+		if in.stateOf(p.Slot) == spoiled {
 			narrowed.replace(i, Piece{})
 		}
 	}
@@ -53,14 +53,14 @@ func (t *Tally) prove(g *group, c *Cells, stamp uint32) *Cells {
 	return c
 }
 
-func (t *Tally) advance(c *Cells, stamp uint32, narrowed *narrowing) {
-	fronts, times, number := t.fronts.field(c.Field), c.Times, uint32(noSlot)
+func (t *Tally) advance(g *group, in *partition, c *Cells, narrowed *narrowing) {
+	fronts, times, number := in.fronts.field(c.Field), c.Times, uint32(noSlot)
 	var lasts, floors *[pageSlots]int64
 	for i, p := range c.Pieces {
 		if p.Slot/pageSlots != number {
 			number = p.Slot / pageSlots
 			page := fronts.page(number, &noFronts)
-			lasts, floors = &page.last, page.floorFor(stamp, &t.fronts.bytes)
+			lasts, floors = &page.last, page.floorFor(g.stamp, &in.fronts.bytes)
 		}
 		floor := floors[p.Slot%pageSlots]
 		lasts[p.Slot%pageSlots] = max(lasts[p.Slot%pageSlots], times[p.To-1])
@@ -69,7 +69,7 @@ func (t *Tally) advance(c *Cells, stamp uint32, narrowed *narrowing) {
 			for beyond < p.To && times[beyond] <= floor {
 				beyond++
 			}
-			t.doubt(c, Piece{p.Slot, p.From, beyond})
+			t.doubt(&g.doubts, in, c, Piece{p.Slot, p.From, beyond})
 			narrowed.replace(i, Piece{p.Slot, beyond, p.To})
 		}
 	}

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -18,21 +19,55 @@ type group struct {
 	prints  []fingerprint
 	cohorts Cohorts
 	window  time.Duration
+	// sections share the pieces out among the kept partitions. Those in queued have yet to be counted.
+	sections, queued []section
+	// stamp is that of its source.
+	stamp  uint32
+	doubts doubts
 
 	// The rest is scratch.
 	printer                   printer
 	entries                   []fingerprint
-	series                    []byte
+	series, stripes           []byte
 	current                   Cells
 	times                     []int64
 	sparse, proven, unspoiled []Piece
+}
+
+// section is a group's pieces in one partition, in order of row.
+type section struct {
+	*partition
+	pieces []Piece
+	prints []fingerprint
+	// It is counted once ahead is closed, if there is one, and then closes done.
+	ahead <-chan struct{}
+	done  chan struct{}
+}
+
+func (s *section) await() {
+	if s.ahead != nil {
+		<-s.ahead
+	}
+}
+
+// leaveQueue lets the next group into the partition of the first queued section.
+func (g *group) leaveQueue() {
+	g.queued[0].await()
+	close(g.queued[0].done)
+	g.queued = g.queued[1:]
+}
+
+func (g *group) leaveQueues() {
+	for len(g.queued) > 0 {
+		g.leaveQueue()
+	}
 }
 
 var groups = sync.Pool{New: func() any { return new(group) }}
 
 func (t *Tally) newGroup(decoded *reading.Group) *group {
 	g := groups.Get().(*group)
-	g.Group, g.window = decoded, t.Window
+	g.Group, g.window, g.cohorts = decoded, t.Window, Cohorts{}
 	g.printer.reset(t.secret)
 	g.cutAtWindows()
 	for i := range g.Tags {
@@ -51,7 +86,57 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 	if t.Share.fields.length > 0 {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
+	if t.Striped {
+		g.divide(t)
+	} else {
+		g.addSection(t.parts[0].Load(), 0, len(g.pieces))
+	}
 	return g
+}
+
+// divide makes a section for each stripe. A file mostly has its rows in order of stripe, and then no piece moves.
+func (g *group) divide(t *Tally) {
+	numberOf := func(value string) byte { return byte(bits.TrailingZeros64(uint64(model.StripeOf(value)))) }
+	tag, present := g.Tag(t.Striping.Tag)
+	if !present {
+		g.addSection(t.parts[numberOf("")].Load(), 0, len(g.pieces))
+		return
+	}
+	g.stripes = points.Resize(g.stripes, len(tag.Values))
+	for i, value := range tag.Values {
+		g.stripes[i] = numberOf(value)
+	}
+	// Stripe i will have the pieces from starts[i] up to starts[i+1].
+	var starts [model.StripeCount + 1]int
+	stripeOf, sorted := func(p Piece) byte { return g.stripes[tag.Of[p.From]] }, true
+	for from, to := 0, 0; from < len(g.pieces); from = to {
+		stripe := stripeOf(g.pieces[from])
+		for to < len(g.pieces) && stripeOf(g.pieces[to]) == stripe {
+			to++
+		}
+		starts[stripe+1] += to - from
+		sorted = sorted && (to == len(g.pieces) || stripeOf(g.pieces[to]) > stripe)
+	}
+	for i := range model.StripeCount {
+		starts[i+1] += starts[i]
+	}
+	if !sorted {
+		next, prints := starts, slices.Clone(g.prints)
+		for i, p := range slices.Clone(g.pieces) {
+			at := &next[stripeOf(p)]
+			g.pieces[*at], g.prints[*at] = p, prints[i]
+			*at++
+		}
+	}
+	for i := range model.StripeCount {
+		g.addSection(t.parts[i].Load(), starts[i], starts[i+1])
+	}
+}
+
+func (g *group) addSection(p *partition, from, to int) {
+	if p != nil && from < to {
+		g.sections = append(g.sections, section{partition: p, pieces: g.pieces[from:to], prints: g.prints[from:to]})
+	}
 }
 
 func (g *group) windowOf(at int64) model.Span {
@@ -110,29 +195,30 @@ func (g *group) addPrints(tag *points.Tag) {
 	g.entries = entries
 }
 
-// labelOf returns a piece's series, which is valid until the next call, and the start of its window.
-func (g *group) labelOf(piece int) ([]byte, int64) {
-	row := g.pieces[piece].From
+// labelOf returns a row's series, which is valid until the next call, and the start of its window.
+func (g *group) labelOf(row uint32) ([]byte, int64) {
 	g.series = g.AppendSeries(g.series[:0], row)
 	return g.series, g.windowOf(g.Times[row]).Min
 }
 
 func (g *group) release() {
-	g.Group, g.current = nil, Cells{}
+	clear(g.sections)
+	g.Group, g.current, g.sections, g.doubts = nil, Cells{}, g.sections[:0], doubts{}
 	groups.Put(g)
 }
 
-// cells returns a column's, which are valid until the next call.
-func (g *group) cells(column int) *Cells {
+// cells returns a column's within a section, which are valid until the next call.
+func (g *group) cells(s *section, column int) *Cells {
 	c := &g.Columns[column]
-	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, g.pieces}
+	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.pieces}
 	if len(c.Rows) == 0 {
 		return &g.current
 	}
-	g.times, g.sparse = g.times[:0], g.sparse[:0]
-	pieces := g.pieces
-	for i, row := range c.Rows {
-		g.times = append(g.times, g.Times[row])
+	g.times, g.sparse = points.Resize(g.times, len(c.Rows)), g.sparse[:0]
+	pieces := s.pieces
+	for i, _ := slices.BinarySearch(c.Rows, pieces[0].From); i < len(c.Rows) && len(pieces) > 0; i++ {
+		row := c.Rows[i]
+		g.times[i] = g.Times[row]
 		pieces = skipTo(pieces, row)
 		switch last := len(g.sparse) - 1; {
 		case len(pieces) == 0 || row < pieces[0].From:

@@ -28,6 +28,8 @@ func (c *Cohorts) overlap(o *Cohorts) bool { return c[0]&o[0]|c[1]&o[1]|c[2]&o[2
 // With millions of slots, hashing costs two misses of the cache. But files are sorted, so a slot is
 // mostly followed by the one that followed it last time, and that lies next to it in memory.
 type index struct {
+	// base is the number of its first slot.
+	base uint32
 	// The count and the size can be read while the lock is held for a row group.
 	count, bytes atomic.Int64
 
@@ -36,8 +38,8 @@ type index struct {
 	labels []label // by slot
 	series [][]byte
 	// table is open-addressed. An entry is half of the fingerprint's low word, and the slot's number plus one.
-	table  []uint64
-	cohort uint8
+	table       []uint64
+	seriesBytes int
 }
 
 // slot is what a look-up touches, and label the rest.
@@ -56,62 +58,69 @@ type label struct {
 const (
 	noSlot = math.MaxUint32
 	// Series are kept in blocks, which double from the first size to the last.
-	firstBlockBytes, lastBlockBytes = 1 << 10, 1 << 20
+	firstBlockBytes, lastBlockBytes = 1 << 10, 1 << 17
 	// warmedEntries of the table are loaded together, once guesses fail.
 	warmedEntries = 32
 )
 
-// lookUp gives each of a group's pieces its slot, and the group their cohorts. It fails once it has several slots
-// and has outgrown its memory: a row group's series, spelled out, can be thousands of times its size.
-func (x *index) lookUp(g *group, memory int64) bool {
-	g.cohorts = Cohorts{}
-	found := x.assignKnown(g)
-	if found == len(g.pieces) {
-		return true
+// lookUp gives each of a section's pieces its slot, and the group their cohorts. It calls grown whenever it has taken more memory.
+func (x *index) lookUp(g *group, s *section, cohort func() uint8, grown func() error) (err error) {
+	x.mu.RLock()
+	found := x.assign(g, s, 0, func(int) uint32 { return noSlot })
+	x.mu.RUnlock()
+	if found == len(s.pieces) {
+		return nil
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.cohort++
-	found = x.assign(g, found, func() bool { return len(x.slots) < 2 || x.bytes.Load() <= memory })
+	x.assign(g, s, found, func(piece int) uint32 {
+		series, window := g.labelOf(s.pieces[piece].From)
+		number := x.add(s.prints[piece], series, window, cohort())
+		if size := x.size(); size != x.bytes.Load() {
+			x.bytes.Store(size)
+			if x.count.Store(int64(len(x.slots))); len(x.slots) > 1 {
+				err = grown()
+			}
+		}
+		if err != nil {
+			return noSlot
+		}
+		return number
+	})
 	x.count.Store(int64(len(x.slots)))
-	return found == len(g.pieces)
+	return err
 }
 
-func (x *index) assignKnown(g *group) int {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.assign(g, 0, func() bool { return false })
-}
-
-// assign starts at a piece, and returns the first whose slot is new, unless it may add that.
-func (x *index) assign(g *group, i int, mayAdd func() bool) int {
+// assign starts at a piece, and returns the first whose slot is new and was not added.
+func (x *index) assign(g *group, s *section, i int, add func(piece int) uint32) int {
 	warmed, lastMiss := 0, -2
 	for guess := uint32(noSlot); ; i++ {
-		if i = x.follow(g, i, guess); i == len(g.pieces) {
+		if i = x.follow(g, s, i, guess); i == len(s.pieces) {
 			return i
 		}
 		if lastMiss == i-1 && i >= warmed {
-			warmed = min(i+warmedEntries, len(g.prints))
-			x.warm(g.prints[i:warmed])
+			warmed = min(i+warmedEntries, len(s.prints))
+			x.warm(s.prints[i:warmed])
 		}
-		number := x.find(g.prints[i])
+		number := x.find(s.prints[i])
 		if lastMiss = i; number == noSlot {
-			if !mayAdd() {
+			if number = add(i); number == noSlot {
 				return i
 			}
-			number = x.add(g, i)
 		}
-		if i > 0 && atomic.LoadUint32(&x.slots[g.pieces[i-1].Slot].next) != number {
-			atomic.StoreUint32(&x.slots[g.pieces[i-1].Slot].next, number)
+		if i > 0 {
+			if next := &x.slots[s.pieces[i-1].Slot-x.base].next; atomic.LoadUint32(next) != number {
+				atomic.StoreUint32(next, number)
+			}
 		}
 		g.cohorts.add(x.slots[number].cohort)
-		g.pieces[i].Slot, guess = number, atomic.LoadUint32(&x.slots[number].next)
+		s.pieces[i].Slot, guess = x.base+number, atomic.LoadUint32(&x.slots[number].next)
 	}
 }
 
 // follow assigns slots for as long as the guesses hold, and returns the piece at which one fails.
-func (x *index) follow(g *group, i int, guess uint32) int {
-	slots, pieces, prints, cohort := x.slots, g.pieces, g.prints[:len(g.pieces)], -1
+func (x *index) follow(g *group, of *section, i int, guess uint32) int {
+	slots, base, pieces, prints, cohort := x.slots, x.base, of.pieces, of.prints[:len(of.pieces)], -1
 	for ; i < len(pieces) && uint(guess) < uint(len(slots)); i++ {
 		s := &slots[guess]
 		if s.print != prints[i] {
@@ -121,7 +130,7 @@ func (x *index) follow(g *group, i int, guess uint32) int {
 			cohort = int(s.cohort)
 			g.cohorts.add(s.cohort)
 		}
-		pieces[i].Slot, guess = guess, atomic.LoadUint32(&s.next)
+		pieces[i].Slot, guess = base+guess, atomic.LoadUint32(&s.next)
 	}
 	return i
 }
@@ -151,22 +160,21 @@ func (x *index) find(p fingerprint) uint32 {
 	return noSlot
 }
 
-// add makes a slot for one of a group's pieces.
-func (x *index) add(g *group, piece int) uint32 {
+// add makes a slot, and returns its position.
+func (x *index) add(p fingerprint, series []byte, window int64, cohort uint8) uint32 {
 	if 4*len(x.slots) >= 3*len(x.table) {
 		x.grow()
 	}
-	series, window := g.labelOf(piece)
 	last := len(x.series) - 1
 	if last < 0 || len(x.series[last])+len(series) > cap(x.series[last]) {
 		size := max(len(series), min(firstBlockBytes<<min(len(x.series), 20), lastBlockBytes))
 		x.series, last = append(x.series, make([]byte, 0, size)), last+1
-		x.bytes.Add(int64(size))
+		x.seriesBytes += size
 	}
 	x.labels = append(x.labels, label{window, uint32(last), uint32(len(x.series[last])), uint32(len(series))})
 	x.series[last] = append(x.series[last], series...)
-	x.slots = append(x.slots, slot{g.prints[piece], uint32(len(x.slots) + 1), x.cohort})
-	enter(x.table, g.prints[piece].low>>32<<32|uint64(len(x.slots)))
+	x.slots = append(x.slots, slot{p, uint32(len(x.slots) + 1), cohort})
+	enter(x.table, p.low>>32<<32|uint64(len(x.slots)))
 	return uint32(len(x.slots) - 1)
 }
 
@@ -178,7 +186,7 @@ func enter(table []uint64, entry uint64) {
 	table[at&uint64(len(table)-1)] = entry
 }
 
-// grow doubles the table, and makes room for the slots that it will take.
+// grow doubles the table.
 func (x *index) grow() {
 	table := make([]uint64, max(16, 2*len(x.table)))
 	for _, entry := range x.table {
@@ -186,9 +194,7 @@ func (x *index) grow() {
 			enter(table, entry)
 		}
 	}
-	x.bytes.Add(int64(len(table)-len(x.table)) * 8)
 	x.table = table
-	x.slots, x.labels = append(make([]slot, 0, 3*len(table)/4), x.slots...), append(make([]label, 0, 3*len(table)/4), x.labels...)
 }
 
 func (x *index) seriesOf(slot uint32) points.Series {
@@ -200,18 +206,18 @@ func (x *index) seriesOf(slot uint32) points.Series {
 
 // at returns a slot's series and window, while nothing is looked up. It shares the series' memory, which never changes.
 func (x *index) at(slot uint32) (points.Series, int64) {
-	l := &x.labels[slot]
+	l := &x.labels[slot-x.base]
 	return points.Series(unsafe.String(unsafe.SliceData(x.series[l.block][l.offset:]), l.length)), l.window
 }
 
 func (x *index) cohortOf(slot uint32) uint8 {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.slots[slot].cohort
+	return x.slots[slot-x.base].cohort
 }
 
 func (x *index) len() uint32 { return uint32(x.count.Load()) }
 
 func (x *index) size() int64 {
-	return x.bytes.Load() + x.count.Load()*int64(unsafe.Sizeof(slot{})+unsafe.Sizeof(label{}))
+	return int64(x.seriesBytes + 8*len(x.table) + cap(x.slots)*int(unsafe.Sizeof(slot{})) + cap(x.labels)*int(unsafe.Sizeof(label{})))
 }

@@ -12,7 +12,7 @@ import (
 // fewPasses is how often a provisional repair may read its files.
 const fewPasses = 8
 
-// Repair counts the spoiled slots afresh. The totals must hold nothing of them. The sources are the files
+// Repair counts the spoiled slots afresh. Sums forget them first, and other totals must hold nothing of them. The sources are the files
 // as they are now listed, each with at least the cohorts that it was counted with.
 //
 // Only cells of the same time can overwrite each other. So it sweeps through time, and the cells before
@@ -22,6 +22,7 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 	if len(slots) == 0 {
 		return nil
 	}
+	t.forget(slots)
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Min, b.File.Span.Min) })
 	r := repair{Tally: t, passes: []pass{{slots, t.Span}}, limit: max(t.Memory/4/cellBytes, 2)}
 	for made := 0; len(r.passes) > 0; made++ {
@@ -34,9 +35,22 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 		}
 	}
 	for _, slot := range slots {
-		t.states[slot] = repaired
+		if p := t.partitionOf(slot); p != nil {
+			p.states[slot-p.index.base] = repaired
+		}
 	}
 	return nil
+}
+
+func (t *Tally) forget(slots []uint32) {
+	for p := range t.partitions() {
+		from, _ := slices.BinarySearch(slots, p.index.base)
+		to, _ := slices.BinarySearch(slots, p.index.base+p.index.len())
+		if sums, forgets := p.totals.(*Sums); forgets && from < to {
+			sums.Forget(slots[from:to])
+			p.result = nil
+		}
+	}
 }
 
 // pass is some of the spoiled slots, which are neighbours among those, within a span.
@@ -62,8 +76,12 @@ type repair struct {
 
 func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*Source) error {
 	var cohorts Cohorts
+	var stripes StripeSet
 	for _, slot := range r.slots {
-		cohorts.add(r.index.cohortOf(slot))
+		if p := r.partitionOf(slot); p != nil {
+			cohorts.add(p.index.cohortOf(slot))
+			stripes |= p.stripes
+		}
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return !s.Cohorts.overlap(&cohorts) })
 	request := reading.Request{Selection: r.Selection}
@@ -71,9 +89,11 @@ func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*So
 	if r.final = r.span.Min; len(r.held) != 1 { // A lone field keeps its room, which the last pass has emptied.
 		r.held = map[string][]cell{}
 	}
-	err := r.read(ctx, reader, request, sources, func(g *group) error {
-		for i := range g.Columns {
-			r.take(g, i, sources[g.File].File.Index)
+	err := r.read(ctx, reader, request, sources, stripes, func(g *group) error {
+		for s := range g.sections {
+			for i := range g.Columns {
+				r.take(g, &g.sections[s], i, sources[g.File].File.Index)
+			}
 		}
 		if r.cells < r.limit {
 			return nil
@@ -95,12 +115,12 @@ func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*So
 
 // take holds a column's cells of this pass. A summary goes the same way, so that a split divides both
 // alike, but it is never merged with another.
-func (r *repair) take(g *group, column int, version uint64) {
-	c := g.cells(column)
+func (r *repair) take(g *group, s *section, column int, version uint64) {
+	c := g.cells(s, column)
 	held := r.held[c.Field]
 	r.cells -= int64(len(held))
 	for _, p := range c.Pieces {
-		if r.stateOf(p.Slot) != spoiled || !r.hasSlot(p.Slot) {
+		if s.stateOf(p.Slot) != spoiled || !r.hasSlot(p.Slot) {
 			continue
 		}
 		for i := p.From; i < p.To && c.Times[i] <= r.span.Max; i++ {

@@ -2,34 +2,76 @@ package tally
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// Result is the rows of a rollup, timed at the start of their windows. It is valid until its tally
-// or its sums change, and safe for concurrent use.
+// Result is the rows of a rollup in one partition, timed at the start of their windows. It is valid until
+// its tally changes, and safe for concurrent use.
 type Result struct {
+	// Stripes has one stripe, or all if the tally is not striped.
+	Stripes StripeSet
 	// Slots holds those that have a summary, in order. Each is a row.
 	Slots []uint32
 	Cells uint64
 	// Schema has the columns that they need.
 	Schema parquetfile.Schema
 
-	tally *Tally
+	index *index
 	sums  *Sums
 }
 
-// Result returns what the sums come to.
-func (t *Tally) Result(sums *Sums) *Result {
-	r := &Result{Schema: maps.Clone(t.tags), tally: t, sums: sums}
-	used := make([]bool, t.Slots())
+// Results returns the means to get what the kept partitions of a rollup come to in some stripes.
+// They may run side by side. A
+// partition gives the very same Result for as long as its sums do not change.
+func (t *Tally) Results(stripes StripeSet) (results []func() *Result) {
+	for p := range t.partitions() {
+		if p.stripes&stripes == 0 {
+			continue
+		}
+		results = append(results, func() *Result {
+			if p.result == nil {
+				p.result = p.newResult(t.tags)
+				p.result.Stripes &= StripesOf(t.Striping, t.Striping.Tag)
+			}
+			return p.result.Within(t.Striping.Tag, stripes)
+		})
+	}
+	return results
+}
+
+// Within returns the rows in some stripes of a tag. Its Cells are an estimate.
+func (r *Result) Within(tag string, stripes StripeSet) *Result {
+	if r.Stripes&^stripes == 0 {
+		return r
+	}
+	some := *r
+	some.Stripes, some.Slots = r.Stripes&stripes, slices.DeleteFunc(slices.Clone(r.Slots), func(slot uint32) bool {
+		return StripeSet(model.StripeOf(r.Series(slot).Tag(tag)))&stripes == 0
+	})
+	some.Cells = r.Cells * uint64(len(some.Slots)) / uint64(max(len(r.Slots), 1))
+	return &some
+}
+
+// Holds reports whether a result is still that of its partition.
+func (t *Tally) Holds(r *Result) bool {
+	p := t.partitionOf(r.index.base)
+	return p != nil && p.result == r
+}
+
+func (p *partition) newResult(tags parquetfile.Schema) *Result {
+	sums, base := p.totals.(*Sums), p.index.base
+	r := &Result{Stripes: p.stripes, Schema: maps.Clone(tags), index: &p.index, sums: sums}
+	used := make([]bool, p.index.len())
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]bool
 		for number, page := range field.all() {
 			for i := range uint32(pageSlots) {
 				page.parts(i, func(kind points.Kind, _ uint64) {
-					kinds[kind], used[number*pageSlots+i] = true, true
+					kinds[kind], used[number*pageSlots+i-base] = true, true
 					r.Cells++
 				})
 			}
@@ -43,7 +85,7 @@ func (t *Tally) Result(sums *Sums) *Result {
 	r.Slots = make([]uint32, 0, len(used))
 	for slot := range used {
 		if used[slot] {
-			r.Slots = append(r.Slots, uint32(slot))
+			r.Slots = append(r.Slots, base+uint32(slot))
 		}
 	}
 	return r
@@ -51,34 +93,48 @@ func (t *Tally) Result(sums *Sums) *Result {
 
 // Series returns a slot's.
 func (r *Result) Series(slot uint32) points.Series {
-	series, _ := r.tally.index.at(slot)
+	series, _ := r.index.at(slot)
 	return series
 }
 
 // Window returns the start of a slot's.
 func (r *Result) Window(slot uint32) int64 {
-	_, start := r.tally.index.at(slot)
+	_, start := r.index.at(slot)
 	return start
 }
 
-// Fill gives the vectors the rows of some of the slots, which are in order.
-func (r *Result) Fill(v *points.Vectors, slots []uint32) {
+// Rows is some of a result's slots, in order.
+type Rows struct {
+	Of    *Result
+	Slots []uint32
+}
+
+// Fill gives the vectors the rows.
+func Fill(v *points.Vectors, all []Rows) {
 	v.Reset()
-	for _, slot := range slots {
-		v.AddRow(r.tally.index.at(slot))
-	}
-	for name, field := range r.sums.fields {
-		var columns [points.Kinds]int // by kind: its position plus one
-		eachPage(field, slots, func(page *sumPage, first, end int) {
-			for row := first; row < end; row++ {
-				page.parts(slots[row]%pageSlots, func(kind points.Kind, bits uint64) {
-					if columns[kind] == 0 {
-						v.AddColumn(name, kind)
-						columns[kind] = len(v.Columns)
-					}
-					v.Columns[columns[kind]-1].Add(uint32(row), bits)
-				})
+	positions := map[string]*[points.Kinds]int{} // of each field's columns, plus one
+	for _, rows := range all {
+		offset := len(v.Times)
+		for _, slot := range rows.Slots {
+			v.AddRow(rows.Of.index.at(slot))
+		}
+		for name, field := range rows.Of.sums.fields {
+			columns := positions[name]
+			if columns == nil {
+				columns = new([points.Kinds]int)
+				positions[name] = columns
 			}
-		})
+			eachPage(field, rows.Slots, func(page *sumPage, first, end int) {
+				for row := first; row < end; row++ {
+					page.parts(rows.Slots[row]%pageSlots, func(kind points.Kind, bits uint64) {
+						if columns[kind] == 0 {
+							v.AddColumn(name, kind)
+							columns[kind] = len(v.Columns)
+						}
+						v.Columns[columns[kind]-1].Add(uint32(offset+row), bits)
+					})
+				}
+			})
+		}
 	}
 }

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"hash/maphash"
-	"math"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -45,20 +44,24 @@ type TooLarge struct {
 
 func (e *TooLarge) Unwrap() error { return e.error }
 
-// checkSize fails once the tally has outgrown its memory, if a smaller share would take less.
+// checkSize fails once the tally has outgrown its memory and can shed no stripe, if a smaller share would take less.
 func (t *Tally) checkSize() error {
+	for p := range t.partitions() {
+		if t.Striped && p.index.len() > 1<<(stripeShift-1) { // The numbers of its slots would soon run into the next stripe's.
+			return t.halve()
+		}
+	}
 	if t.size() <= t.Memory {
 		return nil
 	}
-	return t.halve()
-}
-
-// indexLimit is the size at which an index of several slots takes no more. It has one only while halve must fail.
-func (t *Tally) indexLimit() int64 {
-	if t.Share.slots.length < maxSplits {
-		return t.Memory
+	t.shedding.Lock()
+	defer t.shedding.Unlock()
+	if t.Striped && t.Sheds {
+		if t.shed(1); t.Kept().Len() > 1 || t.size() <= t.Memory {
+			return nil
+		}
 	}
-	return math.MaxInt64
+	return t.halve()
 }
 
 // halve returns a *TooLarge, unless no smaller share would take less. It halves the fields when
@@ -68,11 +71,14 @@ func (t *Tally) halve() error {
 	// stays one row in any file that other tools can read.
 	const fieldBytes, leastFieldBytes = 3 << 10, 16 << 20
 	first := Share{t.Share.slots, t.Share.fields, t.secret}
-	second := first
-	switch fields := int64(len(t.fields)); {
-	case fields*fieldBytes+t.nameBytes > max(t.Memory/2, leastFieldBytes) && t.Share.fields.length < maxSplits:
+	second, slots := first, uint64(0)
+	for p := range t.partitions() {
+		slots += uint64(p.index.len())
+	}
+	switch fields := t.fieldCount.Load(); {
+	case fields*fieldBytes+t.nameBytes.Load() > max(t.Memory/2, leastFieldBytes) && t.Share.fields.length < maxSplits:
 		first.fields, second.fields = t.Share.fields.halves()
-	case t.index.len() > 1 && t.Share.slots.length < maxSplits:
+	case slots > 1 && t.Share.slots.length < maxSplits:
 		first.slots, second.slots = t.Share.slots.halves()
 	default:
 		return nil

@@ -9,11 +9,15 @@
 //     and is counted now. If all copies agree, it was a retry, and is dropped.
 //   - If copies differ, the slot is spoiled, because a value cannot be taken out of a minimum. So is one
 //     that a newer delete touches. Repair counts it afresh, comparing versions.
+//
+// A striped tally keeps all of this apart for each stripe. It still decodes each row group once.
 package tally
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -54,41 +58,39 @@ type Config struct {
 	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
+	// Striped keeps the stripes of the selection's tag apart. With Sheds too, a tally that outgrows its memory drops
+	// stripes and goes on with the rest, for as long as it has several.
+	Striped, Sheds bool
 	// Provisional says that far more memory is to be had. A repair that needs many passes then gives model.ErrTooLarge.
 	Provisional bool
 	// Opened is as in a reading.Request.
 	Opened func(*parquetfile.Reader)
 }
 
-// Tally is safe for concurrent calls of Add and Size. Any other method must run alone.
+// Tally is for one caller at a time. Only Size and Kept may be called beside another method.
 type Tally struct {
 	Config
-	secret secret
-	index  index
+	secret    secret
+	newTotals func() Totals
+	// parts holds nil for the stripes that it does not keep.
+	parts []atomic.Pointer[partition]
+	// cohorts counts the row groups that have had a new slot.
+	cohorts atomic.Uint32
+	// The names of so many fields take nameBytes, and the doubts have so many cells.
+	fieldCount, nameBytes, doubted atomic.Int64
 
-	mu     sync.Mutex
-	totals Totals
-	fronts byField[frontPage]
-	// states is by slot, and may be shorter than their number.
-	states  []state
+	// shedding guards droppedBytes, which is the size of a stripe when some were last dropped.
+	shedding     sync.Mutex
+	droppedBytes int64
+
+	mu      sync.Mutex
 	stamps  uint32
 	counted []countedGroup
 	doubts  doubts
 	// tags has the columns of all that a slot may have.
-	tags parquetfile.Schema
-	// fields holds those that have been counted, whose names take nameBytes.
-	fields    map[string]bool
-	nameBytes int64
+	tags   parquetfile.Schema
+	fields map[string]bool
 }
-
-type state uint8
-
-const (
-	sound state = iota
-	spoiled
-	// A repaired slot's totals no longer follow from the counted groups, so these cannot settle a doubt.
-	repaired
-)
 
 // Source is a file, and how far it has been counted. Only one call at a time may be given it.
 type Source struct {
@@ -110,37 +112,74 @@ type countedGroup struct {
 
 // place bounds where some cells are.
 type place struct {
+	stripes StripeSet
 	cohorts Cohorts
 	span    model.Span
 }
 
 func (p *place) overlaps(o *place) bool {
-	return p.span.Overlaps(o.span) && p.cohorts.overlap(&o.cohorts)
+	return p.stripes&o.stripes != 0 && p.span.Overlaps(o.span) && p.cohorts.overlap(&o.cohorts)
 }
 
-// New returns an empty tally.
+// New returns an empty tally that is not striped. Its slots are numbered from zero.
 func New(config Config, totals Totals) *Tally {
+	config.Striped = false
+	return newTally(config, func() Totals { return totals })
+}
+
+// NewRollup returns an empty tally whose totals are Sums.
+func NewRollup(config Config) *Tally { return newTally(config, func() Totals { return new(Sums) }) }
+
+func newTally(config Config, newTotals func() Totals) *Tally {
 	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.
-	t := &Tally{Config: config, secret: config.Share.secret, totals: totals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
+	t := &Tally{Config: config, secret: config.Share.secret, newTotals: newTotals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
 	if config.Share == (Share{}) {
 		t.secret = newSecret()
 	}
+	if t.parts = make([]atomic.Pointer[partition], 1); t.Striped {
+		t.parts = make([]atomic.Pointer[partition], model.StripeCount)
+	}
+	t.open(StripesOf(t.Striping, t.Striping.Tag))
 	return t
 }
 
-// Restart forgets all that was counted, but not which slots are spoiled. It is for totals that cannot
+// Restart forgets all that was counted, but not which slots are spoiled. It is for a tally from New whose totals cannot
 // forget a slot. The files must be added again, as new sources.
 func (t *Tally) Restart(totals Totals) {
-	t.totals, t.fronts, t.counted, t.doubts = totals, byField[frontPage]{}, nil, doubts{}
+	p := t.parts[0].Load()
+	p.totals, p.fronts, t.counted, t.doubts = totals, byField[frontPage]{}, nil, doubts{}
+	p.summedBytes.Store(0)
+	t.doubted.Store(0)
 }
 
 // Add counts the files, and settles all doubts. After an error other than model.ErrTooLarge, or one of
 // the totals, it may be given the same sources again.
 func (t *Tally) Add(ctx context.Context, reader reading.Reader, sources []*Source) error {
+	return t.add(ctx, reader, sources, t.Kept())
+}
+
+// Recount counts stripes that were dropped. The last Add must have succeeded. The sources must be new,
+// and show the rows of all that were added.
+func (t *Tally) Recount(ctx context.Context, reader reading.Reader, sources []*Source, stripes StripeSet) error {
+	t.mu.Lock()
+	for i := range t.counted {
+		t.counted[i].stripes &^= stripes
+	}
+	t.counted = slices.DeleteFunc(t.counted, func(g countedGroup) bool { return g.stripes == 0 })
+	t.mu.Unlock()
+	t.open(stripes)
+	err := t.add(ctx, reader, sources, stripes)
+	if err != nil {
+		t.Drop(stripes)
+	}
+	return err
+}
+
+func (t *Tally) add(ctx context.Context, reader reading.Reader, sources []*Source, stripes StripeSet) error {
 	sources = inOrder(sources)
 	for {
 		round := sources[:min(len(sources), filesPerRound)]
-		if err := t.count(ctx, reader, round); err != nil {
+		if err := t.count(ctx, reader, round, stripes); err != nil {
 			return err
 		}
 		if err := t.settle(ctx, reader); err != nil {
@@ -152,52 +191,89 @@ func (t *Tally) Add(ctx context.Context, reader reading.Reader, sources []*Sourc
 	}
 }
 
-func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Source) error {
+func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Source, stripes StripeSet) error {
 	next := make([]int, len(sources))
 	for i, source := range sources {
 		next[i] = source.next
 	}
 	request := reading.Request{Selection: t.Selection, Opened: t.Opened, Wants: func(file, group int) bool { return group >= next[file] }}
-	return t.read(ctx, reader, request, sources, func(g *group) error {
-		source := sources[g.File]
-		if source.stamp == 0 && !g.Only {
-			t.stamps++
-			source.stamp = t.stamps
+	return t.read(ctx, reader, request, sources, stripes, func(g *group) error {
+		t.enqueue(g, sources[g.File])
+		defer g.leaveQueues()
+		if t.Striped {
+			g.PassTurn()
 		}
-		source.next = g.Number + 1
-		source.Cohorts.Include(&g.cohorts)
-		t.counted = append(t.counted, countedGroup{source, g.Number, place{g.cohorts, g.Span}})
-		if !t.tags.Packed() {
-			t.tags.Grow(func() { t.tags.Add(&points.Vectors{Tags: g.Tags}) })
-		}
-		for i := range g.Columns {
-			if err := t.countCells(g, g.cells(i), source.stamp); err != nil {
+		for len(g.queued) > 0 {
+			if err := t.countSection(g, &g.queued[0]); err != nil {
 				return err
 			}
+			g.leaveQueue()
 		}
-		t.doubts.endGroup()
-		return t.checkSize()
+		t.keepDoubts(g)
+		return nil
 	})
 }
 
-// countCells keeps nothing for a field that has no cell in the share. One row group may have more fields than fit.
-func (t *Tally) countCells(g *group, c *Cells, stamp uint32) error {
-	if len(c.Pieces) == 0 {
-		return nil
+// enqueue records a row group as counted, and puts it in line at each of its partitions. So each partition sees
+// the row groups in order, though several are counted at once. From here on only a failure of the whole tally can stop it.
+func (t *Tally) enqueue(g *group, source *Source) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if source.stamp == 0 && !g.Only {
+		t.stamps++
+		source.stamp = t.stamps
 	}
-	if !t.fields[c.Field] {
-		t.fields[c.Field], t.nameBytes = true, t.nameBytes+int64(len(c.Field))
+	g.stamp, g.queued, source.next = source.stamp, g.sections, g.Number+1
+	var stripes StripeSet
+	for i := range g.sections {
+		s := &g.sections[i]
+		s.ahead, s.done = s.last, make(chan struct{})
+		s.last, stripes = s.done, stripes|s.stripes
 	}
-	if err := t.totals.Add(t.prove(g, c, stamp)); err != nil {
-		return err
+	source.Cohorts.Include(&g.cohorts)
+	t.counted = append(t.counted, countedGroup{source, g.Number, place{stripes, g.cohorts, g.Span}})
+	if !t.tags.Packed() {
+		t.tags.Grow(func() { t.tags.Add(&points.Vectors{Tags: g.Tags}) })
 	}
-	return t.checkSize()
 }
 
-// read visits row groups in order, with the lock held.
-func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading.Request, sources []*Source, visit func(*group) error) error {
-	if len(sources) == 0 {
+// countSection keeps nothing for a field that has no cell in the share. One row group may have more fields than fit.
+func (t *Tally) countSection(g *group, s *section) error {
+	s.await()
+	for i := range g.Columns {
+		c := g.cells(s, i)
+		if len(c.Pieces) == 0 || t.partitionOf(s.index.base) == nil {
+			continue
+		}
+		grew, err := s.add(t.prove(g, s.partition, c))
+		if grew && err == nil {
+			t.noteField(c.Field)
+			err = t.checkSize()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tally) noteField(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.fields[name] {
+		t.fields[name] = true
+		t.fieldCount.Add(1)
+		t.nameBytes.Add(int64(len(name)))
+	}
+}
+
+// read visits row groups one at a time and in order, with their sections in some stripes.
+func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading.Request, sources []*Source, stripes StripeSet, visit func(*group) error) error {
+	if len(sources) == 0 || stripes == 0 {
 		return nil
+	}
+	if t.Striped {
+		request.Striping.Stripes = model.Stripes(stripes)
 	}
 	for _, source := range sources {
 		request.Files = append(request.Files, &source.File)
@@ -205,70 +281,99 @@ func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading
 	return reader.Each(ctx, request, func(decoded *reading.Group) error {
 		g := t.newGroup(decoded)
 		defer g.release()
-		fits := t.index.lookUp(g, t.indexLimit())
-		if err := g.AwaitTurn(); err != nil {
+		if err := t.lookUp(g); err != nil {
 			return err
 		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if !fits {
-			return t.halve()
+		if err := g.AwaitTurn(); err != nil {
+			return err
 		}
 		return visit(g)
 	})
 }
 
-func (t *Tally) size() int64 { return t.index.size() + t.nameBytes + t.fronts.bytes + t.totals.Size() }
+// lookUp gives each of a group's pieces its slot. It checks the size as it goes: a row group's series, spelled
+// out, can be thousands of times its size.
+func (t *Tally) lookUp(g *group) error {
+	cohort := sync.OnceValue(func() uint8 { return uint8(t.cohorts.Add(1)) })
+	for i := range g.sections {
+		if err := g.sections[i].index.lookUp(g, &g.sections[i], cohort, t.checkSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tally) size() int64 {
+	bytes := t.nameBytes.Load()
+	for p := range t.partitions() {
+		bytes += p.size()
+	}
+	return bytes
+}
 
 // Size estimates the memory of the tally and its totals, in bytes.
 func (t *Tally) Size() int64 {
 	const groupBytes = 400 // with its file
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.size() + t.doubts.size() + int64(len(t.counted))*groupBytes
+	return t.size() + t.doubted.Load()*cellBytes + int64(len(t.counted))*groupBytes
 }
-
-// Slots returns their number.
-func (t *Tally) Slots() uint32 { return t.index.len() }
 
 // Series returns a slot's. The totals may call it.
-func (t *Tally) Series(slot uint32) points.Series { return t.index.seriesOf(slot) }
+func (t *Tally) Series(slot uint32) points.Series { return t.partitionOf(slot).index.seriesOf(slot) }
 
-func (t *Tally) stateOf(slot uint32) state {
-	if int(slot) >= len(t.states) {
-		return sound
-	}
-	return t.states[slot]
-}
-
-func (t *Tally) spoil(slot uint32) {
-	t.states = points.Resize(t.states, max(len(t.states), int(slot)+1))
-	t.states[slot] = spoiled
-}
-
-// Hide spoils the slots that the deletes may touch.
-func (t *Tally) Hide(deletes []model.Delete) {
-	if len(deletes) == 0 {
-		return
+// Hide spoils the slots that the deletes may touch. It returns the stripes in which those are so many that it
+// is quicker to count them afresh.
+func (t *Tally) Hide(deletes []model.Delete) (crowded StripeSet) {
+	// A repair costs several times as much for each point as counting it did.
+	const mostRepaired = 8
+	var reached StripeSet
+	for _, d := range deletes {
+		reached |= t.StripesHiddenBy(d)
 	}
 	hider := reading.NewHider(deletes, nil)
-	for slot := range t.Slots() {
-		series, start := t.index.at(slot)
+	for p := range t.partitions() {
+		if p.stripes&reached != 0 && t.hideIn(p, hider) > 1+p.index.len()/mostRepaired {
+			crowded |= p.stripes
+		}
+	}
+	return crowded
+}
+
+// StripesHiddenBy returns those in which a delete may hide a selected row.
+func (c *Config) StripesHiddenBy(d model.Delete) StripeSet {
+	if !d.Span.Overlaps(c.Span) {
+		return 0
+	}
+	stripes := StripesOf(d.Striping, c.Striping.Tag)
+	if value, named := d.Tags[c.Striping.Tag]; named {
+		stripes &= StripeSet(model.StripeOf(value))
+	}
+	return stripes
+}
+
+func (t *Tally) hideIn(p *partition, hider *reading.Hider) (hidden uint32) {
+	for slot := p.index.base; slot < p.index.base+p.index.len(); slot++ {
+		series, start := p.index.at(slot)
 		window := t.Span
 		if t.Window > 0 {
 			window = model.Span{Min: start, Max: points.WindowEnd(start, t.Window)}
 		}
-		if hider.Touches(series, window) {
-			t.spoil(slot)
+		if p.stateOf(slot) != spoiled && hider.Touches(series, window) {
+			p.spoil(slot)
+			hidden++
 		}
 	}
+	return hidden
 }
 
 // Spoiled returns, in order, the slots whose totals are wrong.
 func (t *Tally) Spoiled() (slots []uint32) {
-	for slot, s := range t.states {
-		if s == spoiled {
-			slots = append(slots, uint32(slot))
+	for p := range t.partitions() {
+		for i, s := range p.states {
+			if s == spoiled {
+				slots = append(slots, p.index.base+uint32(i))
+			}
 		}
 	}
 	return slots
