@@ -20,6 +20,8 @@ import (
 const (
 	// modestRoom is the room of a process that was given no limit. It may share its machine with others.
 	modestRoom = 6 << 30
+	// A writer's running sums grow with its series, so on a large machine it takes this fraction of the heap instead.
+	modestWriterFraction = 6
 	// The room changes in steps of this fraction of the heap, so that what was planned for it stays valid for a while.
 	roomSteps = 64
 	// Work keeps this fraction of the heap however large the catalog is. Only work can expire files and shrink it.
@@ -40,11 +42,22 @@ type Config struct {
 	Shared bool
 }
 
+func (c Config) mostRoom() int64 {
+	switch {
+	case !c.Shared:
+		return c.Heap
+	case c.Role == model.Writer:
+		return max(modestRoom, c.Heap/modestWriterFraction)
+	}
+	return modestRoom
+}
+
 // Budget implements model.Resources. Its methods are safe for concurrent use.
 type Budget struct {
-	cores  *scheduler
-	heap   int64
-	shared bool
+	cores *scheduler
+	heap  int64
+	// mostRoom bounds the room of a process that has no limit of its own.
+	mostRoom int64
 	// parts never changes. The lock guards what each holds.
 	parts         map[model.Part]*Part
 	consensusWait prometheus.Histogram
@@ -70,7 +83,7 @@ func New(cfg Config) *Budget {
 		cfg.Heap, cfg.Shared = 4*modestRoom, true
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
-	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
+	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, mostRoom: cfg.mostRoom(), parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), tables: map[string]int64{}}
@@ -99,9 +112,7 @@ func (b *Budget) SetResident(bytes int64) {
 	b.mu.Lock()
 	step := max(b.heap/roomSteps, 1)
 	b.resident, b.room = bytes, max((b.heap-bytes)/step*step, b.heap/leastRoomFraction)
-	if b.shared {
-		b.room = min(b.room, modestRoom)
-	}
+	b.room = min(b.room, b.mostRoom)
 	b.commons, b.borrowed = b.room, 0
 	for _, p := range b.parts {
 		p.keeps, p.most = p.share.keeps.of(b.room), p.share.most.of(b.room)

@@ -81,7 +81,10 @@ func TestALargerLimitGivesEachPartMoreAndNoLimitAModestRoom(t *testing.T) {
 			t.Errorf("%s has %d bytes, and with 16 times the memory %d", name, a, b)
 		}
 	}
-	if shared.room != modestRoom {
+	if reader := New(Config{Role: model.Reader, Heap: shared.heap, Shared: true}); reader.room != modestRoom {
+		t.Errorf("with no limit a reader's room is %d", reader.room)
+	}
+	if shared.room != shared.heap/modestWriterFraction {
 		t.Errorf("with no limit the room is %d", shared.room)
 	}
 }

@@ -70,7 +70,7 @@ var shares = map[model.Part]row{
 	model.CheckMemory:    {work, share{50, 330}, share{0, 100}, share{0, 100}},
 	model.FooterMemory:   {step, share{10, 42}, share{20, 42}, share{10, 42}},
 	model.RowGroupMemory: {step, share{50, 170}, share{80, 300}, share{10, 100}},
-	model.FoldMemory:     {spare, share{125, 250}, share{0, 250}, share{0, 250}},
+	model.FoldMemory:     {spare, share{125, 500}, share{0, 250}, share{0, 250}},
 	model.CacheMemory:    {spare, share{0, 100}, share{0, 500}, share{0, 50}},
 
 	Catalog:         {spare, share{0, 400}, share{0, 400}, share{0, 400}},

@@ -199,7 +199,7 @@ func TestALatePointReadsOnlyItsOwnFile(t *testing.T) {
 }
 
 func TestAWindowWhoseFoldIsGivenUpIsMadeLikeAnyOther(t *testing.T) {
-	for name, x := range map[string]foldingToy{"by the executor": {tooLarge: true}, "for the budget": {size: 2 << 30}} {
+	for name, x := range map[string]foldingToy{"by the executor": {tooLarge: true}, "for the budget": {size: 4 << 30}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				x.begun = new(atomic.Int64)

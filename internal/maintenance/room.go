@@ -14,8 +14,8 @@ func (d *Deps) pool() plan.Pool {
 	return plan.Pool(d.Resources.Memory(model.RollupMemory).Size() * 2 / 3)
 }
 
-// foldMemory is what the sums of one window may take.
-func (d *Deps) foldMemory() int64 { return d.Resources.Memory(model.FoldMemory).Size() / 2 }
+// foldMemory is what a fold may take until it is given its share, and what its job may take for the stripes that it lacks.
+func (d *Deps) foldMemory() int64 { return d.Resources.Memory(model.FoldMemory).Size() / 4 }
 
 const (
 	// Small merges mostly wait for the bucket, so mergesPerCore run at once.
