@@ -7,20 +7,26 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	// foldPause is the rest between two looks at the log. Files that land within it are summed in order of time.
 	foldPause = 50 * time.Millisecond
-	// A fold that must start again rests for refoldRest times as long as its last start took, so that one whose
-	// files keep being revised holds no core.
-	refoldRest = 4
+	// After it has compared its sums with a listing, a fold rests from that for refoldRest times as long as it took, so that
+	// one whose files keep being revised holds no core. Sums that seem right are compared once in updatePause.
+	refoldRest  = 4
+	updatePause = time.Second
+	// A window that has ended is encoded once it has had no change for encodeQuiet.
+	encodeQuiet = 150 * time.Millisecond
+	// sumsPerOutput is about the least by which sums in memory are larger than their files.
+	sumsPerOutput = 4
 )
 
 // fold is the plan.Fold: it has the executor sum a window's files as they land. It is only a cache, and
@@ -30,25 +36,33 @@ type fold struct {
 	calls  *calls
 	folder model.Folder
 	task   model.RollupTask
+	due    int64
 	stop   context.CancelFunc
 
-	size   atomic.Int64
-	broken atomic.Bool
+	// The sums take size bytes for so many stripes, and may take limit.
+	size, stripes, limit atomic.Int64
+	striped, broken      atomic.Bool
 	// current is the last time at which the sums held every file that was listed.
 	current atomic.Pointer[time.Time]
 	// objects is those of the job's call while there is one, which thus sees the life of the reads that it waits for.
 	objects atomic.Pointer[model.Objects]
 
-	// turn guards trail, which is nil when the fold must start again.
+	// turn guards the rest. The trail is nil until the fold has started.
 	turn  machine.Semaphore
 	trail *trail
+	// changed is when the window was last seen to change. The other two are the change that the sums were last updated
+	// for, and encoded for.
+	changed, updatedFor, encodedFor time.Time
+	// updated is when the last update ended. The next may begin at rested.
+	updated, rested time.Time
 }
 
-func beginFold(deps Deps, calls *calls, folder model.Folder, r *tables.Tier, window model.Span) *fold {
+func beginFold(deps Deps, calls *calls, folder model.Folder, task model.RollupTask, due int64) *fold {
 	ctx, stop := context.WithCancel(context.Background())
-	f := &fold{Deps: deps, calls: calls, folder: folder, stop: stop, turn: deps.Runtime.NewSemaphore(1), task: model.RollupTask{
-		Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: window, Budget: model.Budget{Memory: deps.foldMemory(), Splittable: true},
-	}}
+	task.Budget = model.Budget{Memory: deps.foldMemory(), Splittable: true}
+	f := &fold{Deps: deps, calls: calls, folder: folder, task: task, due: due, stop: stop, turn: deps.Runtime.NewSemaphore(1)}
+	f.limit.Store(task.Budget.Memory)
+	f.stripes.Store(model.StripeCount)
 	f.current.Store(new(f.Runtime.Now()))
 	f.Runtime.NewGroup().Go(func() { f.run(ctx) }) // As with any call to the executor, nobody waits for it.
 	return f
@@ -56,7 +70,14 @@ func beginFold(deps Deps, calls *calls, folder model.Folder, r *tables.Tier, win
 
 func (f *fold) lag() time.Duration { return f.Runtime.Now().Sub(*f.current.Load()) }
 
-func (f *fold) Size() (int64, bool) { return f.size.Load(), !f.broken.Load() }
+func (f *fold) Size() int64 { return f.size.Load() }
+
+func (f *fold) Fit(bytes int64) bool {
+	f.limit.Store(bytes)
+	return !f.broken.Load() && (f.striped.Load() || f.Size() <= bytes)
+}
+
+func (f *fold) Striping() (tag string, divisible bool) { return f.task.StripeTag, f.striped.Load() }
 
 func (f *fold) End() { f.stop() }
 
@@ -68,21 +89,8 @@ func (f *fold) GetRange(ctx context.Context, key string, offset, length int64) (
 }
 
 func (f *fold) run(ctx context.Context) {
-	var mayStart time.Time
 	for f.turn.Acquire(ctx) == nil {
-		began := f.Runtime.Now()
-		err := guard.Call(func() error {
-			starts := !f.catchUp(f.Replica.View())
-			if starts && began.Before(mayStart) {
-				return nil
-			}
-			err := f.addUnread(ctx)
-			f.current.Store(&began)
-			if now := f.Runtime.Now(); starts {
-				mayStart = now.Add(refoldRest * now.Sub(began))
-			}
-			return err
-		})
+		err := guard.Call(func() error { return f.step(ctx) })
 		if err != nil {
 			f.trail = nil
 			f.broken.Store(true)
@@ -94,16 +102,82 @@ func (f *fold) run(ctx context.Context) {
 	}
 }
 
-// catchUp reports whether the sums are still of use at a view.
-func (f *fold) catchUp(view *state.View) bool {
-	if f.trail == nil {
+// step makes the one call to the executor that is most needed. It fails only if the fold is of no more use. A file
+// that cannot be read is left for the job, which has the means to say so.
+func (f *fold) step(ctx context.Context) error {
+	began, view := f.Runtime.Now(), f.Replica.View()
+	f.catchUp(view)
+	sums, striped := f.trail.fold.(model.StripedFold)
+	if f.striped.Store(striped); striped {
+		if err := sums.Limit(ctx, f.limit.Load()); err != nil {
+			return err
+		}
+		defer func() { f.stripes.Store(int64(sums.Stripes())) }()
+	}
+	var err error
+	rested, outdated := !began.Before(f.rested), f.updatedFor != f.changed
+	switch {
+	case f.trail.astray && !rested:
+	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
+		err = f.call(func() error { return f.update(ctx, view) })
+	case len(f.trail.unread) > 0:
+		err = f.call(func() error { return f.trail.fold.Add(ctx, f, f.owned(f.trail.unread)...) })
+	case striped && f.encodedFor != f.changed && began.Sub(f.changed) >= encodeQuiet && f.awaitsOnlyItsTime(view):
+		f.encodedFor, err = f.changed, f.call(func() error { return sums.Encode(ctx) })
+	}
+	if f.size.Store(f.trail.fold.Size()); errors.Is(err, model.ErrTooLarge) {
+		return err
+	}
+	if f.trail.astray = f.trail.astray || striped && err != nil; !f.trail.astray {
+		f.current.Store(&began)
+	}
+	f.trail.unread = nil
+	return nil
+}
+
+func (f *fold) call(do func() error) error {
+	f.calls.awaited.Add(1)
+	defer f.calls.awaited.Add(-1)
+	return do()
+}
+
+// update makes the sums those of a view, whatever the trail has missed.
+func (f *fold) update(ctx context.Context, view *state.View) (err error) {
+	began := f.Runtime.Now()
+	defer func() {
+		f.updated, f.updatedFor = f.Runtime.Now(), f.changed
+		if f.rested = f.updated.Add(refoldRest * f.updated.Sub(began)); err != nil {
+			f.rested = f.updated.Add(updatePause) // It has waited for the bucket, and used no core.
+		}
+	}()
+	sums, striped := f.trail.fold.(model.StripedFold)
+	if !striped {
+		f.start(view)
+		return f.trail.fold.Add(ctx, f, f.listing(view)...)
+	}
+	f.trail.astray = false
+	return sums.Update(ctx, f, f.listing(view))
+}
+
+// awaitsOnlyItsTime reports whether the window has ended, has yet to land, and waits for no rollup below.
+func (f *fold) awaitsOnlyItsTime(view *state.View) bool {
+	r := view.Jobs().Table(f.task.Into).Rollup
+	if !r.Active() || view.Clock().Wall+int64(timers.Clock) <= f.task.Span.Max {
 		return false
 	}
-	events, err := eventsBetween(f.Replica, f.task.Table, f.trail.view, view)
-	if err != nil || !f.trail.follow(events, view) {
-		f.trail = nil
+	_, due := plan.DueSeries(view, r, f.task.Span, f.due)
+	return due
+}
+
+func (f *fold) catchUp(view *state.View) {
+	if f.trail == nil {
+		f.start(view)
+		return
 	}
-	return f.trail != nil
+	events, err := eventsBetween(f.Replica, f.task.Table, f.trail.view, view)
+	if f.trail.astray = f.trail.astray || err != nil; f.trail.follow(events, view) {
+		f.changed = f.Runtime.Now()
+	}
 }
 
 func eventsBetween(replica Replica, table string, from, to *state.View) (events []model.Event, err error) {
@@ -121,26 +195,15 @@ func eventsBetween(replica Replica, table string, from, to *state.View) (events 
 }
 
 func (f *fold) start(view *state.View) {
-	f.trail = newTrail(f.folder.BeginFold(f.task), model.Selection{Table: f.task.Table, Span: f.task.Span}, view)
+	f.trail, f.changed = newTrail(f.folder.BeginFold(f.task), model.Selection{Table: f.task.Table, Span: f.task.Span}, view), f.Runtime.Now()
 }
 
-// addUnread fails only if the fold is of no more use. A file that could not be read is left for the job,
-// which has the means to say so.
-func (f *fold) addUnread(ctx context.Context) error {
-	if f.trail == nil {
-		f.start(f.Replica.View())
-	}
-	files := slices.DeleteFunc(f.trail.unread, func(file model.File) bool { return !f.owns(file) })
-	if f.trail.unread = nil; len(files) == 0 {
-		return nil
-	}
-	f.calls.awaited.Add(1)
-	defer f.calls.awaited.Add(-1)
-	err := f.trail.fold.Add(ctx, f, files...)
-	if f.size.Store(f.trail.fold.Size()); errors.Is(err, model.ErrTooLarge) {
-		return err
-	}
-	return nil
+func (f *fold) listing(view *state.View) []model.File {
+	return f.owned(slices.Collect(view.Files(f.trail.of)))
+}
+
+func (f *fold) owned(files []model.File) []model.File {
+	return slices.DeleteFunc(files, func(file model.File) bool { return !f.owns(file) })
 }
 
 // prepare makes the window from the state as it is once the reads under way have ended.
@@ -151,7 +214,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}
 	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
 		f.objects.Store(&objects)
-		defer f.objects.Store(nil)
+		defer f.objects.CompareAndSwap(&objects, nil)
 		if err := f.turn.Acquire(ctx); err != nil {
 			return model.Rewritten{}, err
 		}
@@ -161,14 +224,22 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 		if result.Store(read); read == nil || len(task.Inputs) == 0 {
 			return model.Rewritten{}, err
 		}
-		if !f.catchUp(view) {
-			f.start(view)
-		}
-		f.trail.unread = nil
-		return model.Rewritten{}, f.trail.fold.Finish(ctx, objects, task, sink)
+		return model.Rewritten{}, f.finish(ctx, objects, view, task, sink)
 	})
 	return rolledUp(job, result.Load(), outputs, err, budget)
 }
 
-// sumsPerOutput is about the least by which sums in memory are larger than their files.
-const sumsPerOutput = 4
+// finish may fail or be cut short by the end of its term. The fold then catches up by itself, for the next attempt.
+func (f *fold) finish(ctx context.Context, objects model.Objects, view *state.View, task model.RollupTask, sink model.Sink) error {
+	f.catchUp(view)
+	_, striped := f.trail.fold.(model.StripedFold)
+	if !striped && f.trail.astray {
+		f.start(view)
+	}
+	if striped && !task.Stripes.All() {
+		task.Inputs = f.listing(view)
+	}
+	err := f.trail.fold.Finish(ctx, objects, task, sink)
+	f.trail.unread, f.trail.astray = nil, striped && err != nil
+	return err
+}

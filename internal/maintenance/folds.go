@@ -7,14 +7,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Warmth says how ready a writer is to make the busy windows that have yet to land.
 type Warmth struct {
-	// Whole counts the windows of which it holds all sums, and Dropped those of which it holds none.
-	Whole, Dropped int
+	// Whole counts the windows of which it holds the sums of every stripe, Partial of some, and Dropped of none.
+	Whole, Partial, Dropped int
 	// Lag is the longest time since one of their folds had summed every file.
 	Lag time.Duration
 }
@@ -29,7 +28,12 @@ func newFolds(deps Deps, calls *calls) *plan.Folds {
 		All: deps.FoldsAll,
 		// KeepFolds asks the account at each tick, which is soon enough for folds to give way.
 		Account: deps.Resources.Cache(model.FoldMemory, func() {}),
-		Begin:   func(r *tables.Tier, window model.Span) plan.Fold { return beginFold(deps, calls, folder, r, window) },
+		Begin: func(task model.RollupTask, due int64) plan.Fold {
+			if can := deps.Executor.Abilities(); !can.Stripes || !can.KeepsTags {
+				task.StripeTag = ""
+			}
+			return beginFold(deps, calls, folder, task, due)
+		},
 	})
 }
 
@@ -60,10 +64,12 @@ func (w *Runner) warmth() (warmth Warmth) {
 	for _, window := range w.folds.Windows() {
 		switch f, kept := window.Fold.(*fold); {
 		case window.Landed:
-		case kept:
-			warmth.Whole, warmth.Lag = warmth.Whole+1, max(warmth.Lag, f.lag())
-		default:
+		case !kept || f.stripes.Load() == 0:
 			warmth.Dropped++
+		case f.stripes.Load() < model.StripeCount:
+			warmth.Partial, warmth.Lag = warmth.Partial+1, max(warmth.Lag, f.lag())
+		default:
+			warmth.Whole, warmth.Lag = warmth.Whole+1, max(warmth.Lag, f.lag())
 		}
 	}
 	return warmth

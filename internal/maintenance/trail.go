@@ -19,15 +19,16 @@ type trail struct {
 	view *state.View
 	// unread holds the files that the fold has yet to be given.
 	unread []model.File
+	// astray is set once the sums need more than the unread files, as when one that they hold has gone other than into a copy.
+	astray bool
 }
 
 func newTrail(fold model.Fold, of model.Selection, view *state.View) *trail {
-	return &trail{fold, of, view, slices.Collect(view.Files(of))}
+	return &trail{fold: fold, of: of, view: view, unread: slices.Collect(view.Files(of))}
 }
 
-// follow takes the table's events up to a view. It reports false if a file that the fold may have summed has
-// gone other than into a copy, since nothing can be taken out of sums.
-func (t *trail) follow(events []model.Event, to *state.View) bool {
+// follow takes the table's events up to a view. It reports whether the window's rows may have changed.
+func (t *trail) follow(events []model.Event, to *state.View) (changed bool) {
 	before, after := t.view.Jobs().Table(t.of.Table), to.Jobs().Table(t.of.Table)
 	// told holds while the two views between them know all that has hidden a row.
 	told := true
@@ -36,9 +37,11 @@ func (t *trail) follow(events []model.Event, to *state.View) bool {
 			return d.Span.Overlaps(t.of.Span) && !slices.ContainsFunc(after.Deletes, func(p tables.PendingDelete) bool { return p.ID == d.ID })
 		})
 		added, removed := t.within(event.Add), t.within(event.Remove)
+		changed = changed || slices.ContainsFunc(event.Deletes, func(d model.Delete) bool { return d.Span.Overlaps(t.of.Span) })
 		if !t.forget(removed) {
 			if !told || !isCopy(event, t.of.Table, to) {
-				return false
+				t.astray, changed = true, true
+				continue
 			}
 			for i := range removed {
 				annotateAt(&removed[i], event.Index, before, after)
@@ -46,10 +49,10 @@ func (t *trail) follow(events []model.Event, to *state.View) bool {
 			t.fold.Replace(removed, added)
 			continue
 		}
-		t.unread = append(t.unread, added...)
+		t.unread, changed = append(t.unread, added...), changed || len(added) > 0
 	}
 	t.view = to
-	return true
+	return changed
 }
 
 func (t *trail) within(files []model.File) []model.File {

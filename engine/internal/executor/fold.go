@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,6 +22,7 @@ type fold struct {
 	// turn guards the use of summing, and the rest.
 	turn    *semaphore.Weighted
 	task    model.RollupTask
+	endsOf  time.Duration
 	encoded encodedResults
 }
 
@@ -33,8 +35,10 @@ const foldGrowth = 16
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	task = e.withMemory(task)
 	task.Inputs, task.Budget.Splittable = nil, false // No more memory is to be had, so it keeps what fits.
-	f := &fold{executor: e, task: task, turn: semaphore.NewWeighted(1)}
-	f.summing.Store(newSumming(tallyConfig(task), e.stripedBytes))
+	f := &fold{executor: e, task: task, endsOf: e.endsOf(task.Window), turn: semaphore.NewWeighted(1)}
+	config := tallyConfig(task)
+	config.EndsOf = f.endsOf
+	f.summing.Store(newSumming(config, e.stripedBytes))
 	return f
 }
 
@@ -133,7 +137,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	if !f.serves(task) {
 		return f.executor.StreamRollup(ctx, objects, task, sink)
 	}
-	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.encoded)}
+	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.encoded), endsOf: f.endsOf}
 	missing := stripesOfTask(task)
 	err := f.useLocked(ctx, func(s *summing) (err error) {
 		if err := s.complete(ctx, f.executor.readerFor(objects, task), task.Inputs, missing); err != nil {
@@ -152,6 +156,9 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 // serves reports whether the sums have the task's windows and series, and can tell its stripes apart.
 func (f *fold) serves(task model.RollupTask) bool {
 	own := f.task
+	if f.endsOf != f.executor.endsOf(task.Window) { // The level has been raised.
+		return false
+	}
 	sameStripes := own.StripeTag == task.StripeTag || own.StripeTag == "" && stripesOfTask(task) == tally.AllStripes
 	return own.Span == task.Span && own.Window == task.Window && sameStripes && stripesOfTask(task)&^stripesOfTask(own) == 0
 }

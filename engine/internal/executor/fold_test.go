@@ -107,6 +107,7 @@ func (w *folding) split(t *rapid.T) {
 	before := w.Index
 	for _, output := range sink.All() {
 		w.Land("raw", output, inputs)
+		w.Files[len(w.Files)-1].Striping = model.Striping{Tag: task.StripeTag, Stripes: output.Stripes}
 	}
 	if rapid.IntRange(0, 3).Draw(t, "told") > 0 {
 		w.fold.Replace(inputs, slices.DeleteFunc(slices.Clone(w.Files), func(f model.File) bool { return f.Index <= before }))

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
@@ -33,7 +36,7 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
 	task = e.withMemory(task)
-	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, nil)}
+	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, nil), endsOf: e.endsOf(task.Window)}
 	return r.run(ctx, stripesOfTask(task))
 }
 
@@ -43,6 +46,8 @@ type rollup struct {
 	objects  model.Objects
 	task     model.RollupTask
 	out      *rollupOutput
+	// endsOf is fixed, since the passes must agree even if the level is raised between them.
+	endsOf time.Duration
 	// ready holds the results that have yet to be written.
 	ready  []*tally.Result
 	passes []rollupPass
@@ -81,7 +86,8 @@ func (r *rollup) nextPass(ctx context.Context) error {
 	p := r.passes[0]
 	r.passes = r.passes[1:]
 	config := tallyConfig(r.task)
-	config.Striping.Stripes, config.Share, config.Opened = model.Stripes(p.stripes), p.share, r.out.foresee
+	config.Striping.Stripes, config.Share, config.EndsOf = model.Stripes(p.stripes), p.share, r.endsOf
+	config.Opened = func(file *parquetfile.Reader) { r.out.foresee(file, r.endsOf > 0) }
 	s := newSumming(config, r.executor.stripedBytes)
 	err := s.complete(ctx, r.executor.readerFor(r.objects, r.task), r.task.Inputs, p.stripes)
 	kept := p.stripes & s.tally().Kept()
@@ -125,6 +131,14 @@ func onCores[T, R any](ctx context.Context, c model.Cores, items []T, do func(T)
 
 func stripesOfTask(task model.RollupTask) tally.StripeSet {
 	return tally.StripesOf(model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}, task.StripeTag)
+}
+
+// endsOf returns the tally.Sums.EndsOf of a rollup that begins now.
+func (e *Executor) endsOf(window time.Duration) time.Duration {
+	if e.catalog.Level() < host.EndsLevel {
+		return 0
+	}
+	return window
 }
 
 // withMemory gives a task that names no memory a third of the rollups' part.

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -45,9 +44,9 @@ func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink, encod
 	return &rollupOutput{executor: e, task: task, sink: sink, encoded: encoded, possible: parquetfile.NewSchema()}
 }
 
-func (o *rollupOutput) foresee(file *parquetfile.Reader) {
+func (o *rollupOutput) foresee(file *parquetfile.Reader, ends bool) {
 	if !o.possible.Packed() && o.parts == nil {
-		o.possible.Grow(func() { o.possible.IncludeRollup(file) })
+		o.possible.Grow(func() { o.possible.IncludeRollup(file, ends) })
 	}
 }
 
@@ -55,11 +54,6 @@ func (o *rollupOutput) foresee(file *parquetfile.Reader) {
 func (o *rollupOutput) write(ctx context.Context, results []*tally.Result, further parquetfile.Schema, share tally.Share) error {
 	if len(results) == 0 {
 		return nil
-	}
-	for _, r := range results {
-		if len(o.task.Landed) > 0 && slices.ContainsFunc(r.Slots, func(slot uint32) bool { return holds(o.task.Landed, r.Window(slot)) }) {
-			return model.ErrTooLarge
-		}
 	}
 	if o.parts == nil {
 		if err := o.begin(results, further, share); err != nil {
@@ -84,12 +78,6 @@ func (o *rollupOutput) encodeAhead(ctx context.Context, results []*tally.Result)
 	groups := slices.DeleteFunc(o.rowGroups(allRows(results)), func(g rowGroup) bool { return !g.alone() })
 	_, err := o.encode(ctx, o.parts[0].file, groups)
 	return err
-}
-
-// holds reports whether an instant is within one of some spans, which are in order.
-func holds(spans []model.Span, at int64) bool {
-	i, _ := slices.BinarySearchFunc(spans, at, func(span model.Span, at int64) int { return cmp.Compare(span.Max, at) })
-	return i < len(spans) && spans[i].Holds(at)
 }
 
 // begin takes any further passes to be like the first.

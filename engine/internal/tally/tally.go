@@ -55,6 +55,8 @@ type Config struct {
 	Share Share
 	// Window is zero for one slot to a series.
 	Window time.Duration
+	// EndsOf is that of a rollup's Sums.
+	EndsOf time.Duration
 	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
@@ -128,7 +130,9 @@ func New(config Config, totals Totals) *Tally {
 }
 
 // NewRollup returns an empty tally whose totals are Sums.
-func NewRollup(config Config) *Tally { return newTally(config, func() Totals { return new(Sums) }) }
+func NewRollup(config Config) *Tally {
+	return newTally(config, func() Totals { return &Sums{EndsOf: config.EndsOf} })
+}
 
 func newTally(config Config, newTotals func() Totals) *Tally {
 	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.

@@ -1,11 +1,14 @@
 package plan
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,24 +32,32 @@ func (r *rollupTurn) offerFolds() {
 		case f.Fold == nil || f.cause != r.rollup.Index || r.rollup.InputIndex(f.span) == 0 || r.isTaken(f.span):
 		case f.due > soon:
 			r.dueAt(f.due - int64(gateLead))
-		case r.isDue(f.span, soon):
-			r.offer(r.jobOf(f))
+		default:
+			if dirty, due := DueSeries(r.view, r.rollup, f.span, soon); due {
+				r.offer(r.jobOf(f, dirty))
+			}
 		}
 	}
 }
 
-func (r *rollupTurn) isDue(window model.Span, wall int64) bool {
-	for due := range r.view.Jobs().Due(r.rollup, window.Min, wall) {
-		return due.Min == window.Min
+// DueSeries returns the series of a window that are to be made at a time, if it is due then.
+func DueSeries(view *state.View, r *tables.Tier, window model.Span, wall int64) (dirty model.Striping, due bool) {
+	for span, dirty := range view.Jobs().Due(r, window.Min, wall) {
+		return dirty, span.Min == window.Min
 	}
-	return false
+	return model.Striping{}, false
 }
 
-func (r *rollupTurn) jobOf(f FoldedWindow) *Job {
-	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.span, model.Striping{}), Fold: f.Fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
+// jobOf returns one for every stripe, unless it revises a window. A late point then costs the upload of one stripe.
+func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
+	tag, divisible := f.Fold.Striping()
+	if !divisible || dirty.Tag != tag || !hasFiles(r.view, r.name, f.span) {
+		dirty = model.Striping{Tag: tag}
+	}
+	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.span, dirty), Fold: f.Fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
 	parts := maxOutputs // until its size is known
-	if size, _ := f.Fold.Size(); size > 0 {
-		parts = int(min(1+size/partMemory, maxOutputs))
+	if size := f.Fold.Size(); size > 0 {
+		parts = int(min(1+size*int64(bits.OnesCount64(dirty.Stripes.Bits()))/model.StripeCount/partMemory, maxOutputs))
 	}
 	job.setBudget(r.rollup.Into, 0, parts)
 	job.Budget.Splittable = true

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,14 +25,19 @@ const (
 
 // Fold is a window whose files are being summed as they land. No method blocks.
 type Fold interface {
-	// Size is its memory in bytes. It is of no more use once it is not sound.
-	Size() (bytes int64, sound bool)
+	// Size is its memory in bytes.
+	Size() int64
+	// Fit tells it to take no more memory than so many bytes. It reports false if it is of no more use.
+	Fit(bytes int64) bool
+	// Striping returns the tag for its jobs, and whether one may take only some of the stripes.
+	Striping() (tag string, divisible bool)
 	End()
 }
 
 // Folding says how windows are folded. With the zero value, none is.
 type Folding struct {
-	Begin func(r *tables.Tier, window model.Span) Fold
+	// Begin is given a task with no inputs and no budget.
+	Begin func(task model.RollupTask, due int64) Fold
 	// Account has the memory of all folds.
 	Account model.Cache
 	// All has every window folded, however small.
@@ -57,7 +63,7 @@ type Folds struct {
 type FoldedWindow struct {
 	// Fold is nil once it has been given up. The window is then made like any other.
 	Fold Fold
-	// Landed is set while the fold only waits for late points.
+	// Landed is set once the window has rows. The fold then only waits for late points.
 	Landed bool
 
 	target string
@@ -65,6 +71,9 @@ type FoldedWindow struct {
 	cause uint64
 	span  model.Span
 	due   int64
+	// behind counts the earlier windows of its rollup that have yet to land, and limit is the memory that it was last given.
+	behind int
+	limit  int64
 }
 
 // NewFolds returns an empty set.
@@ -86,7 +95,7 @@ func (s *Folds) Follow(view *state.View) {
 		r := work.Table(w.target).Rollup
 		return !r.Active() || r.Index != w.cause || wall-w.due > max(r.Window, int64(leastLinger))
 	})
-	s.shareMemory(work, wall)
+	s.shareMemory(view)
 	for name := range work.Changed(before) {
 		if r := work.Table(name).Rollup; r.Active() {
 			s.begin(view, r, wall)
@@ -157,30 +166,39 @@ func (s *Folds) remove(useless func(*FoldedWindow) bool) {
 	})
 }
 
-// shareMemory serves the windows that are due soonest first, and those that only wait for late points last.
-func (s *Folds) shareMemory(work *tables.View, wall int64) {
+// shareMemory first serves the next window of each rollup, from the one that is due soonest. A window behind that has
+// only just begun, so what it drops is soon read again. Those that only wait for late points come last, and never grow back.
+func (s *Folds) shareMemory(view *state.View) {
 	for _, w := range s.all {
-		w.Landed = w.due <= wall && work.Table(w.target).Rollup.InputIndex(w.span) == 0
+		w.Landed = w.Landed || w.due <= view.Clock().Wall && hasFiles(view, w.target, w.span)
 	}
-	rank := func(w *FoldedWindow) (landed, distance int64) {
-		if w.Landed {
-			return 1, -w.due
+	for _, w := range s.all {
+		w.behind = 0
+		for _, other := range s.byTarget[w.target] {
+			if !other.Landed && other.due < w.due {
+				w.behind++
+			}
 		}
-		return 0, w.due
+	}
+	rank := func(w *FoldedWindow) (class int, distance int64) {
+		if w.Landed {
+			return math.MaxInt, -w.due
+		}
+		return w.behind, w.due
 	}
 	slices.SortStableFunc(s.all, func(a, b *FoldedWindow) int {
-		aLanded, aDistance := rank(a)
-		bLanded, bDistance := rank(b)
-		return cmp.Or(cmp.Compare(aLanded, bLanded), cmp.Compare(aDistance, bDistance))
+		aClass, aDistance := rank(a)
+		bClass, bDistance := rank(b)
+		return cmp.Or(cmp.Compare(aClass, bClass), cmp.Compare(aDistance, bDistance))
 	})
 	var memory int64
 	allowed := s.hold(s.held)
 	for _, w := range s.all {
-		if w.Fold == nil {
-			continue
+		if !w.Landed || w.limit > allowed-memory {
+			w.limit = allowed - memory
 		}
-		if size, sound := w.Fold.Size(); sound && memory+size <= allowed {
-			memory += size
+		if w.Fold != nil && w.Fold.Fit(w.limit) {
+			memory += min(w.Fold.Size(), w.limit)
 		} else {
 			w.giveUp()
 		}
@@ -212,9 +230,19 @@ func (s *Folds) begin(view *state.View, r *tables.Tier, wall int64) {
 		if known || !s.worthFolding(view, r.Source, span) || hasFiles(view, r.Into, span) {
 			continue
 		}
-		w := &FoldedWindow{Fold: s.folding.Begin(r, span), target: r.Into, cause: r.Index, span: span, due: due}
+		task := model.RollupTask{Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Span: span, StripeTag: stripeTagOf(view.Jobs(), r.Source)}
+		w := &FoldedWindow{Fold: s.folding.Begin(task, due), limit: math.MaxInt64, target: r.Into, cause: r.Index, span: span, due: due}
 		s.all, s.byTarget[r.Into] = append(s.all, w), append(s.byTarget[r.Into], w)
 	}
+}
+
+// stripeTagOf prefers the tag of the table at the foot of a chain, since the files of each rollup above are striped by that.
+func stripeTagOf(work *tables.View, table string) string {
+	t := work.Table(table)
+	if t.Rollup.Active() {
+		return cmp.Or(stripeTagOf(work, t.Rollup.Source), t.StripeTag)
+	}
+	return t.StripeTag
 }
 
 func (s *Folds) worthFolding(view *state.View, table string, span model.Span) bool {

@@ -62,6 +62,7 @@ func (m metrics) countChange(began time.Time, err error) {
 // RecordWarmth records the state of this writer's folds.
 func (s *Service) RecordWarmth(w maintenance.Warmth) {
 	s.metrics.folds.WithLabelValues("all").Set(float64(w.Whole))
+	s.metrics.folds.WithLabelValues("some").Set(float64(w.Partial))
 	s.metrics.folds.WithLabelValues("none").Set(float64(w.Dropped))
 	s.metrics.foldLag.Set(w.Lag.Seconds())
 }
