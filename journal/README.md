@@ -10,6 +10,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Learners, pre-vote, joint consensus and transfer](raft-mechanisms.md)
 - [Readers outside Raft's configuration](learners.md)
 - [Sending readers effects](effects.md)
+- [Zones, and saving in a bare majority](zones.md)
 - [Joining the right cluster](joining.md)
 - [One old disk in a bare majority](old-disks.md)
 - [Worse damage halts, and the only copy stays](only-copy.md)
