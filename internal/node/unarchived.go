@@ -85,10 +85,12 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	return unarchived(added, ended, restored.View()), nil
 }
 
-// mayHoldChanges reports false if a log shows that no change of files has followed an index.
+// mayHoldChanges reports false if a log shows that only the leader's own entries have followed an index. A merge changes files too.
 func mayHoldChanges(log []*raftpb.Entry, after uint64) bool {
 	return len(log) == 0 || log[0].GetIndex() > after+1 ||
-		slices.ContainsFunc(log, func(e *raftpb.Entry) bool { return e.GetIndex() > after && state.IsChange(e.GetData()) })
+		slices.ContainsFunc(log, func(e *raftpb.Entry) bool {
+			return e.GetIndex() > after && e.GetType() == raftpb.EntryNormal && state.MayPropose(model.Compactor, e.GetData())
+		})
 }
 
 // replay returns the files that were added after an index, and the state at the end of the log. The stored commit index
