@@ -64,6 +64,9 @@ func (c *cluster) restartEnded() {
 	c.bucket.down.Store(true)
 	c.startWriters(threeWriters...)
 	c.leader()
+	for name, n := range c.nodes { // Until then it refuses for want of a majority, which shows nothing of the epoch.
+		c.await(name+" knows the leader", func() bool { return n.Status().Leader != "" })
+	}
 }
 
 func (c *cluster) awaitRestored() {
