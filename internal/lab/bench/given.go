@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (c *givenCluster) useGoClients(a Access) (err error) {
 	for i, writer := range c.writers {
 		var urls []string
 		for _, next := range slices.Concat(c.writers[i:], c.writers[:i]) {
-			urls = append(urls, next.(*keelsonNode).url)
+			urls = append(urls, cmp.Or(next.(*keelsonNode).advertised, next.(*keelsonNode).url))
 		}
 		if writer.(*keelsonNode).batching, err = client.New(client.Config{URLs: urls, TLS: a.TLS, Token: a.Token}); err != nil {
 			return err

@@ -186,6 +186,7 @@ func (c *localCluster) dial(process *local.Node) (*keelsonNode, error) {
 		}
 	}
 	node, err := c.access.dial(process.Name, process.URL(), c.batch)
+	node.advertised = process.Advertise
 	node.process = func() Process { return Process{process.PID(), process.Data} }
 	return node, err
 }

@@ -24,9 +24,22 @@ func zoneOf(name string) string {
 	return fmt.Sprint("zone-", number%zoneCount)
 }
 
+// leadFromLargestZone moves the lead on until it is in the zone with the most writers, which is the first one's.
+func (r *run) leadFromLargestZone(ctx context.Context) (Node, uint64, error) {
+	for {
+		leader, term, err := r.leader(ctx)
+		if err != nil || zoneOf(leader.Name()) == zoneOf(r.writers[0].Name()) {
+			return leader, term, err
+		}
+		if _, err := r.cluster.Inject(ctx, Transfer, leader); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
 // zone freezes the writers and readers of the leader's zone for a stretch, and then wakes them together.
 func (r *run) zone(ctx context.Context) error {
-	leader, term, err := r.leader(ctx)
+	leader, term, err := r.leadFromLargestZone(ctx)
 	if err != nil {
 		return err
 	}
