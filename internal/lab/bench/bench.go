@@ -47,6 +47,9 @@ type Options struct {
 	Churn  int       `default:"50" help:"Readers that come and go in each stretch of churn." json:"-"`
 	Expire int       `default:"3000000" help:"Files that expire at once." json:"-"`
 
+	History time.Duration `default:"24h" help:"The range of the longest dashboard panels." json:"-"`
+	Settle  time.Duration `help:"How long the dashboards' history is left to be merged before it is queried." json:"-"`
+
 	Planted int `default:"10000000" help:"Files in the catalog that the crowd joins." json:"-"`
 	Crowd   int `default:"20" help:"Readers that join it at once." json:"-"`
 }

@@ -129,6 +129,7 @@ type localCluster struct {
 	unpin func() error
 
 	bucketWrites, bucketReads atomic.Int64
+	dataReads                 dataReads
 	// uploads counts the requests that a limit on the bucket has judged.
 	uploads atomic.Int64
 	readLog atomic.Pointer[readLog]
@@ -147,6 +148,7 @@ func (c *localCluster) limitUploads(perSecond int) {
 }
 
 func (c *localCluster) countRequest(e fault.Exchange) {
+	c.dataReads.count(e)
 	switch {
 	case len(e.Deletes) > 0: // S3 does not charge for these.
 	case e.Method == http.MethodPut || e.Key == "":

@@ -59,6 +59,7 @@ var allScenarios = []scenario{
 	{name: "fleet", run: (*run).fleet, alone: true},
 	{name: "feeds", run: (*run).feeds, alone: true},
 	{name: "crowd", run: (*run).crowd, fault: CutBucket, alone: true},
+	{name: "dashboards", run: (*run).dashboards, alone: true},
 	{name: "soak", run: (*run).soak, alone: true},
 }
 
