@@ -106,7 +106,7 @@ func (g *Group) into(v *points.Vectors, c column) pageSink {
 	if g.piece.To > 0 && c.holdsTexts() {
 		return textsOfPiece(g.piece, func(row uint32, text []byte) { column.AddText(row, string(text)) })
 	}
-	return intoColumn(column, g.only.NoTexts)
+	return g.intoColumn(column)
 }
 
 // intoTag puts the empty value after the dictionary's, so that the pages' indexes stay as they are.
@@ -139,15 +139,17 @@ func intoTag(tag *points.Tag, changes points.Bitmap) pageSink {
 	}
 }
 
-func intoColumn(c *points.Column, noTexts bool) pageSink {
+func (g *Group) intoColumn(c *points.Column) pageSink {
 	return func(firstRow int, p *page) {
 		before := len(c.Bits)
 		switch {
 		case p.present == 0:
 		case c.Kind == points.Text:
-			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !noTexts {
+			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !g.only.NoTexts {
 				c.Texts = p.appendTexts(c.Texts)
 			}
+		case g.Wanted != nil && !g.Wanted(points.Run{From: uint32(firstRow), To: uint32(firstRow + p.rows)}):
+			c.Bits = append(c.Bits, make([]uint64, p.present)...)
 		case p.differences(c.Kind):
 			if c.Bits = cast[uint64](p.appendDeltas(cast[int64](c.Bits))); p.decimal != nil {
 				p.decimal.scaler().restore(c.Bits[before:])

@@ -55,6 +55,8 @@ type Group struct {
 	extents []extent
 	// piece, unless it is zero, has the rows whose texts are wanted.
 	piece points.Run
+	// Wanted, if set, says whether any of some rows will be used. Numbers in pages with none are left undecoded, as zeros.
+	Wanted func(points.Run) bool
 }
 
 // Group does no I/O.

@@ -17,16 +17,16 @@ const (
 	joinedBytes     = 8 << 20
 	parallelFetches = 8
 	// A sparing reader still takes up to gapBytes that it has no use for, if that saves a request.
-	gapBytes = 128 << 10
+	gapBytes = 64 << 10
 )
 
 // SparingTailBytes returns how much of an object OpenSparingly fetches: all of a small one, and of any other about its footer.
 func SparingTailBytes(size int64) int64 {
 	const footerFraction = 512
-	if size <= 2*gapBytes {
+	if size <= 4*gapBytes {
 		return size
 	}
-	return min(blockBytes/2+size/footerFraction, TailBytes)
+	return min(3*blockBytes/2+size/footerFraction, TailBytes)
 }
 
 // Fetch reads a range of an object.

@@ -269,8 +269,13 @@ func (a *aggregate) unrecorded() map[int64]bool {
 
 // include adds rows that count other points.
 func (a *aggregate) include(other partial) error {
-	for _, part := range other {
-		l := a.line(part.lineKey)
+	for position, part := range other {
+		var l *line
+		if position < len(a.order) && a.order[position].lineKey == part.lineKey { // Most slices have the same lines.
+			l = a.order[position]
+		} else {
+			l = a.line(part.lineKey)
+		}
 		for i := range part.rows {
 			row, err := a.rowOf(l, part.rows[i].Start)
 			if err != nil {

@@ -214,3 +214,21 @@ func TestBytesThatWereDamagedOnTheWayAreNotKept(t *testing.T) {
 	n.Objects[key] = sound
 	n.Total(t, "m", "f")
 }
+
+func TestAQueryOfOneSeriesDecodesEveryPageThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	const series, times = 7, 4096 // A page has 8,192 rows, and the first series is a row longer.
+	n := newFakeNode()
+	var lines strings.Builder
+	lines.WriteString("m,s=0 f=0 5000\n")
+	for i := range series * times {
+		fmt.Fprintf(&lines, "m,s=%d f=%d %d\n", i/times, 1+i/times, i%times)
+	}
+	n.MustLoad(t, lines.String())
+	for s := range series {
+		rows, err := n.Query(&api.QueryRequest{Table: "m", Field: "f", Tags: map[string]string{"s": fmt.Sprint(s)}})
+		if err != nil || len(rows) != 1 || rows[0].Sum != float64((1+s)*times) {
+			t.Errorf("series %d has %v, %v", s, rows, err)
+		}
+	}
+}

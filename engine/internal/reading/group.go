@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -71,6 +72,9 @@ func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group)
 		return Blame(file, err)
 	}
 	if g.findRuns(selection); len(g.Runs) > 0 {
+		if len(selection.Fields) > 0 { // Only a query names fields, and it looks at no cell outside its runs.
+			g.stored.Wanted = g.anyRunIn
+		}
 		if err := g.visitCells(file, visit); err != nil {
 			return err
 		}
@@ -136,6 +140,12 @@ func (g *Group) findRuns(selection *Selection) {
 		g.appendVisible(r, selection.Span)
 	}
 	g.Runs = slices.Delete(g.Runs, 0, whole)
+}
+
+// anyRunIn reports whether one of some rows is in a run.
+func (d *Decoded) anyRunIn(rows points.Run) bool {
+	i := sort.Search(len(d.Runs), func(i int) bool { return d.Runs[i].To > rows.From })
+	return i < len(d.Runs) && d.Runs[i].From < rows.To
 }
 
 // keepMatches drops the runs whose series is not accepted.

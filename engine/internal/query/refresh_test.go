@@ -1,0 +1,49 @@
+package query
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// filesComputed returns how many files of one series a query has to look into.
+func filesComputed(t *testing.T, n *fakeNode, fromMinute, toMinute int64, how Aggregation) int64 {
+	t.Helper()
+	var files atomic.Int64
+	selector := Selector{
+		Table: "m", Fields: []string{"f"}, Span: model.Span{Min: fromMinute * minute, Max: toMinute*minute - 1},
+		MatchKey: "all", Match: func(points.Series) bool { return files.Add(1) > 0 },
+	}
+	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	if _, err := snapshot.Aggregate(t.Context(), selector, how); err != nil {
+		t.Fatal(err)
+	}
+	return files.Load()
+}
+
+func TestAPanelComputesOnlyWhatItMust(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	for m := range int64(200) {
+		n.MustLoad(t, fmt.Sprintf("m f=1 %d", m*minute))
+	}
+	sums := Aggregation{Step: Step{Every: 10 * time.Minute}, Needs: Sums}
+	if cold, moved := filesComputed(t, n, 2, 182, sums), filesComputed(t, n, 3, 183, sums); cold != 180 || moved != 1 {
+		t.Errorf("a panel computed %d files, and %d a minute later", cold, moved)
+	}
+	n.MustLoad(t, fmt.Sprintf("m f=1 %d", 95*minute+1))
+	if late := filesComputed(t, n, 3, 183, sums); late != 11 {
+		t.Errorf("after a late point it computed %d files, and not those of ten minutes", late)
+	}
+	if last := filesComputed(t, n, 0, 183, Aggregation{Needs: Last}); last != 1 {
+		t.Errorf("the last value took %d files", last)
+	}
+}
