@@ -78,6 +78,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Backfills: few files, and no window twice](backfill.md)
 - [A narrower face for an embedding database](embedding-face.md)
 - [The engine's files](file-layout.md)
+- [Planning and caching queries](query-planner.md)
 - [Dense files](dense-files.md)
 - [A cheap check of merges](merge-check.md)
 - [A point written twice](duplicates.md)
