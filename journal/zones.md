@@ -24,6 +24,9 @@ A bare majority writes the ledger before it answers, and did so at most five tim
 | Two keys, written in turn, so that writes overlap | Not built. A candidate would have to take both, which changes the proof. |
 | Let an archive segment stand as the evidence | Not built. It has no versions, but is one chain too, and so no quicker. |
 
+By itself this took the median save from 250–266 ms to 129–140, at 300 changes a second in three runs of each build on idle cores. The target is 100.
+The p99 went from 659–826 to 476, 532 and 1,051: a single slow write decides it in a run of 10 s.
+
 We guessed that with no gap a save would take one and a half writes, about 80 ms. It takes more, because a change is likelier to arrive during a slow write than a quick one.
 With a median of 40 ms and 300 at p99, the mean write takes 58 ms, and the mean wait for the one under way is 62. So writes that follow each other cannot get much below 120 ms. Only overlap can.
 
