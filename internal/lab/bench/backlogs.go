@@ -24,6 +24,8 @@ const (
 	exportSeries, exportBatch = 20, 5000
 	// The other backfills write smallBatch lines at once, which is few enough for each window to get a file.
 	smallBatch = 100
+	// A backlog is saved in requests of preloadSeconds each, of which about preloadBytes are under way.
+	preloadSeconds, preloadBytes = 5, 256 << 20
 	// backfillClients send the batches side by side.
 	backfillClients = 8
 )
@@ -45,14 +47,10 @@ func (r *run) drain(ctx context.Context) error {
 	if err := errors.Join(r.pauseRollup(ctx, past.Table, true), r.setRetention(ctx, r.Keep+length+time.Hour, past.Table)); err != nil {
 		return err
 	}
-	err = inParallel(ctx, int(length.Seconds())*r.Gateways, func(ctx context.Context, i int) error {
-		post := past.Posts(i / r.Gateways)[i%r.Gateways]
-		_, err := r.save(ctx, i, past.AppendPost(make([]byte, 0, postBytes(past)), post))
-		return err
-	})
-	if err != nil {
+	if err := r.preload(ctx, past, int(length.Seconds())); err != nil {
 		return err
 	}
+	r.tell("the backlog is saved")
 	f.feed.Start = time.Now().Truncate(time.Second).UnixNano()
 	f.books.feed = f.feed
 	r.background.Go(func() { f.work(ctx) })
@@ -73,6 +71,85 @@ func (r *run) drain(ctx context.Context) error {
 	})
 }
 
+// preload saves the first seconds of a feed. Each series arrives in order of time, as it would have then.
+func (r *run) preload(ctx context.Context, feed turbines.Feed, seconds int) (err error) {
+	for from := 0; from < seconds && err == nil; from += preloadSeconds {
+		posts := make([][]turbines.Post, feed.Gateways)
+		for second := from; second < min(from+preloadSeconds, seconds); second++ {
+			for _, post := range feed.Posts(second) {
+				posts[post.Gateway] = append(posts[post.Gateway], post)
+			}
+		}
+		var gateways errgroup.Group
+		gateways.SetLimit(preloadBytes / preloadSeconds / postBytes(feed))
+		for gateway, posts := range posts {
+			gateways.Go(func() error {
+				text := make([]byte, 0, len(posts)*postBytes(feed))
+				for _, post := range posts {
+					text = feed.AppendPost(text, post)
+				}
+				_, err := r.save(ctx, gateway, text)
+				return err
+			})
+		}
+		err = gateways.Wait()
+	}
+	return err
+}
+
+// together times one window of many tables, from the instant at which all of them fall due.
+func (r *run) together(ctx context.Context) error {
+	if err := r.needKeelson(); err != nil {
+		return err
+	}
+	const ordersInFlight, tablesPerRequest, timePerTable = 1024, 100, 1500 * time.Microsecond
+	feeds := make([]turbines.Feed, r.Tables)
+	var orders errgroup.Group
+	orders.SetLimit(ordersInFlight)
+	for i := range feeds {
+		feeds[i] = r.smallFeed(fmt.Sprint("small", i))
+		orders.Go(func() error { return r.setRollup(ctx, bySecond(feeds[i])) })
+	}
+	if err := orders.Wait(); err != nil {
+		return err
+	}
+	r.tell("the rollups are set")
+	// The points are dated ahead, so that all are saved before their window is due.
+	line := turbines.Line{Time: time.Now().Add(time.Duration(r.Tables) * timePerTable).UnixNano()}
+	window, row := spanAround(line.Time, time.Second), Row{Scenario: "together"}
+	var texts [][]byte
+	for batch := range slices.Chunk(feeds, tablesPerRequest) {
+		var text []byte
+		for _, feed := range batch {
+			text = feed.AppendLine(text, line)
+		}
+		texts = append(texts, text)
+	}
+	row.count("tables", int64(r.Tables))
+	if err := r.saveAll(ctx, &row, texts); err != nil {
+		return err
+	}
+	row.trouble("load_overran_ms", max(0, time.Since(dueOf(window)).Milliseconds()))
+	machine.Sleep(ctx, time.Until(dueOf(window)))
+	r.tell("the windows are due")
+	var late samples
+	err := inParallel(ctx, r.Tables, func(ctx context.Context, i int) error {
+		_, err := r.awaitRows(ctx, bySecond(feeds[i]).table, 1)
+		late.add(time.Since(dueOf(window)))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	row.ms("caught_up", late.worst())
+	r.publish(row)
+	return inParallel(ctx, r.Tables, func(ctx context.Context, i int) error {
+		return r.checkSeries(ctx, bySecond(feeds[i]), feeds[i], window, []turbines.Line{line})
+	})
+}
+
+func bySecond(feed turbines.Feed) tier { return tier{feed.Table, rollupOf(feed.Table), time.Second} }
+
 // backfill returns the scenario that loads batches of lines into windows of a second. The lines' times count
 // those windows from zero.
 func backfill(name string, batchesOf func(windows int, seed uint64) [][]turbines.Line) scenario {
@@ -81,17 +158,19 @@ func backfill(name string, batchesOf func(windows int, seed uint64) [][]turbines
 			return err
 		}
 		feed, batches, row := r.smallFeed("history"), batchesOf(r.Backfill, r.Seed), Row{Scenario: name}
-		policy, length := tier{feed.Table, rollupOf(feed.Table), time.Second}, time.Duration(r.Backfill)*time.Second
+		policy, length := bySecond(feed), time.Duration(r.Backfill)*time.Second
 		start := time.Now().Add(-length - time.Hour).Truncate(time.Second).UnixNano()
 		span := model.Span{Min: start, Max: start + int64(length) - 1}
-		for _, batch := range batches {
+		texts := make([][]byte, len(batches))
+		for n, batch := range batches {
 			for i := range batch {
 				batch[i].Time = start + batch[i].Time*int64(time.Second)
+				texts[n] = feed.AppendLine(texts[n], batch[i])
 			}
 		}
 		row.count("windows", int64(r.Backfill))
 		err := r.besideLiveWindows(ctx, &row, feed, func() error {
-			return r.catchUpOn(ctx, &row, policy, span, func() error { return r.saveBatches(ctx, &row, feed, batches) })
+			return r.catchUpOn(ctx, &row, policy, span, func() error { return r.saveAll(ctx, &row, texts) })
 		})
 		if err != nil {
 			return err
@@ -127,16 +206,12 @@ func seriesBySeries(series, windows int) (lines []turbines.Line) {
 	return lines
 }
 
-func (r *run) saveBatches(ctx context.Context, row *Row, feed turbines.Feed, batches [][]turbines.Line) error {
+func (r *run) saveAll(ctx context.Context, row *Row, texts [][]byte) error {
 	began := time.Now()
 	clients, ctx := errgroup.WithContext(ctx)
 	clients.SetLimit(backfillClients)
-	for i, batch := range batches {
+	for i, text := range texts {
 		clients.Go(func() error {
-			var text []byte
-			for _, line := range batch {
-				text = feed.AppendLine(text, line)
-			}
 			_, err := r.save(ctx, i, text)
 			return err
 		})
@@ -213,7 +288,7 @@ func (l *readLog) take(files []model.File) (bytes int64) {
 // besideLiveWindows rolls a feed up by the second, and gives it a point each second while something is done. It adds
 // how long after they were due those windows were whole.
 func (r *run) besideLiveWindows(ctx context.Context, row *Row, feed turbines.Feed, do func() error) error {
-	policy := tier{feed.Table, rollupOf(feed.Table), time.Second}
+	policy := bySecond(feed)
 	if err := r.setRollup(ctx, policy); err != nil {
 		return err
 	}

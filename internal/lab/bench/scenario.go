@@ -47,6 +47,7 @@ var allScenarios = []scenario{
 	{name: "stored", group: "maintenance", run: (*run).stored, alone: true},
 
 	{name: "drain", group: "backlogs", run: (*run).drain, alone: true},
+	{name: "together", group: "backlogs", run: (*run).together, alone: true},
 	backfill("backfill", inTimeOrder), backfill("scattered", scattered), backfill("export", asExported),
 
 	farmScenario("endure", "", (*farm).endure),
