@@ -58,6 +58,8 @@ func (l *leader) run(ctx context.Context) error {
 	defer l.tasks.Wait()
 	defer l.stop(nil)
 
+	l.Bucket.ReadFor(len(l.Replica.View().Roster().Writers()))
+	defer l.Bucket.ReadFor(0)
 	l.tasks.Go(func() { l.watch(ctx) })
 	l.tasks.Go(func() { l.ends.run(ctx) })
 	if err := l.takeOver(ctx); err != nil {

@@ -19,6 +19,8 @@ const (
 	// A low rate rises by lowStep divided by itself, up to mostLowStep. So it yields only to a share that makes the other
 	// nodes set limits too. Otherwise the first to set one would give way to all that had not.
 	lowStep, mostLowStep = 45, 3
+	// From the share crowded on, a node claims no others' shares. If it took all that they gave up, they would find slowing down futile.
+	crowded = 1.0 / 3
 	// minRate is in requests a second. Those of one burst may go at once.
 	minRate = 3
 	burst   = 200 * time.Millisecond
@@ -44,6 +46,8 @@ type limiter struct {
 	rate   float64
 	next   time.Time
 	random rand.PCG
+	// others is the number of further nodes whose shares of the store it claims.
+	others int
 	// taken is the rate that the store has lately taken, which is steadier than the limit.
 	taken float64
 	// cause is the sample that set the limit, which was sent at causeRate. since sums the samples that have followed.
@@ -174,8 +178,10 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 		l.since.answers, l.since.refused = l.since.answers+s.answers, l.since.refused+s.refused
 	}
 	unchanged := l.since.refused >= manyRefusals && l.since.resembles(l.cause)
+	// On a crowded store each node that slows down makes room for another, until all have had their turn.
+	early := l.since.share() > crowded && tried < futileTime
 	switch {
-	case unchanged && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
+	case unchanged && !early && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
 		l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
 		return
 	case unchanged && tried >= futileTime, tried > settling && !l.refusing.After(l.since.began):
@@ -185,7 +191,7 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	case now.Sub(l.refusing) > calm, tried > lifetime:
 		l.doubted = true
 	}
-	taken, raise := min(l.rate, sent*(1-s.share())), gain*l.rate+max(step*math.Sqrt(l.rate), min(lowStep/l.rate, mostLowStep))
+	taken, raise := min(l.rate, sent*(1-s.share())), l.stepUp(s)
 	if s.refused > 0 || taken > l.taken {
 		l.taken += (taken - l.taken) / 4
 	}
@@ -196,4 +202,14 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	if l.since.answers > 0 && l.since.resembles(l.cause) { // A deeper cut would only delay the verdict.
 		l.rate = max(l.rate, l.causeRate/futileCut/2)
 	}
+}
+
+// stepUp returns what its nodes would add to the rate together, if each had an equal part of it.
+func (l *limiter) stepUp(s sample) float64 {
+	nodes := 1.0
+	if s.share() < crowded {
+		nodes += float64(l.others)
+	}
+	each := l.rate / nodes
+	return nodes * (gain*each + max(step*math.Sqrt(each), min(lowStep/each, mostLowStep)))
 }

@@ -116,6 +116,12 @@ func (s Store) UploadWait(uploads int) (wait time.Duration, throttled bool) {
 	return wait, throttled
 }
 
+// ReadFor says that the node reads what so many writers upload, until it is called with zero. If the store has one limit for
+// all requests, the node's reads then get a larger share of it than those uploads together, and so keep up.
+func (s Store) ReadFor(writers int) {
+	s.view.update(func(q *queue, _ time.Time) { q.limiters[reads].others = 3 * writers })
+}
+
 // HeldBack reports whether requests of the Store's class wait because the node has slowed down for the store.
 func (s Store) HeldBack() (held bool) {
 	s.view.inspect(func(q *queue, now time.Time) {

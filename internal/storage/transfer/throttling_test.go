@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
@@ -200,25 +199,25 @@ func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
 	}
 }
 
-// A rollup reads each file that ingest has made, and only the leader does that.
+// A rollup reads each file that ingest has made, many at once, and only the leader does that.
 func TestRollupsKeepUpWithIngestThatFillsTheStore(t *testing.T) {
-	const writers = 5
-	var behind error
+	const writers, limit = 5, 150
 	synctest.Test(t, func(t *testing.T) {
-		s := limitedTo(rate.NewLimiter(150, 150))
+		s := limitedTo(rate.NewLimiter(limit, limit))
 		var files, rolledUp tally
 		for i := range writers {
 			queue := s.behind(plenty)
 			if files.press(t, 16, upload, queue.As(transfer.Ingest), "table"); i == 0 {
-				rolledUp.press(t, 2, read, queue.As(transfer.Maintenance), "table")
+				queue.ReadFor(writers)
+				rolledUp.press(t, 16, read, queue.As(transfer.Maintenance), "table")
 			}
 		}
 		time.Sleep(time.Minute)
-		if made, read := files.done.Load(), rolledUp.done.Load(); read < 60 {
-			t.Errorf("the leader has read only %d of %d files", read, made)
-		} else if read < made {
-			behind = fmt.Errorf("the leader has read %d of %d files", read, made)
+		made, read := files.done.Load(), rolledUp.done.Load()
+		cost := float64(s.requests.Load()) / float64(made+read)
+		t.Logf("the leader has read %d of %d files, and %d uploads failed, at %.2f requests each", read, made, files.failed.Load(), cost)
+		if read < made || made < 60*limit/4 || files.failed.Load() > made/50 || cost > 1.6 {
+			t.Fail()
 		}
 	})
-	known.Bug(t, behind)
 }
