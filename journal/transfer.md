@@ -77,6 +77,25 @@ Uploads are now kept by table. When a write drops out, only the tables that it t
 What is left was seen on a busy machine, on stores whose one limit covers reads and writes. With five writers and rollups, a store of 150 requests a second got up to 1.38 requests for each that it took:
 a node's first burst of reads is sent before its limiter has a sample. Rollups also fell behind for the whole of an overload, since the queue is fair within a node, and only the leader reads for them.
 
+### The leader's reads
+
+The limiter gives each node's reads and each node's writes an equal share. On a store with one limit for both, five writers' uploads so got five sixths, and the leader read a fifth of the files.
+A limiter that steps up like several nodes gets the share of several, and needs no message between them. The figures are for a minute on a store of 150 requests a second, in fake time, with reads and uploads that never let up.
+
+| The leader's reads count as | Files read; uploaded | Requests for each | Runs that failed |
+|---|---|---|---|
+| One node | 1,400 to 2,100; 7,000 to 7,700 | 1.15 | all |
+| 6 nodes | 4,700 to 5,000; 4,100 to 4,500 | 1.28 | No margin. With three writers, 1 of 3. |
+| 8 nodes | up to 5,700; from 3,400 | 1.33 | 5 of 40 |
+| The same, with 10 s before a high share is called futile | | | 2 of 300, narrowly |
+| 16 nodes, with those 10 s (chosen) | about 6,100; 3,000 | 1.42 | 0 of 1,000 |
+
+The five failures were first blamed on the leader taking all that the others gave up. Holding it back above a third of refusals bounds the waste, but did not cure them. The cause was at the start: the node that had slowed down last made room for
+the next, saw the same share of refusals, and lifted its limit for a minute. The longer wait costs a store that refuses half of all requests by chance: it is used at 78% of the unhindered rate, from 85%.
+
+The test had two reads under way, which at 30 ms each cannot reach half of the store under any limiter. It now has 16, as each writer has uploads. Seven writers on a store of 1,000 requests a second had not quite caught up in a minute
+with 14 shares, and were not tried with the chosen 22. None of this was measured on real processes.
+
 ### The window: telling a queue from a hang
 
 [An earlier note](bugs/a-backlog-fills-a-small-stores-queue.md) found no sound bound for a store that queues. The way out is that only answers move the window, so requests that hang cannot shrink it,

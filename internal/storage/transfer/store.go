@@ -119,7 +119,8 @@ func (s Store) UploadWait(uploads int) (wait time.Duration, throttled bool) {
 // ReadFor says that the node reads what so many writers upload, until it is called with zero. If the store has one limit for
 // all requests, the node's reads then get a larger share of it than those uploads together, and so keep up.
 func (s Store) ReadFor(writers int) {
-	s.view.update(func(q *queue, _ time.Time) { q.limiters[reads].others = 3 * writers })
+	const sharesPerWriter = 3 // With one, the reads would never make up for a slow start.
+	s.view.update(func(q *queue, _ time.Time) { q.limiters[reads].others = sharesPerWriter * writers })
 }
 
 // HeldBack reports whether requests of the Store's class wait because the node has slowed down for the store.
