@@ -1,0 +1,56 @@
+# Serving InfluxQL
+
+## The problem
+
+Readers exist to serve dashboards, and no dashboard could connect. Of 662 panels in 59 public Grafana dashboards, the `Query` call could compute 6.5%.
+No small subset would do: 90% of the panels needed patterns, arithmetic, `last`, rates, time zones, subqueries, raw points and `integral`. So the language had to come from a library.
+
+## Which evaluator
+
+| Option | What it takes | Verdict |
+|---|---|---|
+| InfluxDB 1.13.2 | One file of its `query` package imports Flux, which needs cgo and a Rust library. A prototype replaced that module with 40 lines of empty types. | A `replace` line rules out `go install` of a version, and the stand-in would be ours to keep up. |
+| 1.9.7 | It builds with the real Flux, and adds 20 modules. | It broke `go mod tidy`. |
+| **1.8.10** | Its `query` package imports no Flux. It adds five modules. | Chosen. |
+
+The difference between 1.8.10 and 1.13.2 was read, but for the executor, which we do not use. The newer one adds `count_hll`, mends three panics, and fixes the end of a step that has both an offset
+and a time zone where the clocks change. Keelson refuses that step. That, and code which gets no more fixes, is the price.
+
+## Building each statement twice
+
+The evaluator asks its store for one iterator for each column, from goroutines of its own. In the prototype each of those read the files, so `min`, `mean` and `max` took 0.83 s where one took 0.4 s.
+Now the statement is first built over a store that only notes what is asked. The reads are joined and run, and the statement is built again over their results.
+
+That gave three more things. No core is held while the bucket is slow. Too many steps are refused before anything is read. And a field gets the type of the values that were found, so one stray float that was
+since deleted does not round a counter for ever.
+
+Two reads needed more than the planner gives. A lone `max` shows its point's time, which no summary has, so the search narrows from days to nanoseconds, with one aggregate for each width.
+A `LIMIT` on raw rows reads slices of time that grow fourfold from the end at which the rows begin.
+
+## Where names come from
+
+The prototype read the latest 16 footers, and so missed any field that only older files have.
+
+| Option | For | Against |
+|---|---|---|
+| Every footer in the range | Exact, and no new state | A panel of a month opens each raw file that its rollup was meant to spare it. |
+| A hash of its names in each file's `meta`, and one read for each distinct hash | No new rule in the log | 8 bytes more for each file of the catalog, and every query walks its listing. For series it gains little, since real fleets have other turbines offline each day. |
+| **Each table's columns in the replicated state** | No read at all, and types outlive the raw rows | It must know what it does not know. |
+
+Only the first and the last were built. A flush names the columns that the schema lacks, and refers to the rest by their length and hash, so it adds 12 bytes or so and the table's name to the log. A first design
+referred to the schema by the index at which it began. That breaks in a restore that undoes a change on which a later one relied. With the hash, such rows are merely undescribed.
+The schema keeps one span that covers all undescribed rows, and there the footers of the widest rollups are read.
+
+Series are not replicated. They would put erased names into checkpoints, and staying exact under deletes by time would need each series' times in the log. A node reads the tags of each file of the widest rollup once, and keeps a bit for each
+series. Deletes are applied to those bits afterwards, so none makes the cache stale. **The first `SHOW TAG VALUES` on a node therefore grows with the files of that rollup.** It was not measured on a table of tens of thousands of files.
+
+## Speed
+
+SPEED
+
+## What the tests found
+
+- 1,600 random statements over four random histories differed from InfluxDB 1.6.7 in one way at their first run: `SLIMIT` counts the groups that lack a tag in another order than it shows them.
+- With all turbines reporting at the same instants, 18 of 1,200 differed, all in which of several tied points a selector picks. Keelson takes the largest value for `first` and `last`. The test's histories have no such ties.
+- Random statements that heed no type found one that ended the process, and one that spun for ever: with an offset and no start, the evaluator fills steps from the year 1677. A panic on the evaluator's goroutines cannot be recovered.
+- Reading the evaluator's type assertions then showed two more ways to panic, which the random statements had not reached: a wildcard in a second argument, and `DISTINCT` in a subquery. With all four closed, 100,000 further statements found none.
