@@ -187,10 +187,16 @@ func TestInfluxQLReadsWhatTheLastReleaseWrote(t *testing.T) {
 		c.check(c.postLines(c.ctx(), writer, fmt.Sprintf(`wind,turbine=a power=0.5,state="run" %d`, time.Duration(1+day)*24*time.Hour)))
 	}
 	c.check(c.postLines(c.ctx(), writer, `old,turbine=gone power=1.5,energy=9007199254740993i,state="run" 0`))
-	c.keelson("policy", "rollup", "old", "--into", "old_1h", "--window", "1h")
-	c.keelson("policy", "retention", "old", "30d", "--yes")
+	c.check(c.postLines(c.ctx(), writer, "kept x=1i,ok=true 1\nkept x=2.75,ok=false 2"))
+	c.keelson("policy", "rollup", "kept", "--into", "kept_1h", "--window", "1h")
+	c.eventually("the rollup is made", func(context.Context) error { return c.try("query", "kept_1h", "x").is(0, "3.75") })
+	c.check(c.postLines(c.ctx(), writer, "old_mix energy=1i 1\nold_mix energy=2.75 2"))
+	for _, table := range []string{"old", "old_mix"} {
+		c.keelson("policy", "rollup", table, "--into", table+"_1h", "--window", "1h")
+		c.keelson("policy", "retention", table, "30d", "--yes")
+	}
 	c.eventually("the raw points have expired", func(context.Context) error {
-		if files := c.files("old"); len(files) > 0 {
+		if files := append(c.files("old"), c.files("old_mix")...); len(files) > 0 {
 			return fmt.Errorf("%s is left", files[0].Key)
 		}
 		return nil
@@ -200,6 +206,9 @@ func TestInfluxQLReadsWhatTheLastReleaseWrote(t *testing.T) {
 
 	answers := map[string]string{
 		"SELECT * FROM wind LIMIT 1":                      `["time","count","once","power","retired","state","turbine"],"values":[["1970-01-01T00:00:00Z",7,true,null,"yes",null,null]]`,
+		"SHOW FIELD KEYS FROM kept":                       `[["ok","boolean"],["x","float"],["x","integer"]]`,
+		"SELECT sum(*), max(ok) FROM kept":                `[["1970-01-01T00:00:00Z",3.75,true]]`,
+		"SELECT sum(energy) FROM old_mix":                 `[["1970-01-01T00:00:00Z",3.75]]`,
 		"SHOW FIELD KEYS FROM wind":                       `[["count","integer"],["once","boolean"],["power","float"],["state","string"]]`,
 		"SHOW FIELD KEYS FROM old":                        `[["energy","integer"],["power","float"],["state","string"]]`,
 		"SELECT sum(*), count(state) FROM old GROUP BY *": `{"turbine":"gone"},"columns":["time","sum_energy","sum_power","count"],"values":[["1970-01-01T00:00:00Z",9007199254740993,1.5,1]]`,

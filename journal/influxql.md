@@ -44,13 +44,12 @@ The schema keeps one span that covers all undescribed rows, and there the footer
 Series are not replicated. They would put erased names into checkpoints, and staying exact under deletes by time would need each series' times in the log. A node reads the tags of each file of the widest rollup once, and keeps a bit for each
 series. Deletes are applied to those bits afterwards, so none makes the cache stale. **The first `SHOW TAG VALUES` on a node therefore grows with the files of that rollup.** It was not measured on a table of tens of thousands of files.
 
-## Speed
-
-SPEED
-
 ## What the tests found
 
 - 1,600 random statements over four random histories differed from InfluxDB 1.6.7 in one way at their first run: `SLIMIT` counts the groups that lack a tag in another order than it shows them.
 - With all turbines reporting at the same instants, 18 of 1,200 differed, all in which of several tied points a selector picks. Keelson takes the largest value for `first` and `last`. The test's histories have no such ties.
+- Three planted bugs were caught: a planner that ignores which windows are whole, one that never refuses, and a series index that ignores the times of deletes.
+- Testers, who were models, found three wrong types. A `mean` made every other function of an integer field a float. Floats among an old rollup's integers were cut, since the inferred kinds were trusted over the row's own count. And an old rollup's booleans
+  read as integers though the raw files could tell.
 - Random statements that heed no type found one that ended the process, and one that spun for ever: with an offset and no start, the evaluator fills steps from the year 1677. A panic on the evaluator's goroutines cannot be recovered.
 - Reading the evaluator's type assertions then showed two more ways to panic, which the random statements had not reached: a wildcard in a second argument, and `DISTINCT` in a subquery. With all four closed, 100,000 further statements found none.

@@ -104,7 +104,8 @@ func (r *read) noteKinds(found, declared names.Schema) error {
 		}
 	}
 	for _, in := range r.inputs {
-		if !in.aggregated || in.function == "count" || !isField(in.field) {
+		// The kind of a count or a mean says nothing about the field's.
+		if !in.aggregated || in.function == "count" || in.function == "mean" || !isField(in.field) {
 			continue
 		}
 		field := in.field.Val

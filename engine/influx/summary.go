@@ -31,8 +31,7 @@ func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {
 	case "max":
 		near, exact = row.Max, most
 	}
-	// A summary from below level 3 does not count its integers, so then only the field's kinds tell.
-	if row.Integers != numbers && (kinds == 0 || kinds.Has(points.Float) || math.Abs(near) >= points.ExactBelow) {
+	if row.Integers != numbers {
 		return floatAt(row.Start, near)
 	}
 	p := points.Point{Time: row.Start, Kind: integerKind(kinds, function), Bits: uint64(int64(near))}

@@ -37,9 +37,10 @@ func TestAFieldThatChangedItsTypeLosesNoPoint(t *testing.T) {
 func TestIntegersStayExactOnceAStrayFloatIsDeleted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.write("m,k=a v=9007199254740993i 1000", "m,k=a v=9007199254740992i 500", "m,k=stray v=0.5 2000", "u v=18446744073709551615u 1000")
+	c.write("m,k=a v=9007199254740993i 1000", "m,k=a v=9007199254740992i 500", "m,k=stray v=0.5 2000", "n v=9007199254740993i 1000", "u v=18446744073709551615u 1000")
 	c.delete("m", map[string]string{"k": "stray"}, model.AllTime())
 	c.answers("SELECT sum(v), last(v) FROM m", "m [0 18014398509481985 9007199254740993]")
+	c.answers("SELECT mean(v), max(v), last(v) & 1 FROM n", "n [0 9007199254740992 9007199254740993 1]")
 	c.answers("SELECT max(v) FROM m", "m [1000 9007199254740993]")
 	c.answers("SELECT sum(v) FROM u", "u [0 18446744073709551615]")
 }

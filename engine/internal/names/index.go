@@ -96,6 +96,10 @@ func (l *lookup) eachBatch(ctx context.Context, table string, span model.Span, v
 	if err != nil {
 		return err
 	}
+	return l.eachBatchOf(ctx, legs, visit)
+}
+
+func (l *lookup) eachBatchOf(ctx context.Context, legs []query.Leg, visit func([]model.File, model.Span) error) error {
 	var batch []model.File
 	for _, leg := range legs {
 		files, err := l.snapshot.State().Files(ctx, model.Selection{Table: leg.Table, Span: leg.Span})

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -51,26 +52,80 @@ func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table stri
 	if !some || !unknown.Overlaps(span) || span.Min > span.Max {
 		return schema, nil
 	}
-	l, seen := x.begin(snapshot), map[model.Columns]bool{}
+	l := schemaLookup{x.begin(snapshot), schema, map[model.Columns]model.File{}}
 	unknown = model.Span{Min: max(span.Min, unknown.Min), Max: min(span.Max, unknown.Max)}
-	err := l.eachBatch(ctx, table, unknown, func(files []model.File, _ model.Span) error {
-		if err := l.readColumns(ctx, files); err != nil {
-			return err
-		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		for i := range files {
-			seen[l.columns[files[i].ID]] = true
-		}
-		return nil
-	})
-	for columns := range seen {
-		schema.add(columns)
+	err := l.eachBatch(ctx, table, unknown, func(files []model.File, _ model.Span) error { return l.include(ctx, files) })
+	if err == nil {
+		err = l.resolve(ctx)
 	}
 	for name, kinds := range schema {
 		schema[name] = kinds.beforeRollup()
 	}
 	return schema, err
+}
+
+type schemaLookup struct {
+	*lookup
+	schema Schema
+	// latest holds the latest file that has each set of columns.
+	latest map[model.Columns]model.File
+}
+
+func (l schemaLookup) include(ctx context.Context, files []model.File) error {
+	if err := l.readColumns(ctx, files); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, file := range files {
+		columns := l.columns[file.ID]
+		if _, seen := l.latest[columns]; !seen {
+			l.schema.add(columns)
+		}
+		l.latest[columns] = file
+	}
+	return nil
+}
+
+// resolve asks the raw files below a rollup's file for the kinds that it leaves open, until they have told.
+func (l schemaLookup) resolve(ctx context.Context) error {
+	told := errors.New("the raw files have told")
+	for _, columns := range slices.Sorted(maps.Keys(l.latest)) {
+		if !l.leavesOpen(columns) {
+			continue
+		}
+		err := l.eachBatchOf(ctx, []query.Leg{l.rawLeg(l.latest[columns])}, func(files []model.File, _ model.Span) error {
+			if err := l.include(ctx, files); err != nil || l.leavesOpen(columns) {
+				return err
+			}
+			return told
+		})
+		if err != nil && !errors.Is(err, told) {
+			return err
+		}
+	}
+	return nil
+}
+
+// leavesOpen reports whether any of some fields is taken for an integer only because no file has told its kind.
+func (l schemaLookup) leavesOpen(columns model.Columns) bool {
+	for column := range columns.All() {
+		name, _, _ := points.ParseColumnName(column)
+		if k := l.schema[name]; k.beforeRollup().Has(points.Integer) && !k.Has(points.Integer) && !k.Has(points.LastInteger) {
+			return true
+		}
+	}
+	return false
+}
+
+// rawLeg returns the raw rows that a rollup's file was made of.
+func (l schemaLookup) rawLeg(file model.File) query.Leg {
+	leg, lineage := query.Leg{Table: file.Table, Span: file.Span}, l.snapshot.State().Lineage(file.Table)
+	leg.Span.Max = points.WindowEnd(leg.Span.Max, max(lineage.Grain, 1))
+	for ; lineage.Source != ""; lineage = l.snapshot.State().Lineage(leg.Table) {
+		leg.Table = lineage.Source
+	}
+	return leg
 }
 
 // beforeRollup replaces the parts of a summary with the kinds that it was made of. A summary counts integers,
