@@ -96,8 +96,15 @@ func (e *execution) add(ctx context.Context, parts []slice) error {
 }
 
 func (e *execution) resultOf(ctx context.Context, part slice) (result partial, err error) {
-	if cached, found := e.cache.Result(part.key).(partial); found {
-		return cached, nil
+	if part.key != "" {
+		end, err := e.service.flights.join(ctx, part.key)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+		if cached, found := e.cache.Result(part.key).(partial); found {
+			return cached, nil
+		}
 	}
 	err = e.read(ctx, part.Table, e.selection(part.Leg), func(ctx context.Context, l listed) error {
 		rows, err := aggregateOf(ctx, l, shape{e.Aggregation, part.Span, part.Grain, e.state.Lineage(part.Table).RoundedUntil})

@@ -65,6 +65,7 @@ type Service struct {
 	admitted *semaphore.Weighted
 	// connections is of the requests that large queries have under way.
 	connections share
+	flights     flights
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 }

@@ -1,11 +1,16 @@
 package query
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -46,4 +51,27 @@ func TestAPanelComputesOnlyWhatItMust(t *testing.T) {
 	if last := filesComputed(t, n, 0, 183, Aggregation{Needs: Last}); last != 1 {
 		t.Errorf("the last value took %d files", last)
 	}
+}
+
+func TestTheViewersOfAPanelShareItsFirstRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.MustLoad(t, "m f=1 1")
+		n.Queries = New(n, enginetest.ObjectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+			time.Sleep(time.Second)
+			return n.GetRange(ctx, key, offset, length)
+		}))
+		var viewers sync.WaitGroup
+		for range 10 {
+			viewers.Go(func() {
+				if rows, err := n.Query(&api.QueryRequest{Table: "m", Field: "f"}); err != nil || len(rows) != 1 {
+					t.Errorf("a viewer got %v, %v", rows, err)
+				}
+			})
+		}
+		if viewers.Wait(); n.Requests != 1 {
+			t.Errorf("ten viewers made %d requests", n.Requests)
+		}
+	})
 }
