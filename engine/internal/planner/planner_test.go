@@ -122,3 +122,28 @@ func TestStepsFollowLocalTime(t *testing.T) {
 		t.Errorf("hours fit India's days in %v", got)
 	}
 }
+
+func TestStepsDivideTimeAcrossEveryChangeOfTheClocks(t *testing.T) {
+	t.Parallel()
+	const grain = 15 * time.Minute
+	year := model.Span{Min: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), Max: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()}
+	for _, name := range []string{"America/New_York", "Europe/Berlin", "Europe/Helsinki", "America/Santiago", "Australia/Lord_Howe"} {
+		location, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, quarters := range []time.Duration{1, 3, 4, 6, 8, 10, 12, 96, 7 * 96} {
+			for _, offset := range []time.Duration{0, time.Hour} {
+				steps := Step{Every: quarters * grain, Offset: offset, Location: location}
+				previous := steps.Of(year.Min)
+				for at := year.Min; at < year.Max; at += int64(grain) {
+					step := steps.Of(at)
+					if !step.Covers(between(at, at+int64(grain))[0]) || step != previous && step.Min != previous.Max+1 {
+						t.Fatalf("%v: the step of %v is %v, after %v", steps, time.Unix(0, at).In(location), step, previous)
+					}
+					previous = step
+				}
+			}
+		}
+	}
+}

@@ -21,14 +21,29 @@ func (s Step) Of(at int64) model.Span {
 	if s.Every == 0 {
 		return model.AllTime()
 	}
+	step := s.inZoneOf(at)
+	if s.Location == nil {
+		return step
+	}
+	// The step in which the clocks change keeps all of its time, though an edge may be skipped or repeated there.
+	local := time.Unix(0, at).In(s.Location)
+	if change, _ := local.ZoneBounds(); !change.IsZero() && local.Sub(change)/2 < s.Every {
+		changing := s.inZoneOf(change.UnixNano() - 1)
+		if changing.Holds(at) {
+			return changing
+		}
+		step.Min = max(step.Min, changing.Max+1)
+	}
+	return step
+}
+
+// inZoneOf returns the step of an instant by the local time that it has.
+func (s Step) inZoneOf(at int64) model.Span {
 	every := int64(s.Every)
-	zone, _ := s.zone(plus(at, -int64(s.Offset)))
+	zone, _ := s.zone(at)
 	shifted := plus(at, (zone-int64(s.Offset))%every)
 	start := plus(at, points.WindowStart(shifted, s.Every)-shifted)
 	last := plus(at, points.WindowEnd(shifted, s.Every)-shifted)
-	if s.Location == nil {
-		return model.Span{Min: start, Max: last}
-	}
 	// An edge beyond a change of the clocks moves with them, unless the change is as long as a step.
 	moved := func(edge int64) int64 {
 		if other, _ := s.zone(edge); max(zone-other, other-zone) < every {
@@ -36,7 +51,11 @@ func (s Step) Of(at int64) model.Span {
 		}
 		return 0
 	}
-	return model.Span{Min: min(at, plus(start, moved(start))), Max: max(at, plus(last, moved(plus(last, 1))))}
+	next := plus(last, 1)
+	if by := moved(next); moved(plus(next, by)) == by { // Otherwise it is a local time that was skipped, and stays.
+		last = plus(last, by)
+	}
+	return model.Span{Min: plus(start, moved(start)), Max: last}
 }
 
 // zone returns how far local time is ahead of UTC at an instant, and the last instant for which that holds.
