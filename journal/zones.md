@@ -34,3 +34,11 @@ With a median of 40 ms and 300 at p99, the mean write takes 58 ms, and the mean 
 
 A prototype let a writer begin the next sync of its log while the last was under way, and gained 3 ms of 17.5. It is not in the product. Linux reports a failed write-back to only one of the syncs on a file,
 so another could confirm a batch that was lost. And the mark that tells damage from a torn write would trail by several batches, where P6 promises one. Both need a design of their own.
+
+## A zone that returned moved the lead
+
+The simulator showed it for a zone that had lost power. The others' dials to it were hanging, as they do while a machine drops every packet, so a returning writer heard too few of them in its first 300 ms.
+It then leapt to a new term, as it must. A writer now abandons an overdue dial as soon as that peer connects to it.
+
+A frozen zone's return also cost an election in two of three runs with 7 writers, 30 readers and 10,000 changes a second, all on 20 shared cores. The simulator does not show that.
+The likely cause is that the catching up took the leader's cores, but that is not proved.

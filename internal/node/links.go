@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,6 +39,22 @@ type route struct {
 	queue *machine.Queue[proto.Message]
 	// redial cuts short the wait before the next attempt to connect.
 	redial machine.Signal
+	// dialing is the attempt that is under way, once an earlier one has shown how long those take.
+	dialing atomic.Pointer[dialAttempt]
+}
+
+type dialAttempt struct {
+	overdue time.Time
+	abandon context.CancelFunc
+}
+
+// hurry also abandons an attempt that is overdue. One that began while the peer had no power would hang for seconds,
+// and a peer that hears too few others by then leaps to a new term, which ends the leader's.
+func (r *route) hurry(now time.Time) {
+	if a := r.dialing.Load(); a != nil && now.After(a.overdue) {
+		a.abandon()
+	}
+	r.redial.Raise()
 }
 
 // Send implements voter.World. It drops the message if its route is full: Raft sends again what matters.
@@ -71,8 +88,8 @@ func carriesData(message proto.Message) bool {
 // pass on changes over its own link while their answers waited for ours.
 func (w *writer) hurry(to roster.Member) {
 	if l := w.links[linkKey{to.ID, to.Address}]; l != nil {
-		l.control.redial.Raise()
-		l.data.redial.Raise()
+		l.control.hurry(w.cfg.Runtime.Now())
+		l.data.hurry(w.cfg.Runtime.Now())
 	}
 }
 
@@ -94,13 +111,21 @@ func (w *writer) closeIdleLinks(ctx context.Context) error {
 
 func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind) *route {
 	runtime := w.cfg.Runtime
-	r := &route{machine.NewQueue[proto.Message](runtime, routeCapacity), runtime.NewSignal()}
+	r := &route{queue: machine.NewQueue[proto.Message](runtime, routeCapacity), redial: runtime.NewSignal()}
 	w.group.Go(func() {
-		for ctx.Err() == nil {
-			if conn, err := w.node.dial(ctx, w.self, to, peer.Purpose{Kind: kind}); err == nil {
+		for patience := time.Duration(0); ctx.Err() == nil; {
+			attempt, abandon := context.WithCancel(ctx)
+			began := runtime.Now()
+			if patience != 0 {
+				r.dialing.Store(&dialAttempt{began.Add(patience), abandon})
+			}
+			conn, err := w.node.dial(attempt, w.self, to, peer.Purpose{Kind: kind})
+			if r.dialing.Store(nil); err == nil {
+				patience = 2*runtime.Now().Sub(began) + timers.Redial
 				w.connected(to.ID, kind)
 				r.carry(ctx, conn)
 			}
+			abandon()
 			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(timers.Redial)) // The loop sees ctx end.
 			r.queue.Take()                                                // What has waited is out of date.
 		}

@@ -1,9 +1,11 @@
 package learner_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -28,4 +30,43 @@ func TestAReaderPrefersASoundFollowerInItsOwnZone(t *testing.T) {
 	check("without the writer of zone c", onlyInC)
 	onlyInC.Start()
 	check("once it is back", nil)
+}
+
+func TestTheLeadersZoneReturnsWithoutMovingTheLeadOrSlowingSaves(t *testing.T) {
+	for name, fault := range map[string]struct{ lose, regain func(*sim.Node) }{
+		"frozen":      {(*sim.Node).Pause, (*sim.Node).Resume},
+		"powered off": {(*sim.Node).PowerOff, (*sim.Node).Start},
+	} {
+		for seed := range need.Seeds(4) {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				t.Parallel()
+				s := sim.Start(t, sim.Config{Seed: seed, Writers: 7, Readers: 3, Zones: []string{"a", "b", "c"}})
+				old := s.Leader()
+				zone := s.Select(func(n *sim.Node) bool { return n.Zone == old.Zone })
+				for _, n := range zone {
+					fault.lose(n)
+				}
+				s.AwaitSuccessor(old, time.Second)
+				leader := s.Leader()
+				saveFor := func(seconds int) {
+					for range 5 * seconds {
+						s.Commit(leader).Succeeds(300 * ms)
+						s.Run(200 * ms)
+					}
+				}
+				saveFor(12)
+				term := leader.Status().Term
+				for _, n := range zone {
+					fault.regain(n)
+				}
+				saveFor(4)
+				for _, n := range zone {
+					awaitVisible(s, n, 100*ms)
+				}
+				if now := s.Leader().Status().Term; now != term {
+					t.Errorf("the term went from %d to %d", term, now)
+				}
+			})
+		}
+	}
 }
