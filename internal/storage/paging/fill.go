@@ -54,7 +54,7 @@ func planFor(runs []candidate, room int64) (p plan) {
 			p.inOrder = append(p.inOrder, run.block, run.edits)
 		}
 	}
-	slices.SortStableFunc(runs, func(a, b candidate) int { return cmp.Compare(b.newest, a.newest) })
+	slices.SortFunc(runs, func(a, b candidate) int { return cmp.Compare(b.newest, a.newest) })
 	for _, run := range runs {
 		if room -= cost(run.block.Length) + cost(run.edits.Length); room < 0 {
 			break

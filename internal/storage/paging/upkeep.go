@@ -16,6 +16,8 @@ const (
 	upkeepInterval = 500 * time.Millisecond
 	// warmPatience bounds how long a move to a checkpoint waits for its blocks.
 	warmPatience = 10 * time.Second
+	// fillSpacing is the mean time between two readers that begin to load one checkpoint in the background.
+	fillSpacing = 250 * time.Millisecond
 	// smallCatalog is one pack. Such a catalog is loaded whole as soon as it would be paged.
 	smallCatalog = 8 << 20
 	// A whole catalog is weighed this often, and whenever its files have grown by one in weighGrowth.
@@ -43,7 +45,9 @@ func (p *Pager) MaxBytes() uint64 {
 
 // Run keeps as much of the replica's catalog in memory as there is room for, until ctx ends.
 func (p *Pager) Run(ctx context.Context) error {
-	k := keeper{filler: filler{Pager: p}}
+	var place [1]byte
+	_, _ = p.Runtime.Read(place[:]) // That never fails.
+	k := keeper{filler: filler{Pager: p}, turn: turn{place: float64(place[0]) / 256}}
 	for failing := false; p.Runtime.Sleep(ctx, upkeepInterval) == nil; {
 		view := p.Replica.View()
 		if view == nil || view.Level() < level.Five { // Below that a reader runs the rules, which need every file.
@@ -62,6 +66,24 @@ func (p *Pager) Run(ctx context.Context) error {
 type keeper struct {
 	filler
 	scale scale
+	turn  turn
+}
+
+// turn spreads the background loads of a fleet. Readers start together, and move to a checkpoint together. If all then
+// loaded it at once, the listings that users wait for would queue behind that.
+type turn struct {
+	// place is this reader's among all, from 0 to 1.
+	place float64
+	// The catalog has had base since then.
+	base  catalog.Base
+	since time.Time
+}
+
+func (t *turn) hasCome(base catalog.Base, members int, now time.Time) bool {
+	if base != t.base {
+		t.base, t.since = base, now
+	}
+	return now.Sub(t.since) >= time.Duration(t.place*float64(members))*fillSpacing
 }
 
 func (k *keeper) upkeep(ctx context.Context, view *state.View) error {
@@ -74,7 +96,7 @@ func (k *keeper) upkeep(ctx context.Context, view *state.View) error {
 		}
 	case k.rebaseIsDue(view):
 		return k.rebase(ctx, view)
-	case manifestOf(files) != nil && manifestOf(files).HasIndex():
+	case manifestOf(files) != nil && manifestOf(files).HasIndex() && k.turn.hasCome(files.Base(), len(view.Roster().Members), k.Runtime.Now()):
 		return k.fill(ctx, manifestOf(files))
 	}
 	return nil
