@@ -78,6 +78,9 @@ type Budget struct {
 	Files int
 	// Splittable says that Keelson can offer the task again in halves, and so allows ErrTooLarge.
 	Splittable bool
+	// Provisional is set on a splittable rollup that would first be tried again with more memory. ErrTooLarge is then
+	// better than reading the inputs several times.
+	Provisional bool
 }
 
 // Output is a file to upload. One without a Body says that no row is left.

@@ -28,7 +28,7 @@ func TestTheFieldsOfOneSeriesAreRolledUpInShares(t *testing.T) {
 	}
 	n.MustWrite(t, "wind,turbine=t1 n3_3=7 5\nwind,turbine=t1 n3_3=1 6")
 	task := enginetest.Hourly("wind", "hourly", 8<<20)
-	task.Inputs, task.Budget.Splittable = n.FilesOf("wind", model.AllTime()), true
+	task.Inputs, task.Budget.Splittable, task.Budget.Provisional = n.FilesOf("wind", model.AllTime()), true, true
 	if _, err := n.Executor.Rollup(t.Context(), n, task); !errors.Is(err, model.ErrTooLarge) {
 		t.Fatalf("%d fields of one series were summed in 8 MiB: %v", fields, err)
 	}

@@ -17,13 +17,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// A task with less than ampleBytes asks for more, rather than read its inputs many times. Its memory
-	// follows their stored size, which says little of how many points overlap.
-	ampleBytes = 64 << 20
-	// A rollup reads ahead by half as much as its sums may take, within these bounds.
-	leastAhead, mostAhead = 8 << 20, 128 << 20
-)
+// A rollup reads ahead by half as much as its sums may take, within these bounds.
+const leastAhead, mostAhead = 8 << 20, 128 << 20
 
 // Rollup is StreamRollup into memory.
 func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
@@ -150,7 +145,7 @@ func (e *Executor) withMemory(task model.RollupTask) model.RollupTask {
 func tallyConfig(task model.RollupTask) tally.Config {
 	memory := task.Budget.Memory
 	// A task of several windows reads less in halves than in passes.
-	provisional, long := task.Budget.Splittable && memory < ampleBytes, uint64(task.Span.Max-task.Span.Min) >= uint64(task.Window)
+	provisional, long := task.Budget.Provisional, uint64(task.Span.Max-task.Span.Min) >= uint64(task.Window)
 	return tally.Config{
 		Selection: reading.Selection{Span: task.Span, Striping: model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}},
 		Window:    task.Window, Memory: memory, Provisional: provisional, Sheds: !task.Budget.Splittable || !provisional && !long,

@@ -17,7 +17,7 @@ func TestARepeatedBackfillIsCountedWithMoreMemoryAndNotInManyPasses(t *testing.T
 		n.WriteTimes(t, series, times, func(int) bool { return true })
 	}
 	task := enginetest.Hourly("m", "r", 128<<10)
-	task.Inputs, task.Budget.Splittable = n.FilesOf("m", model.AllTime()), true
+	task.Inputs, task.Budget.Splittable, task.Budget.Provisional = n.FilesOf("m", model.AllTime()), true, true
 	if _, err := n.Executor.Rollup(t.Context(), n, task); !errors.Is(err, model.ErrTooLarge) {
 		t.Errorf("the rollup got %v", err)
 	}

@@ -221,7 +221,7 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 		most = r.memory.jobMemory()
 	}
 	cramped := job.Budget.Memory < most
-	job.Budget.Splittable = cramped || long || stripesIn(series) > 1
+	job.Budget.Provisional, job.Budget.Splittable = cramped, cramped || long || stripesIn(series) > 1
 	lane, mayName := r.rollupLane, r.nameRoom > 0
 	job.ended = func(outcome Outcome, now time.Duration) {
 		if outcome == TooLarge {
