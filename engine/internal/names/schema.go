@@ -137,10 +137,7 @@ func (k Kinds) beforeRollup() Kinds {
 			raw = raw.With(kind)
 		}
 	}
-	switch {
-	case !k.Has(points.IntegerCount) && k.Has(points.Sum):
-		raw = raw.With(points.Float)
-	case k.Has(points.IntegerCount) && !raw.Has(points.Unsigned) && !raw.Has(points.Boolean):
+	if k.Has(points.IntegerCount) && !raw.Has(points.Unsigned) && !raw.Has(points.Boolean) {
 		raw = raw.With(points.Integer)
 	}
 	if k.Has(points.TextCount) || k.Has(points.Count) && !k.Has(points.Sum) {
@@ -149,7 +146,8 @@ func (k Kinds) beforeRollup() Kinds {
 	return raw
 }
 
-// readColumns puts those of some files in the cache. Their footers have them, unless a file is packed.
+// readColumns puts those of some files in the cache. Their footers have them, unless a file is packed, or has summaries
+// of integers: only their counts tell whether those had floats too.
 func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 	var unread []*model.File
 	l.mu.Lock()
@@ -163,36 +161,63 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 		return nil
 	}
 	// Files are opened in order, and each before its row groups are asked about.
-	opened, packed := 0, make([]map[string]bool, len(unread))
+	opened, unsure := 0, make([]map[string]bool, len(unread))
 	request := reading.Request{
-		Selection: reading.Selection{Span: model.AllTime(), Projection: parquetfile.Projection{NoTexts: true}},
+		Selection: reading.Selection{Span: model.AllTime(), Projection: parquetfile.Projection{NoTexts: true, NoSums: true, NoFirst: true, NoLast: true}},
 		Files:     unread,
 		Opened: func(footer *parquetfile.Reader) {
-			if footer.Packed() {
-				packed[opened] = map[string]bool{}
+			if columns := addColumns(map[string]bool{}, footer.Names); footer.Packed() || countsIntegers(footer) {
+				unsure[opened] = columns
 			} else {
-				l.keepColumns(unread[opened], addColumns(map[string]bool{}, footer.Names))
+				l.keepColumns(unread[opened], columns)
 			}
 			opened++
 		},
-		Wants: func(file, _ int) bool { return packed[file] != nil },
+		Wants: func(file, _ int) bool { return unsure[file] != nil },
 	}
 	err := l.snapshot.Reader().Each(ctx, request, func(g *reading.Group) error {
 		err := g.AwaitTurn()
 		if err == nil {
-			addColumns(packed[g.File], g.Names)
+			addColumns(unsure[g.File], g.Names)
+			addFloatsAmongIntegers(unsure[g.File], g.Columns)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for i, columns := range packed {
+	for i, columns := range unsure {
 		if columns != nil {
 			l.keepColumns(unread[i], columns)
 		}
 	}
 	return l.account()
+}
+
+func countsIntegers(footer *parquetfile.Reader) bool {
+	for _, kind := range footer.Names {
+		if kind == points.IntegerCount {
+			return true
+		}
+	}
+	return false
+}
+
+// addFloatsAmongIntegers marks the fields whose summaries count points that are neither integers nor strings.
+func addFloatsAmongIntegers(set map[string]bool, columns []points.Column) {
+	floats := map[string]uint64{}
+	for _, c := range columns {
+		var counted points.Summary
+		if c.Kind.Summarises() {
+			counted.AddAll(c.Kind, c.Bits)
+		}
+		floats[c.Field] += counted.Count - counted.Integers - counted.Texts
+	}
+	for field, count := range floats {
+		if count > 0 && set[points.ColumnName(field, points.Sum)] {
+			set[points.ColumnName(field, points.Float)] = true
+		}
+	}
 }
 
 func addColumns(set map[string]bool, names func(func(string, points.Kind) bool)) map[string]bool {
@@ -203,6 +228,11 @@ func addColumns(set map[string]bool, names func(func(string, points.Kind) bool))
 }
 
 func (c *cache) keepColumns(file *model.File, set map[string]bool) {
+	for column := range set {
+		if field, kind, _ := points.ParseColumnName(column); kind == points.Sum && !set[points.ColumnName(field, points.IntegerCount)] {
+			set[points.ColumnName(field, points.Float)] = true
+		}
+	}
 	columns := model.Columns(strings.Join(slices.Sorted(maps.Keys(set)), "\x00") + "\x00")
 	c.mu.Lock()
 	defer c.mu.Unlock()

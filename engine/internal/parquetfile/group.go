@@ -33,7 +33,7 @@ func (p Projection) omits(kind points.Kind) bool {
 	case kind.IsLast():
 		return p.NoLast
 	}
-	return p.NoSums && kind > points.Count
+	return p.NoSums && kind > points.Count && kind != points.TextCount && kind != points.IntegerCount
 }
 
 func (p Projection) picks(field string) bool {
