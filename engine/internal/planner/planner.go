@@ -23,6 +23,8 @@ type Tier struct {
 	Whole []model.Span
 	// Sole holds the frozen windows that have rows. The tables below may no longer have the points that these count.
 	Sole []model.Span
+	// Live, in the named table, holds the times within its rollups' frozen windows at which it still has rows, or has new ones.
+	Live []model.Span
 	// Endless holds windows that are known to lack a first or last value that the query needs.
 	Endless []model.Span
 }
@@ -62,11 +64,14 @@ func Plan(q Query, tiers []Tier) ([]Leg, error) {
 	// What is still open has left the named table. A whole rollup has all of it. Failing that, the highest one has the most.
 	for _, t := range finestFirst {
 		p.widen(t, t.Whole)
-	}
-	for _, t := range finestFirst {
 		p.refuseWithin(t, t.Whole)
 	}
 	for _, t := range slices.Backward(finestFirst) {
+		if both := p.open.intersect(t.Sole).intersect(named.Live); len(both) > 0 {
+			return nil, model.Refuse(model.Precondition, "from %s to %s, table %q and its rollup %q may each hold points that the other lacks: "+
+				"delete that time from the rollup, or query the rollup by its own name, or leave that time out",
+				points.FormatTime(both[0].Min), points.FormatTime(both[len(both)-1].Max), named.Table, t.Table)
+		}
 		p.widen(t, t.Sole)
 		p.refuseWithin(t, t.Sole)
 	}

@@ -52,6 +52,27 @@ func TestPlans(t *testing.T) {
 	}
 }
 
+func TestPointsThatWereLoadedAgainAreNotHiddenByAnOldRollup(t *testing.T) {
+	t.Parallel()
+	tiers := []Tier{{Table: "raw", Grain: 1, Live: between(10, 20)}, {Table: "old", Grain: 10, Whole: between(0, 10), Sole: between(0, 20)}}
+	if legs, err := Plan(Query{Span: between(0, 30)[0]}, tiers); model.ReasonOf(err) != model.Precondition {
+		t.Errorf("with new points that the rollup lacks: %v, %v", legs, err)
+	}
+	tiers[1].Whole = between(0, 20)
+	if _, err := Plan(Query{Span: between(0, 30)[0]}, tiers); err != nil {
+		t.Errorf("with a whole rollup: %v", err)
+	}
+}
+
+func TestAnEndIsNotWidenedPastAFinerRollupThatLacksALastValue(t *testing.T) {
+	t.Parallel()
+	all := between(0, 100)
+	tiers := []Tier{{Table: "raw", Grain: 1}, {Table: "fine", Grain: 10, Whole: all, Sole: all, Endless: between(40, 50)}, {Table: "wide", Grain: 100, Whole: all}}
+	if legs, err := Plan(Query{Span: between(0, 50)[0]}, tiers); model.ReasonOf(err) != Expired {
+		t.Errorf("got %v, %v", legs, err)
+	}
+}
+
 func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {

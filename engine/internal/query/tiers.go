@@ -46,7 +46,11 @@ func (s *Snapshot) tiers(ctx context.Context, table string, span model.Span) ([]
 				if err != nil {
 					return nil, err
 				}
-				t.Sole = append(t.Sole, rows...)
+				live, err := s.rowsWithin(ctx, tiers[0], frozen)
+				if err != nil {
+					return nil, err
+				}
+				t.Sole, tiers[0].Live = append(t.Sole, rows...), append(tiers[0].Live, live...)
 			}
 			tiers = append(tiers, t)
 		}
@@ -54,7 +58,7 @@ func (s *Snapshot) tiers(ctx context.Context, table string, span model.Span) ([]
 	return tiers, nil
 }
 
-// rowsWithin returns the windows of a span in which a rollup's files may show a row.
+// rowsWithin returns the windows of a span in which a table's files may show a row.
 func (s *Snapshot) rowsWithin(ctx context.Context, t planner.Tier, span model.Span) (windows []model.Span, _ error) {
 	files, err := s.state.Files(ctx, model.Selection{Table: t.Table, Span: span})
 	if err != nil {
