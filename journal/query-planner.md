@@ -53,3 +53,27 @@ These are from `BenchmarkPanels` on one core of a busy machine, once each: half 
 The last five were measured in one step, so each row shows the figure that only that change should move. Skipping pages gains nothing on files of one page. It is there for those of a day, which were not measured.
 
 A lock that was held while a query waited for its turn hung the tests in fake time. It is now a semaphore, which also lets a waiting read be cancelled.
+
+## What testing found
+
+The testers were models. They found that a step which ended exactly at the spring change of the clocks was cut short. They also found that a cleared rollup's old windows hid points that
+had been loaded again. The guess had been that frozen windows always refuse writes. Those of a cleared rollup do not.
+The random test found a cut end that was widened to a wide window, because the fine one lacked only its last value. All three are fixed.
+
+## What stops the targets
+
+`keelson bench dashboards --realistic --small-readers --history 2h` ran once, with the whole cluster on three cores of a busy machine. No rollup had been merged yet, and
+row groups still had 2^18 cells. A full day was not measured.
+
+| Panel | Cold: ms; requests; MiB | Refreshed a minute later, ms | Queries a second for a core |
+|---|---|---|---|
+| By site, two hours in steps of 10 minutes | 980; 1,251; 51 | 46 | 79, over 60 ranges in turn |
+| By site, 15 minutes | 445; 202; 7 | 52 | 56, over 60 ranges in turn |
+| A random turbine's two hours | 518; 233; 7 | | 14 |
+| The latest value of every turbine | 610; 127; 6 | 150 | 4 |
+
+The layout is the limit. A file takes three requests: its footer, its tags and its field. A turbine's day lies in at least 24 files until the day ends, so it cannot take under 72.
+The fleet's day in 64 stripes takes about 4,600. Merging six hours of a rollup's stripe, and keeping tags next to the footer, should give a sixth of both. Neither was built.
+
+An unmerged minute costs a query of one turbine 0.3 ms, of which half goes to the dictionary of 14,000 names. The planner joins the latest values in about 15 ms once its slices are cached.
+The rest of that panel is new slices, the evaluator and the JSON.
