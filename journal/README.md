@@ -35,6 +35,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 ## The catalog
 
 - [The catalog's layout](catalog-layout.md)
+- [Readers start paged](paged-catalog.md)
 - [Remembering ids](id-memory.md)
 - [What a replica pays for a change](apply-speed.md)
 - [The memory that requests and replies hold](replies.md)
