@@ -57,6 +57,10 @@ The status was expected to need no files. It reads the oldest file of every tabl
 
 A first version judged a catalog's size at 64 bytes a file. Files with a kilobyte of `meta` would have taken twenty times that, so it now adds up the blocks.
 
+**Nothing bounds the layers between two checkpoints.** A tester, which is a model, once saw readers with a limit of 512 MiB reach 732 and 1,043 MiB. They were short of CPU, and behind
+a bulk load of 600,000 files with 700 bytes of `meta` each. One that kept up stayed at 445 MiB. The likely cause is that a reader shows no newer state until it has caught up, and so sees no
+checkpoint to move to. This is not fixed. Such a reader should drop its layers and load the newest checkpoint.
+
 ## Not measured
 
 The benchmark has 1,000 tables. A paged reader still holds the policies, and the tombstones of every table, in memory. With 100,000 tables those may not fit in 512 MiB.
