@@ -218,6 +218,7 @@ func TestInfluxQLReadsWhatTheLastReleaseWrote(t *testing.T) {
 		for statement, want := range answers {
 			c.try("query", statement, "--json").expect(t, 0, want)
 		}
+		c.try("query", "SELECT power FROM wind WHERE time > 35d AND once != 'x'").expect(t, 0, "0 rows")
 		c.try("query", "SELECT last(power) FROM old").expect(t, 1, "first and last")
 	}
 	ask()

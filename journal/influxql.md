@@ -24,7 +24,8 @@ Now the statement is first built over a store that only notes what is asked. The
 That gave three more things. No core is held while the bucket is slow. Too many steps are refused before anything is read. And a field gets the type of the values that were found, so one stray float that was
 since deleted does not round a counter for ever.
 
-Two reads needed more than the planner gives. A lone `max` shows its point's time, which no summary has, so the search narrows from days to nanoseconds, with one aggregate for each width.
+Two reads needed more than the planner gives. A lone `max` shows its point's time, which no summary has, so a search narrows it down with further aggregates. Its first form went by fixed widths, from a day to a nanosecond.
+A tester showed that 14,000 turbines then need thousands of aggregates, or pass the limit on rows. The widths now follow the counts of groups and points.
 A `LIMIT` on raw rows reads slices of time that grow fourfold from the end at which the rows begin.
 
 ## Where names come from
@@ -43,6 +44,18 @@ The schema keeps one span that covers all undescribed rows, and there the footer
 
 Series are not replicated. They would put erased names into checkpoints, and staying exact under deletes by time would need each series' times in the log. A node reads the tags of each file of the widest rollup once, and keeps a bit for each
 series. Deletes are applied to those bits afterwards, so none makes the cache stale. **The first `SHOW TAG VALUES` on a node therefore grows with the files of that rollup.** It was not measured on a table of tens of thousands of files.
+
+## Speed
+
+These are single runs of `go test ./engine/influx -run xx -bench .` on three cores of a busy machine, with 14,000 turbines and all nodes in one process. Runs differed by a factor of two.
+
+| | |
+|---|---|
+| `SHOW TAG VALUES` over three years of daily points, in 159 files behind 40 ms | 0.66 s and 243 requests at first, and then 36 ms |
+| The latest value of every turbine | 0.16 s, where the aim is 0.05 s |
+
+About a third of the second is the evaluator and the JSON. The evaluator wants a map of tags for each series, and builds another map and a reducer for each value that it is handed, though the planner has already reduced them.
+Meeting the aim would take a path around it for plain aggregates, which was not built.
 
 ## What the tests found
 

@@ -1,8 +1,8 @@
 package influx
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -16,34 +16,45 @@ import (
 // extreme is the min or the max of a field.
 type extreme struct{ function, field string }
 
-// zoomSteps returns the widths by which the search for an extreme closes in. They include the windows of a table's rollups.
-func (s *store) zoomSteps(table string) []time.Duration {
-	steps := []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Nanosecond}
-	for tables := []string{table}; len(tables) > 0; tables = tables[1:] {
-		lineage := s.snapshot.State().Lineage(tables[0])
-		steps, tables = append(steps, max(lineage.Grain, 1)), append(tables, lineage.Rollups...)
-	}
-	own := max(s.snapshot.State().Lineage(table).Grain, 1)
-	steps = slices.DeleteFunc(steps, func(step time.Duration) bool { return step%own != 0 })
-	slices.SortFunc(steps, func(a, b time.Duration) int { return cmp.Compare(b, a) })
-	return slices.Compact(steps)
-}
+const (
+	// zoomRows bounds the rows of each aggregate of a search, well within the planner's limit.
+	zoomRows = 100_000
+	// A search goes by single instants once its groups have only so many points each.
+	fewPoints = 256
+	// A search for up to fewGroups follows few of its steps, so it can afford fewGroupsSteps of them.
+	fewGroups, fewGroupsSteps = 8, 64
+)
 
 // locateExtremes finds when each minimum and maximum was first reached. A summary does not say, and the raw points of
-// a year are too many to read. So it finds the day, then that day's hour, and so on. Where the raw points have expired, the
-// search ends with the start of the narrowest window that is left.
+// a year are too many to read. So it cuts the time into steps, and searches on in the first step that has a group's extreme.
+// Where the raw points have expired, the search ends with the start of the narrowest window that is left.
 func (s *store) locateExtremes(ctx context.Context, r *read, selector query.Selector, groupBy []string) error {
-	for _, m := range r.members {
-		m.extremes = map[extreme]int64{}
-	}
 	for _, in := range r.inputs {
 		if in.function != "min" && in.function != "max" {
 			continue
 		}
 		z := zoom{store: s, read: r, extreme: extreme{in.function, in.field.Val}, selector: selector, groupBy: groupBy}
 		z.selector.Fields = []string{z.field}
-		members := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return len(m.rows[z.field]) == 0 })
-		if err := z.search(ctx, members, selector.Span, s.zoomSteps(r.table)); err != nil {
+		all := lead{span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
+		for tables := []string{r.table}; len(tables) > 0; tables = tables[1:] {
+			extent, err := s.extent(ctx, tables[0], selector.Span)
+			if err != nil {
+				return err
+			}
+			lineage := s.snapshot.State().Lineage(tables[0])
+			grain := max(lineage.Grain, 1)
+			if z.grains, tables = append(z.grains, grain), append(tables, lineage.Rollups...); extent.Min <= extent.Max {
+				all.span.Max = max(all.span.Max, min(points.WindowEnd(extent.Max, grain), selector.Span.Max))
+			}
+		}
+		slices.Sort(z.grains)
+		for _, m := range r.members {
+			if rows := m.rows[z.field]; len(rows) > 0 {
+				all.span.Min = min(all.span.Min, max(rows[0].Start, selector.Span.Min))
+				all.add(m, &rows[0])
+			}
+		}
+		if err := z.search(ctx, all); err != nil {
 			return err
 		}
 	}
@@ -56,40 +67,90 @@ type zoom struct {
 	read     *read
 	selector query.Selector
 	groupBy  []string
+	// grains holds the windows of the table and of its rollups, the narrowest first.
+	grains []time.Duration
 }
 
-// search is given members whose extremes are all first reached within the span.
-func (z zoom) search(ctx context.Context, members []*member, span model.Span, steps []time.Duration) error {
-	if len(steps) == 0 || len(members) == 0 {
-		return nil
+// lead is a span in which some members first reach their extremes, and have so many points.
+type lead struct {
+	span    model.Span
+	members []*member
+	points  uint64
+}
+
+func (l *lead) add(m *member, row *query.Row) {
+	l.members, l.points = append(l.members, m), l.points+row.Count
+}
+
+// width returns how wide the lead's steps should be. Cutting it into n leaves each with an nth of the members for an
+// nth of the time, and costs n further searches, so n is no larger than brings their points down to a few.
+func (l *lead) width() time.Duration {
+	few := float64(min(zoomRows, fewPoints*len(l.members)))
+	if float64(l.points) <= few {
+		return 1
 	}
+	steps := float64(fewGroupsSteps)
+	if len(l.members) > fewGroups { // Rounding the width to a grain may double the steps.
+		steps = max(2, min(math.Sqrt(float64(l.points)/few), zoomRows/2/float64(len(l.members))))
+	}
+	return max(1, time.Duration(min(float64(uint64(l.span.Max-l.span.Min))/steps, float64(maxStep))))
+}
+
+func (z zoom) search(ctx context.Context, l lead) error {
+	leads, err := z.narrow(ctx, l)
+	for _, next := range leads {
+		if err == nil {
+			err = z.search(ctx, *next)
+		}
+	}
+	return err
+}
+
+// narrow cuts a lead into whole windows of the widest rollup that is fine enough. If that has expired it takes
+// the next wider one, and returns nothing once the lead lies within one window.
+func (z zoom) narrow(ctx context.Context, l lead) (map[int64]*lead, error) {
+	width := l.width()
+	fitting, _ := slices.BinarySearch(z.grains, width+1)
+	for _, grain := range z.grains[max(fitting-1, 0):] {
+		step := max(width.Truncate(grain), grain)
+		if l.span.Min >= l.span.Max || points.WindowEnd(l.span.Min, step) >= l.span.Max {
+			break
+		}
+		if leads, err := z.cut(ctx, l, step); model.ReasonOf(err) != query.Expired {
+			return leads, err
+		}
+	}
+	return nil, nil
+}
+
+// cut returns, by their starts, the steps in which a lead's members first reach their extremes.
+func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*lead, error) {
 	wanted, bySeries := map[string]eval.Tags{}, map[points.Series]*member{}
-	for _, m := range members {
+	for _, m := range l.members {
 		wanted[m.tags.ID()], bySeries[m.series] = m.tags, m
 	}
 	selector := z.read.narrowed(z.selector, wanted)
-	selector.Span = span
-	groups, err := z.store.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: steps[0]}, Needs: query.Sums})
-	if model.ReasonOf(err) == query.Expired {
-		return z.search(ctx, members, span, steps[1:])
-	} else if err != nil {
-		return err
-	}
-	byStep := map[int64][]*member{}
+	selector.Span = l.span
+	release := z.store.snapshot.Mark()
+	defer release()
+	groups, err := z.store.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums})
+	leads := map[int64]*lead{}
 	for _, g := range groups {
 		m, rows := bySeries[g.Tags], g.Fields[z.field]
-		if i := slices.IndexFunc(rows, func(row query.Row) bool { return m != nil && z.same(&row, &m.rows[z.field][0]) }); i >= 0 {
-			m.extremes[z.extreme] = rows[i].Start
-			byStep[rows[i].Start] = append(byStep[rows[i].Start], m)
+		i := slices.IndexFunc(rows, func(row query.Row) bool { return m != nil && z.same(&row, &m.rows[z.field][0]) })
+		if i < 0 {
+			continue
 		}
-	}
-	for start, members := range byStep {
-		within := model.Span{Min: max(span.Min, start), Max: min(span.Max, points.WindowEnd(start, steps[0]))}
-		if err := z.search(ctx, members, within, steps[1:]); err != nil {
-			return err
+		start := rows[i].Start
+		if leads[start] == nil {
+			leads[start] = &lead{span: model.Span{Min: max(l.span.Min, start), Max: min(l.span.Max, points.WindowEnd(start, step))}}
 		}
+		if leads[start].add(m, &rows[i]); m.extremes == nil {
+			m.extremes = map[extreme]int64{}
+		}
+		m.extremes[z.extreme] = start
 	}
-	return nil
+	return leads, err
 }
 
 // same reports whether a part of a summary has the extreme of the whole. An integer of 2^53 or more counts in full.

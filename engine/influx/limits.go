@@ -18,8 +18,10 @@ const (
 	// maxInputs bounds a statement's columns times its tables.
 	maxInputs = 20_000
 	// maxFilled bounds the values that GROUP BY time fills in, which no point pays for.
-	maxFilled = 10_000_000
-	maxCount  = 100_000
+	// maxFilledHeld takes its place if a function may hold them all.
+	maxFilled     = 10_000_000
+	maxFilledHeld = 1_000_000
+	maxCount      = 100_000
 	// maxStep keeps the evaluator's arithmetic on times from overflowing.
 	maxStep = 5300 * week
 	week    = 7 * 24 * time.Hour
@@ -96,16 +98,22 @@ func (s *store) checkReads(reads []*read) error {
 			filled += r.steps() * float64(len(r.inputs)*max(1, r.groups()))
 		}
 	}
+	limit, held := maxFilled, int64(inputs)*s.traits.count
+	if s.traits.buffers && s.traits.nested { // The meter does not see the steps that a subquery fills.
+		limit, held = maxFilledHeld, held+int64(filled)
+	}
 	switch {
 	case inputs > maxInputs:
 		return model.Refuse(model.Invalid, "the statement reads %d columns of tables, and the limit is %d", inputs, maxInputs)
 	case s.traits.forecasts && filled > maxForecastSteps:
 		return model.Refuse(model.Invalid, "holt_winters is given %.0f steps, and the limit is %d", filled, maxForecastSteps)
-	case filled > maxFilled:
+	case filled > float64(limit):
 		return model.Refuse(model.Invalid, "the statement has at least %.0f steps in all of its series and columns, and the limit is %d: "+
-			"widen the step, give the time range a later start, or use fill(none)", filled, maxFilled)
+			"widen the step, give the time range a later start, or use fill(none)", filled, limit)
+	case series == 0:
+		return nil
 	}
-	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + int64(inputs)*s.traits.count*heldPointBytes)
+	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + held*heldPointBytes)
 }
 
 // filledSpan returns the first and last instant that the evaluator fills. With no start it begins at the first point,
@@ -126,7 +134,7 @@ func (r *read) steps() float64 {
 		return 0
 	}
 	first, last := r.filledSpan()
-	return (float64(last) - float64(first)) / float64(r.opt.Interval.Duration)
+	return max(0, float64(last)-float64(first)) / float64(r.opt.Interval.Duration)
 }
 
 // checkZone refuses the steps that the evaluator gets wrong. With an offset, it may end a step at another time than it

@@ -93,6 +93,7 @@ func TestAQueryThatIsTooLargeIsRefusedBeforeItReads(t *testing.T) {
 	c.write(threePoints...)
 	c.refuses("SELECT mean(v) FROM m WHERE time >= 0 GROUP BY time(1ms)", "widen the step")
 	c.refuses("SELECT max(x) FROM (SELECT mean(v) AS x FROM m WHERE time >= 0 GROUP BY time(1ms) fill(0))", "widen the step")
+	c.refuses("SELECT median(x) FROM (SELECT mean(v) AS x FROM m WHERE time >= 0 AND time < 1d GROUP BY time(10ms) fill(0))", "widen the step")
 	if gets := c.gets.Load(); gets > 0 {
 		t.Errorf("the reader made %d requests", gets)
 	}

@@ -120,6 +120,10 @@ func (s *store) mapSources(ctx context.Context, sources influxql.Sources, span m
 			s.declared.Include(schema)
 		}
 	}
+	// A condition takes an unknown name for an empty tag, so it must know of a field that has points only at other times.
+	if span != model.AllTime() && slices.ContainsFunc(s.traits.tested, func(name string) bool { return s.declared[name] == 0 }) {
+		return s.mapSources(ctx, sources, model.AllTime())
+	}
 	return nil
 }
 

@@ -15,10 +15,14 @@ type traits struct {
 	untyped       map[string]bool
 	wildcard      bool
 	strayWildcard bool
+	// tested holds the names in its conditions on tables.
+	tested []string
 	// showsTime is set if a row may carry the time of a minimum or a maximum, and ranks if top or bottom ask for those.
 	showsTime, ranks bool
 	// buffers is set if a function holds all points of a step.
 	buffers bool
+	// nested is set if it has a subquery.
+	nested bool
 	// count is the largest number that a function is given, for which it may hold as many points of each series.
 	count int64
 	// forecasts is set if it uses holt_winters.
@@ -31,6 +35,8 @@ func traitsOf(statement *influxql.SelectStatement) traits {
 	t := traits{casts: map[string][]influxql.DataType{}, untyped: map[string]bool{}}
 	influxql.WalkFunc(statement, func(n influxql.Node) {
 		switch n := n.(type) {
+		case *influxql.SubQuery:
+			t.nested = true
 		case *influxql.Field:
 			t.strayWildcard = t.strayWildcard || hasStrayWildcard(n)
 		case *influxql.Call:
@@ -73,6 +79,9 @@ func (t *traits) noteColumns(statement *influxql.SelectStatement) {
 	t.wildcard = t.wildcard || statement.HasFieldWildcard()
 	influxql.WalkFunc(statement.Fields, t.noteType)
 	influxql.WalkFunc(statement.Condition, t.noteType)
+	for _, ref := range influxql.ExprNames(statement.Condition) {
+		t.tested = append(t.tested, ref.Val)
+	}
 	aggregates := map[string]bool{}
 	influxql.WalkFunc(statement.Fields, func(n influxql.Node) {
 		if call, ok := n.(*influxql.Call); ok {

@@ -72,6 +72,17 @@ func (s *Snapshot) Close() {
 	s.service.admitted.Release(1)
 }
 
+// Mark returns a function that gives back all memory that is counted from now on. It is for results that are soon
+// dropped, and nothing else may use the snapshot meanwhile.
+func (s *Snapshot) Mark() (release func()) {
+	earlier := s.kept
+	s.kept = answerSize{held: s.service.memory.Empty()}
+	return func() {
+		s.kept.held.Release()
+		s.kept = earlier
+	}
+}
+
 // State returns the catalog that it reads.
 func (s *Snapshot) State() model.State { return s.state }
 
