@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -225,8 +226,8 @@ func (c cluster) awaitWhole(rollup string, until time.Time) {
 	})
 }
 
-// expire takes a table's rows from before about some time, and waits until that is done.
-func (c cluster) expire(table string, before time.Time) {
+// expire takes a table's rows from well before some time, and waits until none is visible that is older than gone.
+func (c cluster) expire(table string, before, gone time.Time) {
 	c.t.Helper()
 	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
 		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(before).Round(time.Second)),
@@ -234,8 +235,9 @@ func (c cluster) expire(table string, before time.Time) {
 	check(c.t, err)
 	eventually(c.t, func(ctx context.Context) error {
 		for _, file := range c.list(ctx, table, model.AllTime()).Files {
-			if file.Span.Max < before.Add(-time.Hour).UnixNano() {
-				return fmt.Errorf("%s still has %s", table, file.Key)
+			old := model.Span{Min: file.Span.Min, Max: min(file.Span.Max, gone.UnixNano()-1)}
+			if old.Min <= old.Max && !slices.ContainsFunc(file.Expired, func(hidden model.Span) bool { return hidden.Covers(old) }) {
+				return fmt.Errorf("%s still has %s of %v, with %v expired", table, file.Key, file.Span, file.Expired)
 			}
 		}
 		return nil

@@ -87,8 +87,8 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 			c.rollUp("turbines", "turbines_fine", fine)
 			c.rollUp("turbines_fine", "turbines_1h", time.Hour)
 			c.awaitWhole("turbines_1h", rawFrom.Add(historyHours*time.Hour))
-			c.expire("turbines", rawFrom.Add(-40*24*time.Hour))
-			c.expire("turbines_fine", fineFrom.Add(-40*24*time.Hour))
+			c.expire("turbines", rawFrom.Add(-40*24*time.Hour), fineFrom.Add(historyHours*time.Hour))
+			c.expire("turbines_fine", fineFrom.Add(-40*24*time.Hour), d.end())
 			c.delete("turbines", map[string]string{"turbine": "t3"}, model.AllTime())
 			readings = slices.DeleteFunc(readings, func(r reading) bool { return r.turbine == 3 })
 
