@@ -54,6 +54,21 @@ These are single runs on a busy machine, just before and after the change of the
 | `scattered`, 10,000 windows | over 90 | 1.1; 2.2 |
 | `export` | 17; 15 | 1.8; 0.7 |
 
+### Large backlogs: the targets are missed
+
+`keelson bench drain` ran in turn with the release, with three writers of two cores each under the full feed. Each run was stopped after 52 s, of which the load took 25 or more.
+The first pair lost most of its cores to other work and gave no figure, so there are two runs of each.
+
+| Backlog | This design: seconds; bytes read for each stored | The release | The target, in proportion |
+|---|---|---|---|
+| Two minutes of A | **16.9; 4.3**, and unfinished after about 26 | 5.3 and 6.8; 1.3 and 1.6 | 5; 1.2 |
+| One minute of C | 12.8 and 20.9; 1.3 and 1.7 | Unfinished after 16 and after 24 | 7; 1.2 |
+
+The slower run of C was stopped before its values were checked. No run with one writer of eight cores gave a figure. The bytes include those that the leader reads to check merges.
+
+**Feed A is slower than in the release, and the cause was not found.** The sums by stripe, the new check of merges and this planner were all measured together. The first suspect is the case of points out of order below,
+since a job now begins with half as much memory for its doubts. With a seventh of the gateways, and before the sums went by stripe, three minutes took 3.4 s on A and 3.2 s on C, on a busy machine.
+
 ## What is left
 
 - **Unmerged files whose points are out of order.** The first version of `drain` sent several seconds of each gateway at once. The leader then read 11 bytes for each that was stored, and took 24 s where points in order took 3.4.

@@ -89,7 +89,7 @@ func (r *rollup) nextPass(ctx context.Context) error {
 	if kept != p.stripes {
 		r.passes = append(r.passes, rollupPass{p.stripes &^ kept, p.share})
 	}
-	if large, ok := errors.AsType[*tally.TooLarge](err); ok && !r.task.Budget.Splittable {
+	if large, ok := errors.AsType[*tally.TooLarge](err); ok && config.Sheds {
 		r.passes = append(r.passes, rollupPass{kept, large.Halves[0]}, rollupPass{kept, large.Halves[1]})
 		return nil
 	}
