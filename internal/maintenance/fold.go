@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,7 @@ type fold struct {
 	striped, broken      atomic.Bool
 	// current is the last time at which the sums held every file that was listed.
 	current atomic.Pointer[time.Time]
-	// objects is those of the job's call while there is one, which thus sees the life of the reads that it waits for.
-	objects atomic.Pointer[model.Objects]
+	reads   foldReads
 
 	// turn guards the rest. The trail is nil until the fold has started.
 	turn  machine.Semaphore
@@ -61,6 +61,8 @@ func beginFold(deps Deps, calls *calls, folder model.Folder, task model.RollupTa
 	ctx, stop := context.WithCancel(context.Background())
 	task.Budget = model.Budget{Memory: deps.foldMemory(), Splittable: true}
 	f := &fold{Deps: deps, calls: calls, folder: folder, task: task, due: due, stop: stop, turn: deps.Runtime.NewSemaphore(1)}
+	f.reads.runtime, f.reads.bucket = deps.Runtime, deps.Bucket.For(task.Table).Objects()
+	f.reads.beginCall()
 	f.limit.Store(task.Budget.Memory)
 	f.stripes.Store(model.StripeCount)
 	f.current.Store(new(f.Runtime.Now()))
@@ -81,15 +83,9 @@ func (f *fold) Striping() (tag string, divisible bool) { return f.task.StripeTag
 
 func (f *fold) End() { f.stop() }
 
-func (f *fold) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if objects := f.objects.Load(); objects != nil {
-		return (*objects).GetRange(ctx, key, offset, length)
-	}
-	return f.Bucket.For(f.task.Table).Objects().GetRange(ctx, key, offset, length)
-}
-
 func (f *fold) run(ctx context.Context) {
 	for f.turn.Acquire(ctx) == nil {
+		f.reads.beginCall()
 		err := guard.Call(func() error { return f.step(ctx) })
 		if err != nil {
 			f.trail = nil
@@ -121,7 +117,7 @@ func (f *fold) step(ctx context.Context) error {
 	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
 		err = f.call(func() error { return f.update(ctx, view) })
 	case len(f.trail.unread) > 0:
-		err = f.call(func() error { return f.trail.fold.Add(ctx, f, f.owned(f.trail.unread)...) })
+		err = f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.unread)...) })
 	case striped && f.encodedFor != f.changed && began.Sub(f.changed) >= encodeQuiet && f.awaitsOnlyItsTime(view):
 		f.encodedFor, err = f.changed, f.call(func() error { return sums.Encode(ctx) })
 	}
@@ -153,10 +149,10 @@ func (f *fold) update(ctx context.Context, view *state.View) (err error) {
 	sums, striped := f.trail.fold.(model.StripedFold)
 	if !striped {
 		f.start(view)
-		return f.trail.fold.Add(ctx, f, f.listing(view)...)
+		return f.trail.fold.Add(ctx, &f.reads, f.listing(view)...)
 	}
 	f.trail.astray = false
-	return sums.Update(ctx, f, f.listing(view))
+	return sums.Update(ctx, &f.reads, f.listing(view))
 }
 
 // awaitsOnlyItsTime reports whether the window has ended, has yet to land, and waits for no rollup below.
@@ -213,9 +209,9 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}
 	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
-		f.objects.Store(&objects)
-		defer f.objects.CompareAndSwap(&objects, nil)
-		if err := f.turn.Acquire(ctx); err != nil {
+		f.reads.ofJob.Store(&objects)
+		defer f.reads.ofJob.CompareAndSwap(&objects, nil)
+		if err := f.awaitTurn(ctx); err != nil {
 			return model.Rewritten{}, err
 		}
 		defer f.turn.Release()
@@ -224,13 +220,32 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 		if result.Store(read); read == nil || len(task.Inputs) == 0 {
 			return model.Rewritten{}, err
 		}
-		return model.Rewritten{}, f.finish(ctx, objects, view, task, sink)
+		return model.Rewritten{}, f.finish(ctx, view, task, sink)
 	})
 	return rolledUp(job, result.Load(), outputs, err, budget)
 }
 
+// errFoldHangs is a model.ErrTooLarge since the cure is the same: the window is planned again, without its fold.
+var errFoldHangs = fmt.Errorf("an earlier call on the fold has not returned: %w", model.ErrTooLarge)
+
+// awaitTurn does not wait for a call that hangs. A fold outlives its terms, so that would stop its window in each of them.
+func (f *fold) awaitTurn(ctx context.Context) error {
+	for ctx.Err() == nil {
+		wait, cancel := f.Runtime.WithTimeout(ctx, foldPause)
+		err := f.turn.Acquire(wait)
+		if cancel(); err == nil {
+			f.reads.beginCall()
+			return nil
+		}
+		if f.reads.hangs(f.size.Load()) {
+			return errFoldHangs
+		}
+	}
+	return ctx.Err()
+}
+
 // finish may fail or be cut short by the end of its term. The fold then catches up by itself, for the next attempt.
-func (f *fold) finish(ctx context.Context, objects model.Objects, view *state.View, task model.RollupTask, sink model.Sink) error {
+func (f *fold) finish(ctx context.Context, view *state.View, task model.RollupTask, sink model.Sink) error {
 	f.catchUp(view)
 	_, striped := f.trail.fold.(model.StripedFold)
 	if !striped && f.trail.astray {
@@ -239,7 +254,9 @@ func (f *fold) finish(ctx context.Context, objects model.Objects, view *state.Vi
 	if striped && !task.Stripes.All() {
 		task.Inputs = f.listing(view)
 	}
-	err := f.trail.fold.Finish(ctx, objects, task, sink)
-	f.trail.unread, f.trail.astray = nil, striped && err != nil
+	err := f.trail.fold.Finish(ctx, &f.reads, task, sink)
+	if f.trail.unread, f.trail.astray = nil, striped && err != nil; err == nil {
+		f.encodedFor = f.changed
+	}
 	return err
 }

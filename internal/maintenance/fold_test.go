@@ -23,6 +23,8 @@ type foldingToy struct {
 	// tooLarge has every Add refused.
 	tooLarge bool
 	begun    *atomic.Int64
+	// hangsUntil, if set, holds up every Add.
+	hangsUntil <-chan struct{}
 }
 
 func (x foldingToy) BeginFold(model.RollupTask) model.Fold {
@@ -50,6 +52,9 @@ func (f *toyFold) GetRange(_ context.Context, key string, _, _ int64) ([]byte, e
 func (f *toyFold) Add(ctx context.Context, objects model.Objects, files ...model.File) error {
 	if f.tooLarge {
 		return model.ErrTooLarge
+	}
+	if f.hangsUntil != nil {
+		<-f.hangsUntil
 	}
 	var reads sync.WaitGroup
 	defer reads.Wait()
@@ -304,5 +309,18 @@ func TestAFollowerWhoseReadsHangIsColdAndMovesNothing(t *testing.T) {
 		}
 		c.equal("its holdup", follower.runner.Holdup(), "")
 		c.awaitSum(50)
+	})
+}
+
+func TestASuccessorDoesWithoutAFoldThatHasHung(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		successor := c.writer("successor", using(foldingToy{hangsUntil: c.ctx.Done()}))
+		c.feed(time.Minute)
+		successor.lead()
+		if took := c.await("sums", 60); took > stallAfter {
+			t.Errorf("it landed after %v", took)
+		}
+		c.equal("setbacks", len(c.setbacks()), 0)
 	})
 }

@@ -23,6 +23,8 @@ const (
 	// parts and larger groups, in which a column has about cellsPerChunk.
 	cellsPerChunk     = 1 << 10
 	mostCellsPerGroup = 1 << 22
+	// The footer of a large file takes less than this fraction of it.
+	footerFraction = 64
 )
 
 // rollupOutput writes a rollup's rows in as many parts as is quickest, and the task allows.
@@ -103,6 +105,7 @@ func (o *rollupOutput) begin(first []*tally.Result, further parquetfile.Schema, 
 		if err != nil {
 			return err
 		}
+		file.Hasten() // A dashboard waits for it.
 		part := &output{file: file, stripes: o.task.Stripes, turn: new(cores.Turn), sink: o.sink}
 		if count > 1 && o.task.StripeTag != "" {
 			own := all.First(all.Len() / left)
@@ -183,7 +186,9 @@ func (o *rollupOutput) writePart(ctx context.Context, part *output, groups []row
 		if err != nil {
 			return err
 		}
-		for _, group := range slices.Concat(encoded...) {
+		all := encodedRows{groups: slices.Concat(encoded...)}
+		part.file.Grow(int(all.size() + all.size()/footerFraction))
+		for _, group := range all.groups {
 			part.file.Append(group)
 		}
 		if err := part.spill(); err != nil {

@@ -76,19 +76,21 @@ func elementOf(name string, node parquet.Node) format.SchemaElement {
 	return element
 }
 
-// Encode returns a file of one row group, which is soon to be merged. So it compresses in two thirds of the
-// time, into about 2% more bytes.
+// Encode returns a file of one row group, which is soon to be merged.
 func Encode(table string, schema Schema, v *points.Vectors) (model.Output, error) {
 	w, err := NewWriter(table, schema)
 	if err != nil {
 		return model.Output{}, err
 	}
-	w.compress = s2.EncodeSnappy
+	w.Hasten()
 	if err := w.Write(v); err != nil {
 		return model.Output{}, err
 	}
 	return w.Finish()
 }
+
+// Hasten has the file compressed in two thirds of the time, into about 2% more bytes.
+func (w *Writer) Hasten() { w.compress = s2.EncodeSnappy }
 
 // Write encodes a row group and appends it.
 func (w *Writer) Write(vectors *points.Vectors) error {
@@ -116,6 +118,9 @@ func (w *Writer) Append(group Encoded) {
 	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, group.meta), w.footer.NumRows+group.meta.NumRows
 	w.held, w.span = append(w.held, group.data...), model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
 }
+
+// Grow makes room for so many more bytes.
+func (w *Writer) Grow(bytes int) { w.held = slices.Grow(w.held, bytes) }
 
 // Held returns the number of bytes that Take would.
 func (w *Writer) Held() int { return len(w.held) }

@@ -114,7 +114,11 @@ func Fill(v *points.Vectors, all []Rows) {
 	v.Reset()
 	positions := map[string]*[points.Kinds]int{} // of each field's columns, plus one
 	for _, rows := range all {
-		offset := len(v.Times)
+		offset, expected := len(v.Times), 0
+		if rows.Of.Cells >= uint64(len(rows.Of.Slots)*len(rows.Of.sums.fields)) { // Its columns are dense.
+			expected = len(rows.Slots)
+		}
+		v.Times = slices.Grow(v.Times, len(rows.Slots))
 		for _, slot := range rows.Slots {
 			v.AddRow(rows.Of.index.at(slot))
 		}
@@ -128,7 +132,8 @@ func Fill(v *points.Vectors, all []Rows) {
 				for row := first; row < end; row++ {
 					page.parts(rows.Slots[row]%pageSlots, func(kind points.Kind, bits uint64) {
 						if columns[kind] == 0 {
-							v.AddColumn(name, kind)
+							c := v.AddColumn(name, kind)
+							c.Rows, c.Bits = slices.Grow(c.Rows, expected), slices.Grow(c.Bits, expected)
 							columns[kind] = len(v.Columns)
 						}
 						v.Columns[columns[kind]-1].Add(uint32(offset+row), bits)
