@@ -220,9 +220,10 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 		if result.Store(read); read == nil || len(task.Inputs) == 0 {
 			return model.Rewritten{}, err
 		}
+		task.StripeTag = f.task.StripeTag // The record of a job for every stripe names no tag.
 		return model.Rewritten{}, f.finish(ctx, view, task, sink)
 	})
-	return rolledUp(job, result.Load(), outputs, err, budget)
+	return rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)
 }
 
 // errFoldHangs is a model.ErrTooLarge since the cure is the same: the window is planned again, without its fold.

@@ -27,15 +27,16 @@ type foldingToy struct {
 	hangsUntil <-chan struct{}
 }
 
-func (x foldingToy) BeginFold(model.RollupTask) model.Fold {
+func (x foldingToy) BeginFold(task model.RollupTask) model.Fold {
 	if x.begun != nil {
 		x.begun.Add(1)
 	}
-	return &toyFold{foldingToy: x, bodies: map[string][]byte{}, standsFor: map[model.ID][]model.File{}}
+	return &toyFold{foldingToy: x, stripeTag: task.StripeTag, bodies: map[string][]byte{}, standsFor: map[model.ID][]model.File{}}
 }
 
 type toyFold struct {
 	foldingToy
+	stripeTag string
 	mu        sync.Mutex
 	bodies    map[string][]byte
 	standsFor map[model.ID][]model.File
@@ -86,6 +87,9 @@ func (f *toyFold) originals(file model.File) (files []model.File) {
 }
 
 func (f *toyFold) Finish(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	if task.StripeTag != f.stripeTag {
+		return f.StreamRollup(ctx, objects, task, sink)
+	}
 	byID := map[model.ID]model.File{}
 	for _, listed := range task.Inputs {
 		for _, file := range f.originals(listed) {
@@ -254,6 +258,7 @@ func TestAJobThatWasGatedEarlyIsSealedByTheNextLeader(t *testing.T) {
 
 func TestASuccessorReadsNothingOnceAWindowIsDue(t *testing.T) {
 	scenario(t, func(c *cluster) {
+		c.stripe("raw")
 		c.rollUp("raw", "sums", time.Minute)
 		c.elect(using(foldingToy{}), atRealisticSpeed)
 		second, third := c.writer("second", using(foldingToy{}), atRealisticSpeed), c.writer("third", using(foldingToy{}), atRealisticSpeed)

@@ -24,7 +24,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 		func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
 			return model.Rewritten{}, w.Executor.StreamRollup(ctx, objects, task, sink)
 		})
-	return rolledUp(job, result, outputs, err, budget)
+	return rolledUp(task.StripeTag, result, outputs, err, budget)
 }
 
 // rollupTask reads the inputs and their input index from one view, so they agree. There is no result if the
@@ -54,12 +54,12 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 }
 
 // rolledUp returns the effects of a call to the executor.
-func rolledUp(job *logpb.Job, result *logpb.JobResult, outputs made, err error, budget model.Budget) effects {
+func rolledUp(stripeTag string, result *logpb.JobResult, outputs made, err error, budget model.Budget) effects {
 	if err != nil || result == nil {
 		return effects{failure: err, streamed: outputs.streamed, splits: budget.Splittable}
 	}
 	e := effects{result: result}
-	e.add(outputs, spans.StripingOf(job).Tag)
+	e.add(outputs, stripeTag)
 	return e
 }
 
