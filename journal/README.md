@@ -53,6 +53,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Measuring maintenance](measuring-maintenance.md)
 - [Measuring the maintenance gap](measuring-the-gap.md)
 - [Folding windows as their files land](folding.md)
+- [Warm successors](warm-successors.md)
 - [What the commands ask, and what they claim](guard-rails.md)
 
 ## The bucket and recovery

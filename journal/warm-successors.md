@@ -1,0 +1,39 @@
+# Warm successors, and folds by stripe
+
+## The problem
+
+A fold belonged to a term, so a new leader read the open window again. With two million series, a crash as a minute fell due made it 10 s late, and a freeze 17.
+A fold that outgrew its memory was dropped whole. With seven million series, windows were 68 to 79 s late in calm, while most cores were idle.
+
+## The floor
+
+After the election a successor needs three calls to the bucket in series: the old job's seals beside the read of the head, the swap of the head, and the upload.
+The fence needs that order. It also needs three commits. At 40 ms a call that is about 0.2 s, and more for 16 outputs, since the slowest of 16 calls counts.
+
+## The design
+
+**Every writer folds.** An election does not choose its winner by warmth, and a second one often picks another writer. With all of them warm, a handover needs no preference.
+The prototype measured the cost as 0.2 cores a writer at two million series. Fewer standbys were not built or measured. Sums made at each flush were measured
+before, and were worse.
+
+**One tally has a partition for each stripe.** The other way was 64 separate tallies. Each would read the unmerged files again to settle a retry, so it was not built.
+A tally starts with one partition and starts again by stripe at 32 MiB, since each stripe has its own pages for each field.
+
+**Rows are encoded ahead,** in the delay between a window's end and its due time. On a busy machine, 280,000 rows took 120 to 570 ms to encode, and the job
+then mostly took 40 to 80 ms to put them together.
+
+**A due window is opened before any chore.** In fake time with calls of 40 ms, a chore took the term's first swap and the window landed after 174 ms. It now takes under 150.
+
+## What failed
+
+- **A job's record drops the tag if it takes every stripe.** The engine then took the fold of a striped table for another task's, and read the whole window.
+  Every answer was right, so no model noticed. On 16 cores, with windows of 10 s, faults made feed A 1.1 to 3.9 s late and feed C 3.9 to 15.6 s.
+  A trace of each step showed it. The benchmark has not been run at full scale since the fix, so **the targets of 0.3 and 1 s are not shown to be met**.
+- **A call that hangs now outlives its term.** It stopped its window in each later term, which the simulator found in 2 of 300 seeds. A job now does without such a fold.
+
+## Left to do
+
+- An hour waits for its last minute to be fetched, summed and encoded. Serving that minute from the leader's memory would save two calls.
+- A follower's folds have the same share of the cores as a leader's.
+- A retried post that lands just before the job reads costs further calls in series, to settle its doubts.
+- Over a third of a slot's memory is its series, spelled out in each fold.
