@@ -67,7 +67,8 @@ The first pair lost most of its cores to other work and gave no figure, so there
 The slower run of C was stopped before its values were checked. No run with one writer of eight cores gave a figure. The bytes include those that the leader reads to check merges.
 
 **Feed A is slower than in the release, and the cause was not found.** The sums by stripe, the new check of merges and this planner were all measured together. The first suspect is the case of points out of order below,
-since a job now begins with half as much memory for its doubts. With a seventh of the gateways, and before the sums went by stripe, three minutes took 3.4 s on A and 3.2 s on C, on a busy machine.
+since a job now begins with half as much memory for its doubts. One minute of 40 gateways read 5.4 bytes for each with a compactor, and 1.02 without, so partly merged windows are the place to look.
+With a seventh of the gateways, and before the sums went by stripe, three minutes took 3.4 s on A and 3.2 s on C, on a busy machine.
 
 ## What is left
 
