@@ -20,7 +20,8 @@ A bare majority writes the ledger before it answers, and did so at most five tim
 |---|---|
 | No pace | About 1.7 million versions a day, which the lifecycle rule keeps for up to two. |
 | A larger credit for each term | A light load would spend it for nothing, and terms that come often would renew it. |
-| Write early once 12 changes wait, from a reserve of 200,000 | Kept. The first day has under 750,000 versions, and a light load is paced as before. |
+| Write early once 12 entries wait | It hurried moderate loads too, which broke the simulator's bound on the ledger's rate in one seed. |
+| The same from 200 entries a second, out of a reserve of 200,000 | Kept. The first day has under 750,000 versions, and a light load is paced as before. |
 | Two keys, written in turn, so that writes overlap | Not built. A candidate would have to take both, which changes the proof. |
 | Let an archive segment stand as the evidence | Not built. It has no versions, but is one chain too, and so no quicker. |
 

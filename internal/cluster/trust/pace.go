@@ -16,8 +16,10 @@ const (
 	burst = 20
 	// After those, the gap is at first a quarter of the time since the term's first write.
 	gapShare = 4
-	// A write that would record fullBatch entries does not wait out the gap. That many come during one write to S3 at 300 changes a second.
-	fullBatch = 12
+	// A write does not wait out the gap once fullBatch entries have come, at one in each heavySpacing or faster.
+	// That many come during one write to S3 at 300 changes a second.
+	fullBatch    = 12
+	heavySpacing = 5 * time.Millisecond
 	// A process has earlyWrites of those, which last for hours, and gains one in each earlyGap. S3 slows down at millions of versions of a key.
 	earlyWrites = 200_000
 	earlyGap    = time.Second
@@ -34,8 +36,8 @@ type pace struct {
 	began, paid time.Duration
 	// earlyPaid is when the early writes so far will have been gained back.
 	earlyPaid time.Duration
-	// last is when the last write ended, and next is when another may start.
-	last, next time.Duration
+	// The last write lasted from start to last, and next is when another may start.
+	start, last, next time.Duration
 	// failed is set while the writes have had no result, and failingAt is when that is no passing trouble.
 	failed    bool
 	failingAt time.Duration
@@ -43,11 +45,12 @@ type pace struct {
 
 // allows reports whether a write that records so many entries may start.
 func (p *pace) allows(now time.Duration, entries uint64) bool {
-	return now >= p.next || entries >= fullBatch && !p.failed && p.earlyPaid-now < earlyWrites*earlyGap
+	heavy := entries >= fullBatch && now-p.start <= time.Duration(entries)*heavySpacing
+	return now >= p.next || heavy && !p.failed && p.earlyPaid-now < earlyWrites*earlyGap
 }
 
 func (p *pace) started(now time.Duration, term uint64) {
-	if now < p.next {
+	if p.start = now; now < p.next {
 		p.earlyPaid = max(p.earlyPaid, now) + earlyGap
 	}
 	if term != p.term {

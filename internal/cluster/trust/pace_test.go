@@ -44,3 +44,12 @@ func TestAHeavyLoadDoesNotHurryWritesThatFail(t *testing.T) {
 		t.Errorf("%d writes in a minute", writes)
 	}
 }
+
+func TestAModerateLoadKeepsToTheGap(t *testing.T) {
+	p := pace{start: time.Minute, next: time.Minute + timers.LedgerGap}
+	for entries := range uint64(20) {
+		if p.allows(p.start+time.Duration(entries)*10*time.Millisecond, entries) {
+			t.Errorf("%d entries at 100 a second hurry a write", entries)
+		}
+	}
+}
