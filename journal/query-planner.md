@@ -77,3 +77,13 @@ The fleet's day in 64 stripes takes about 4,600. Merging six hours of a rollup's
 
 An unmerged minute costs a query of one turbine 0.3 ms, of which half goes to the dictionary of 14,000 names. The planner joins the latest values in about 15 ms once its slices are cached.
 The rest of that panel is new slices, the evaluator and the JSON.
+
+## Beside the last release
+
+Both ran three times in turn on 32 idle cores, with `--history 1h --duration 1500ms`. Five of the six runs failed their check, in both builds, on the first few answers of the first new reader.
+The likely cause is that it was still catching up, and the panels demanded no freshness. The scenario now waits for it, but has not been run again. That panel is left out.
+
+| | 79c5c2f | This build |
+|---|---|---|
+| By site, 15 minutes: cold MiB; queries a second for a core | 12.5 to 15.6; 16 to 18 | 6.0 to 8.3; 22 to 28 |
+| A turbine's hour: the same | 28 to 31; 21 to 24 | 6.4 to 7.9; 18 to 21, which is slower |

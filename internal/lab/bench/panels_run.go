@@ -112,6 +112,11 @@ func (r *run) writeFleet(ctx context.Context, h *fleetHistory) error {
 // timePanel times a panel's first query, then its refreshes one by one, and then as many as the reader can answer.
 func (r *run) timePanel(ctx context.Context, cluster *localCluster, reader *keelsonNode, p panel) error {
 	const busyClients = 8
+	// A new reader may be ready before it has the whole history, and the panels demand no freshness.
+	current := api.ListFilesRequestOf(model.Selection{Table: r.prefix, Span: model.AllTime()}, model.Freshness{Linearizable: true})
+	if _, err := reader.catalog.ListFiles(ctx, connect.NewRequest(current)); err != nil {
+		return err
+	}
 	row, asked := Row{Scenario: p.name}, new(atomic.Int64)
 	for _, phase := range []struct {
 		name             string
