@@ -2,11 +2,13 @@ package paging
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -222,4 +224,18 @@ func TestAListingInUseDoesNotWaitAfterAMoveToANewerCheckpoint(t *testing.T) {
 	r.store.down.Store(true)
 	r.writerDown.Store(true)
 	r.compare(r.now(), largest)
+}
+
+func TestAReaderThatSeesNoCheckpointStaysWithinItsMemory(t *testing.T) {
+	const heap = 1 << 20
+	r := newRig(t, 50_000, heap)
+	for range 50 {
+		r.log.Commit(r.log.Traffic(1000), nil)
+		r.keepUp()
+	}
+	var wrong error
+	if held := r.Replica.View().Catalog().Bytes(); held > heap {
+		wrong = fmt.Errorf("its edits take %d bytes", held)
+	}
+	known.Bug(t, wrong)
 }
