@@ -186,10 +186,8 @@ func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
 	change.IsRefused(model.NoMajority)
 }
 
-// The write of the ledger takes its mean time, since the limit lies within its jitter.
 func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
-	s, leader, reader := start(t, longTail)
-	leader.SteadyBucket = true
+	s, _, reader := start(t, longTail)
 	change := s.Commit(reader)
 	s.Run(2 * ms)
 	reader.Source().Crash()

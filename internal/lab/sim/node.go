@@ -37,8 +37,6 @@ type Node struct {
 	Memory int64
 	// Sync is how long its disk takes over a write.
 	Sync time.Duration
-	// SteadyBucket takes the jitter out of BucketLatency.
-	SteadyBucket bool
 	// BucketLatency is a round trip to the bucket, and BucketTrouble the share of requests that go
 	// wrong. BucketThrottle is the share that gets a 503, and with BucketDown none gets through.
 	BucketLatency                 time.Duration
