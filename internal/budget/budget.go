@@ -9,6 +9,7 @@ package budget
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 	// Work keeps this fraction of the heap however large the catalog is. Only work can expire files and shrink it.
 	leastRoomFraction = 8
 )
+
+// growsWithSeries names the parts for which a writer takes more than the modest room. What callers can tie up is not among them.
+var growsWithSeries = []model.Part{model.IngestMemory, model.FoldMemory, model.RollupMemory, model.CheckMemory, model.RowGroupMemory}
 
 // Config sizes a Budget. With only a Role it has two cores and a modest room, whatever the machine.
 type Config struct {
@@ -58,6 +62,7 @@ type Budget struct {
 	heap  int64
 	// mostRoom bounds the room of a process that has no limit of its own.
 	mostRoom int64
+	shared   bool
 	// parts never changes. The lock guards what each holds.
 	parts         map[model.Part]*Part
 	consensusWait prometheus.Histogram
@@ -83,7 +88,7 @@ func New(cfg Config) *Budget {
 		cfg.Heap, cfg.Shared = 4*modestRoom, true
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
-	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, mostRoom: cfg.mostRoom(), parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
+	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), tables: map[string]int64{}}
@@ -114,8 +119,12 @@ func (b *Budget) SetResident(bytes int64) {
 	b.resident, b.room = bytes, max((b.heap-bytes)/step*step, b.heap/leastRoomFraction)
 	b.room = min(b.room, b.mostRoom)
 	b.commons, b.borrowed = b.room, 0
-	for _, p := range b.parts {
-		p.keeps, p.most = p.share.keeps.of(b.room), p.share.most.of(b.room)
+	for name, p := range b.parts {
+		room := b.room
+		if b.shared && !slices.Contains(growsWithSeries, name) {
+			room = min(room, modestRoom)
+		}
+		p.keeps, p.most = p.share.keeps.of(room), p.share.most.of(room)
 		b.commons, b.borrowed = b.commons-p.keeps, b.borrowed+p.borrowed(0)
 	}
 	b.dispatch()
