@@ -205,8 +205,9 @@ func (p *points) followRollup(ctx context.Context, in *period) {
 			}
 			if got.count >= in.totals[table].count {
 				p.expectTotal(into, in, got, in.totals[table])
-			} else {
-				machine.Sleep(ctx, askEvery)
+			} else if !machine.Sleep(ctx, askEvery) {
+				t.failed.Add(1)
+				return
 			}
 		}
 	}
