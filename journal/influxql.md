@@ -70,3 +70,12 @@ Meeting the aim took [a path around it](dashboard-speed.md) for plain aggregates
   read as integers though the raw files could tell.
 - Random statements that heed no type found one that ended the process, and one that spun for ever: with an offset and no start, the evaluator fills steps from the year 1677. A panic on the evaluator's goroutines cannot be recovered.
 - Reading the evaluator's type assertions then showed two more ways to panic, which the random statements had not reached: a wildcard in a second argument, and `DISTINCT` in a subquery. With all four closed, 100,000 further statements found none.
+
+## Two answers that were only documented
+
+**`SLIMIT` had been compared with InfluxDB only over all time and in rising order.** With ranges, it differed in three ways. It left out silent series, and it paged from the other end under `ORDER BY time DESC`.
+It also counted the inner groups of a subquery or of `top`, so that a page of one site summed one turbine.
+Paging the series of the finished answer would never leave a page short. But it would read all series for each page, and pages would shift as series fall silent. So Keelson counts as InfluxDB does, by weeks.
+
+**Steps with an offset and no start were filled from 1677,** because the evaluator subtracts the offset from the earliest instant. Giving the statement the first point as its start would have filled all series from there,
+where a step with no offset begins each at its own. The [stand-in time zone](time-zones.md) already takes offsets away, so it now does that here too. Reading the same code showed that a rate overflows likewise, and then drops a subquery's own start. What no stand-in can mend is refused.

@@ -110,10 +110,9 @@ func (s *store) checkReads(reads []*read) error {
 	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + held*heldPointBytes)
 }
 
-// filledSpan returns the first and last instant that the evaluator fills. With no start it begins at the first point,
-// but an offset hides from it that there is none.
+// filledSpan returns the first and last instant that the evaluator fills. With no start it begins at the first point.
 func (r *read) filledSpan() (first, last int64) {
-	if r.opt.StartTime > influxql.MinTime || r.opt.Interval.Offset != 0 {
+	if r.opt.StartTime > influxql.MinTime {
 		return r.opt.StartTime, r.opt.EndTime
 	}
 	first = r.opt.EndTime

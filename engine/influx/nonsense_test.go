@@ -57,7 +57,7 @@ func TestNoStatementEndsOrHangsTheNode(t *testing.T) {
 	}
 	c.refuses("SELECT pow(2, median(*)) FROM m", "wildcard")
 	c.refuses("SELECT max(s) FROM absent, (SELECT s FROM m)", "unsupported")
-	c.refuses("SELECT min(v) FROM m WHERE time < 9s GROUP BY time(1s, 300ms) LIMIT 1", "a later start")
+	c.refuses("SELECT min(v) FROM m WHERE time < 9s GROUP BY time(1s, 300ms) LIMIT 1", "needs a start")
 	c.refuses("SELECT derivative(min(v)) FROM m WHERE time < 9s GROUP BY time(1s)", "a later start")
 	c.answers("SELECT x FROM (SELECT count(DISTINCT v) AS x FROM (SELECT v FROM m))", "m [0 6]")
 	for seed := range need.Seeds(6) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	eval "github.com/influxdata/influxdb/query"
 
@@ -180,30 +179,7 @@ func (s *store) selectorOf(ctx context.Context, r *read) (query.Selector, error)
 	if r.opt.SLimit == 0 && r.opt.SOffset == 0 {
 		return selector, nil
 	}
-	// SLIMIT goes by the table's series and not by those that have the field, so that all columns get the same ones.
-	groups, err := s.groupsOf(ctx, r, selector)
-	ids := map[string]string{}
-	for id, tags := range groups {
-		ids[pagingKey(tags)] = id
-	}
-	keys := slices.Sorted(maps.Keys(ids))
-	if !r.opt.Ascending {
-		slices.Reverse(keys)
-	}
-	kept := map[string]eval.Tags{}
-	for _, key := range paged(keys, page{r.opt.SLimit, r.opt.SOffset}) {
-		kept[ids[key]] = groups[ids[key]]
-	}
-	return r.narrowed(selector, kept), err
-}
-
-// pagingKey orders groups as InfluxDB does for SLIMIT: by the tags that they have, and then by their values.
-func pagingKey(tags eval.Tags) string {
-	parts := slices.DeleteFunc(tags.Keys(), func(name string) bool { return tags.Value(name) == "" })
-	for _, name := range parts {
-		parts = append(parts, tags.Value(name))
-	}
-	return strings.Join(parts, "|")
+	return s.paged(ctx, r, selector)
 }
 
 // groupsOf returns, by id, the groups of all series that a selector matches, whatever fields they have.

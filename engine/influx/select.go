@@ -36,10 +36,10 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 		tables: map[string][]string{}, declared: names.Schema{}, found: names.Schema{}, reads: map[readKey]*read{},
 	}
 	defer st.meter.turn.End()
-	if err := st.traits.check(); err != nil {
+	if err := cmp.Or(st.traits.check(), checkPages(statement)); err != nil {
 		return err
 	}
-	if err := (zoneScope{now: s.now, span: model.AllTime(), margin: st.traits.count + 3}).replaceZones(statement); err != nil {
+	if err := (zoneScope{now: s.now, span: model.AllTime(), margin: st.traits.count + 3, ascending: statement.TimeAscending()}).replaceZones(statement); err != nil {
 		return invalid(err)
 	}
 	if err := st.plan(ctx, statement); err != nil {
@@ -191,8 +191,8 @@ func (s *store) evaluate(ctx context.Context, statement *influxql.SelectStatemen
 			}
 			s.out.beginSeries(head)
 		}
-		if at, ok := row.Values[0].(time.Time); ok && s.zone != nil {
-			row.Values[0] = at.In(s.zone)
+		if at, ok := row.Values[0].(time.Time); ok {
+			row.Values[0] = at.In(cmp.Or(s.zone, time.UTC))
 		}
 		if err := s.out.addRow(row.Values...); err != nil {
 			return err

@@ -25,6 +25,8 @@ type traits struct {
 	buffers bool
 	// nested is set if it has a subquery.
 	nested bool
+	// pagesAnswer is set if it has SLIMIT or SOFFSET itself, and not in a subquery.
+	pagesAnswer bool
 	// count is the largest number that a function is given, for which it may hold as many points of each series.
 	count int64
 	// forecasts is set if it uses holt_winters.
@@ -34,7 +36,7 @@ type traits struct {
 var bufferingFunctions = []string{"median", "percentile", "mode", "stddev", "distinct"}
 
 func traitsOf(statement *influxql.SelectStatement) traits {
-	t := traits{casts: map[string][]influxql.DataType{}, untyped: map[string]bool{}}
+	t := traits{casts: map[string][]influxql.DataType{}, untyped: map[string]bool{}, pagesAnswer: hasPage(statement)}
 	influxql.WalkFunc(statement, func(n influxql.Node) {
 		switch n := n.(type) {
 		case *influxql.SubQuery:

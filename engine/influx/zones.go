@@ -3,8 +3,10 @@ package influx
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -18,10 +20,14 @@ import (
 // Otherwise its steps overlap, and a point may count in a row that does not cover it. So it never sees a real time zone
 // together with a step. It gets a stand-in with the same steps, which includes their offset, and whose clocks change in
 // the very middle of each step that is longer or shorter than the rest.
+//
+// An offset also hides from the evaluator that a range has no start, so that it would fill steps from the year 1677.
+// A stand-in takes the offset away there too.
 
 // zoneScope is what a statement passes on to its subqueries.
 type zoneScope struct {
-	now time.Time
+	now       time.Time
+	ascending bool
 	// span covers all that is read and filled, and margin is how many steps a function may reach beyond its time range.
 	span   model.Span
 	margin int64
@@ -42,6 +48,9 @@ func (scope zoneScope) replaceZones(statement *influxql.SelectStatement) error {
 		return err
 	}
 	if scope.step.Every > 0 {
+		if scope.span.Min == influxql.MinTime && scope.needsStart(statement) {
+			return errors.New("with these steps the time range needs a start, as in WHERE time > now() - 7d")
+		}
 		if scope.span.Max == influxql.MaxTime {
 			scope.span.Max = scope.now.UnixNano()
 		}
@@ -63,7 +72,7 @@ func (scope zoneScope) replaceZones(statement *influxql.SelectStatement) error {
 	return err
 }
 
-// takeStep notes a statement's own step, if it has one. With a time zone, it takes the whole seconds out of its offset.
+// takeStep notes a statement's own step, if it has one. If that needs a stand-in, it takes the whole seconds out of its offset.
 func (scope *zoneScope) takeStep(statement *influxql.SelectStatement, valuer influxql.Valuer) (err error) {
 	i := slices.IndexFunc(statement.Dimensions, func(d *influxql.Dimension) bool {
 		call, ok := influxql.Reduce(d.Expr, valuer).(*influxql.Call)
@@ -80,10 +89,28 @@ func (scope *zoneScope) takeStep(statement *influxql.SelectStatement, valuer inf
 		return fmt.Errorf("the step is over %d weeks", maxStep/week)
 	}
 	scope.step.Offset, err = statement.GroupByOffset()
-	if scope.moved = statement.Location != nil; scope.moved {
+	if scope.moved = statement.Location != nil || scope.step.Offset != 0 && scope.span.Min == influxql.MinTime; scope.moved {
 		call.Args = []influxql.Expr{call.Args[0], &influxql.DurationLiteral{Val: scope.step.Offset % time.Second}}
 	}
 	return err
+}
+
+// reachingBack matches the functions for which the evaluator moves the start of the range back by some steps.
+var reachingBack = regexp.MustCompile(`derivative$|difference$|moving_average$|^(elapsed|relative_strength_index|kaufmans_efficiency_ratio|chande_momentum_oscillator)$`)
+
+// needsStart reports whether the evaluator would answer wrongly for steps with no start. No stand-in can take a fraction of a
+// second. Reaching back from the earliest instant overflows, which drops a subquery's own start and fills steps from that instant on.
+// The latter does no harm with nulls, since those functions skip them.
+func (scope zoneScope) needsStart(statement *influxql.SelectStatement) bool {
+	var reachesBack, counts bool
+	influxql.WalkFunc(statement.Fields, func(n influxql.Node) {
+		if call, ok := n.(*influxql.Call); ok {
+			reachesBack, counts = reachesBack || scope.ascending && reachingBack.MatchString(call.Name), counts || call.Name == "count"
+		}
+	})
+	nested := slices.ContainsFunc(statement.Sources, func(s influxql.Source) bool { _, ok := s.(*influxql.SubQuery); return ok })
+	fillsWrongly := scope.step.Offset%time.Second != 0 || reachesBack && (counts || statement.Fill != influxql.NullFill)
+	return reachesBack && nested || fillsWrongly && !statement.IsRawQuery && statement.Fill != influxql.NoFill
 }
 
 // withRange adds a time range to a condition, which may be nil.
