@@ -251,16 +251,21 @@ func (r *run) survivors(ctx context.Context, nodes []Node) []Node {
 }
 
 func (r *run) setRetention(ctx context.Context, keep time.Duration, tables ...string) error {
+	orders, ctx := errgroup.WithContext(ctx)
+	orders.SetLimit(bulkInFlight) // Each waits for the archive.
 	for turn, table := range tables {
-		id := newID()
-		_, err := tryInTurn(ctx, r.writers, turn, eagerPatience, func(ctx context.Context, writer Node) error {
-			return writer.(maintainer).SetRetention(ctx, id, table, keep)
+		orders.Go(func() error {
+			id := newID()
+			_, err := tryInTurn(ctx, r.writers, turn, eagerPatience, func(ctx context.Context, writer Node) error {
+				return writer.(maintainer).SetRetention(ctx, id, table, keep)
+			})
+			if err != nil {
+				return fmt.Errorf("set the retention of %s: %w", table, err)
+			}
+			return nil
 		})
-		if err != nil {
-			return fmt.Errorf("set the retention of %s: %w", table, err)
-		}
 	}
-	return nil
+	return orders.Wait()
 }
 
 // leader waits until every writer is a voter that follows one leader.

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
-	"golang.org/x/sync/errgroup"
 )
 
 // The ceiling's batches have so many changes, and so many are under way.

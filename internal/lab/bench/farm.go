@@ -153,7 +153,7 @@ func (f *farm) work(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { f.balancer.watch(ctx) })
-	work.Go(func() { f.showDashboards(ctx) })
+	work.Go(func() { f.showDashboards(ctx, f.query) })
 	work.Go(func() {
 		const tellEvery = 10 * time.Second
 		for machine.Sleep(ctx, tellEvery) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -127,6 +126,7 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	row.latency("query", &t.query)
 	row.trouble("queries_failed", t.failedQueries.Load())
 	row.trouble("writes_retried", t.retried.Load())
+	s.addRequestsTo(&row)
 	row.add("machine_cores", s.machine)
 	f.publish(s.row(row))
 	return nil
@@ -206,20 +206,6 @@ func (f *farm) backlog(ctx context.Context, row *Row) error {
 	row.add("backlog_seconds", float64(f.Windows)*width.Seconds())
 	row.ms("caught_up", t.caughtUp.worst())
 	return err
-}
-
-// endure is one stretch of a long run: erasures and late points without a break, and one change of leader.
-func (f *farm) endure(ctx context.Context, row *Row) error {
-	length := time.Duration(f.Windows) * f.tiers[0].width
-	moved := make(chan error, 1)
-	go func() { moved <- f.moveLead(ctx, time.Now().Add(rand.N(length))) }()
-	var changes changeTrials
-	var err error
-	for end := time.Now().Add(length); err == nil && time.Now().Before(end) && machine.Sleep(ctx, f.Pause); {
-		err = errors.Join(f.writeLate(ctx, &changes), f.eraseTurbine(ctx, &changes))
-	}
-	changes.addTo(row)
-	return errors.Join(err, <-moved)
 }
 
 func wantsFarm(scenarios []scenario) bool {

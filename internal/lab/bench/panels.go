@@ -3,12 +3,8 @@ package bench
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -132,23 +128,11 @@ func (p panel) statement(turbine int, span model.Span) string {
 }
 
 func (p panel) askInfluxQL(ctx context.Context, reader *keelsonNode, turbine int, span model.Span) (panelAnswer, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, reader.url+"/query?db=bench&epoch=ms&q="+url.QueryEscape(p.statement(turbine, span)), nil)
+	body, read, err := reader.influxQL(ctx, p.statement(turbine, span))
 	if err != nil {
 		return panelAnswer{}, err
 	}
-	response, err := reader.Do(request)
-	if err != nil {
-		return panelAnswer{}, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode == http.StatusNotFound {
-		return panelAnswer{}, fmt.Errorf("%w: this program serves no InfluxQL", ErrUnsupported)
-	}
-	if err != nil || response.StatusCode != http.StatusOK {
-		return panelAnswer{}, errors.Join(fmt.Errorf("%s: %.200s", response.Status, body), err)
-	}
-	return panelAnswer{api.ParseReadHeaders(response.Header).Staleness, func(settled int64) error {
+	return panelAnswer{read.Staleness, func(settled int64) error {
 		var parsed struct {
 			Results [1]struct{ Series []influxSeries }
 		}

@@ -50,7 +50,7 @@ var allScenarios = []scenario{
 	{name: "together", group: "backlogs", run: (*run).together, alone: true},
 	backfill("backfill", inTimeOrder), backfill("scattered", scattered), backfill("export", asExported),
 
-	farmScenario("endure", "", (*farm).endure),
+	{name: "endure", run: (*run).endure, farm: true, alone: true},
 	farmScenario("moves", "", (*farm).moves),
 	{name: "overload", run: (*run).overload, alone: true},
 	{name: "pauses", run: (*run).pauses},

@@ -132,13 +132,17 @@ func (s stretch) fullRow(row Row) Row {
 		row.mib("leader_written_per_s", s.leader.written/s.length.Seconds())
 		row.mib("leader_memory", s.leader.memory)
 	}
+	s.addRequestsTo(&row)
+	row.add("machine_cores", s.machine)
+	row.ms("generator_lag_p99", s.lag.p99())
+	return row
+}
+
+func (s stretch) addRequestsTo(row *Row) {
 	if s.bucket != (requestCounts{}) {
 		row.add("bucket_writes_per_s", float64(s.bucket.writesAndLists)/s.length.Seconds())
 		row.add("bucket_reads_per_s", float64(s.bucket.reads)/s.length.Seconds())
 	}
-	row.add("machine_cores", s.machine)
-	row.ms("generator_lag_p99", s.lag.p99())
-	return row
 }
 
 // underLoad runs a scenario while changes are offered at a pace.

@@ -3,9 +3,14 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // panelWindows is how many windows a dashboard shows.
@@ -50,8 +56,11 @@ func (f *farm) watchedTurbine() int {
 
 func (f *farm) unwatchedTurbine() int { return 2*rand.IntN(f.feed.Turbines()/2) + 1 }
 
+// asker gets the answer to a query of the first tier from some reader.
+type asker func(context.Context, *api.QueryRequest) (*api.QueryResponse, error)
+
 // showDashboards queries the first tier on a fixed schedule until ctx ends.
-func (f *farm) showDashboards(ctx context.Context) {
+func (f *farm) showDashboards(ctx context.Context, ask asker) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	for due := time.Now(); f.Queries > 0 && machine.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(f.Queries)) {
@@ -60,7 +69,7 @@ func (f *farm) showDashboards(ctx context.Context) {
 			continue
 		}
 		queries.Go(func() {
-			err := f.showTurbine(ctx, windows, index)
+			err := f.showTurbine(ctx, ask, windows, index)
 			t := f.tally.Load()
 			if t.query.add(time.Since(due)); err != nil {
 				t.failedQueries.Add(1)
@@ -70,11 +79,11 @@ func (f *farm) showDashboards(ctx context.Context) {
 }
 
 // showTurbine asks for one field of a turbine in some windows that are whole from an index on, and judges it.
-func (f *farm) showTurbine(ctx context.Context, windows []*sums, index uint64) error {
+func (f *farm) showTurbine(ctx context.Context, ask asker, windows []*sums, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	turbine, field := f.watchedTurbine(), rand.IntN(len(f.feed.Fields))
-	answer, err := f.query(ctx, &api.QueryRequest{
+	answer, err := ask(ctx, &api.QueryRequest{
 		Table: f.tiers[0].table, Field: f.feed.Fields[field], Tags: map[string]string{turbines.TurbineTag: turbines.Turbine(turbine)},
 		MinTime: api.TimeOf(windows[0].span.Min), MaxTime: api.TimeOf(windows[len(windows)-1].span.Max),
 		Every: durationpb.New(f.tiers[0].width), MinIndex: index,
@@ -93,4 +102,52 @@ func (f *farm) showTurbine(ctx context.Context, windows []*sums, index uint64) e
 		})
 	}
 	return nil
+}
+
+// askInfluxQL puts the same question as a panel would: to the raw table, leaving the choice of rollups to the reader.
+func (f *farm) askInfluxQL(ctx context.Context, q *api.QueryRequest) (*api.QueryResponse, error) {
+	statement := fmt.Sprintf("SELECT count(%[1]q), sum(%[1]q), min(%[1]q), max(%[1]q) FROM %q WHERE %q = '%s' AND time >= %d AND time <= %d GROUP BY time(%ds) fill(none)",
+		q.Field, f.feed.Table, turbines.TurbineTag, q.Tags[turbines.TurbineTag], q.MinTime.AsTime().UnixNano(), q.MaxTime.AsTime().UnixNano(), q.Every.Seconds)
+	var parsed struct {
+		Results [1]struct {
+			Series [1]struct{ Values [][5]float64 }
+			Error  string
+		}
+	}
+	err := f.callAny(ctx, f.readers, func(ctx context.Context, reader *keelsonNode) error {
+		body, read, err := reader.influxQL(ctx, statement)
+		if err != nil || read.Index < q.MinIndex {
+			return cmp.Or(err, errors.New("the reader is behind"))
+		}
+		return json.Unmarshal(body, &parsed)
+	})
+	if refusal := parsed.Results[0].Error; refusal != "" {
+		err = errors.New(refusal)
+	}
+	answer := &api.QueryResponse{}
+	for _, v := range parsed.Results[0].Series[0].Values {
+		answer.Rows = append(answer.Rows, &api.Row{Time: api.TimeOf(int64(v[0]) * 1e6), Count: uint64(v[1]), Sum: v[2], Min: v[3], Max: v[4]})
+	}
+	return answer, err
+}
+
+// influxQL returns the JSON of a statement's answer, with times in milliseconds.
+func (n *keelsonNode) influxQL(ctx context.Context, statement string) (body []byte, read model.Read, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/query?db=bench&epoch=ms&q="+url.QueryEscape(statement), nil)
+	if err != nil {
+		return nil, read, err
+	}
+	response, err := n.Do(request)
+	if err != nil {
+		return nil, read, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusNotFound {
+		return nil, read, fmt.Errorf("%w: this program serves no InfluxQL", ErrUnsupported)
+	}
+	if err != nil || response.StatusCode != http.StatusOK {
+		return nil, read, errors.Join(fmt.Errorf("%s: %.200s", response.Status, body), err)
+	}
+	return body, api.ParseReadHeaders(response.Header), nil
 }
