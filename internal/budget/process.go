@@ -27,8 +27,8 @@ const (
 	// The garbage collector needs garbagePercent on top of what is alive, and on a small heap is given garbageBytes.
 	garbagePercent = 20
 	garbageBytes   = 128 << 20
-	// Work under way adds workGarbageFactor times what it holds, up to workGarbageBytes, or else as much as
-	// it holds. That is never over a fraction of the limit.
+	// Work under way adds workGarbageFactor times what it has reserved, up to workGarbageBytes, or else as much as
+	// it can have alive, which may be far less than it has reserved. That is never over a fraction of the limit.
 	workGarbageFactor   = 4
 	workGarbageBytes    = 640 << 20
 	workGarbageFraction = 8
@@ -110,7 +110,7 @@ func tuneCollector(limit int64, percent int) {
 // collectorPercent returns how much garbage to allow, as GOGC does. Each change stops the world for a moment, so
 // there are few steps.
 func collectorPercent(live, working, limit int64) int {
-	garbage := min(live, garbageBytes) + min(max(min(workGarbageFactor*working, workGarbageBytes), working), limit/workGarbageFraction)
+	garbage := min(live, garbageBytes) + min(max(min(workGarbageFactor*working, workGarbageBytes), min(working, live)), limit/workGarbageFraction)
 	return int(max(garbagePercent, 100*garbage/live)) / 10 * 10
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -53,6 +54,26 @@ func TestTheFieldsOfOneSeriesAreRolledUpInShares(t *testing.T) {
 	check("hourly")
 	n.MustRollUp(t, enginetest.Hourly("hourly", "top", 8<<20))
 	check("top")
+}
+
+// Each of these fields takes kilobytes, which a large machine would otherwise grant to a few megabytes of points.
+func TestVeryManyFieldsAreNotSummedAtOnceInAnyMemory(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	n := newFakeNode()
+	for write := range 200 {
+		n.MustWrite(t, "wind,turbine=t1 "+enginetest.Names(write, "2")+" 5")
+	}
+	task := enginetest.Hourly("wind", "hourly", 4<<30)
+	task.Inputs, task.Budget.Splittable, task.Budget.Provisional = n.FilesOf("wind", model.AllTime()), true, true
+	_, err := n.Executor.Rollup(t.Context(), n, task)
+	large, ok := errors.AsType[*tally.TooLarge](err)
+	if !ok {
+		t.Fatalf("180,000 fields were summed at once: %v", err)
+	}
+	if slots, fields := large.Halves[0].Splits(); slots != 0 || fields != 1 {
+		t.Errorf("the series were halved %d times, and the fields %d", slots, fields)
+	}
 }
 
 func TestLongNamesAreRolledUpIntoSmallRowGroups(t *testing.T) {

@@ -6,8 +6,16 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxSplits ends the halving of a share when single slots or fields are what fills the memory.
-const maxSplits = 16
+const (
+	// maxSplits ends the halving of a share when single slots or fields are what fills the memory.
+	maxSplits = 16
+	// A field takes about firstSlotBytes in its first slot, which is over thirty times what it takes in the next.
+	firstSlotBytes = 3 << 10
+	// Fields under leastFieldBytes in all are never parted, so that a slot stays one row in any file that other tools
+	// can read. Those over mostFieldBytes always are. A large machine's memory is there for more series, and a few
+	// megabytes of fresh fields would otherwise take gigabytes of it.
+	leastFieldBytes, mostFieldBytes = 16 << 20, 512 << 20
+)
 
 // Share is the fields whose hash, in the slots whose fingerprint, ends in certain bits. The zero value is all. What is
 // too large for its memory is counted in halves, each of which reads the files again.
@@ -51,6 +59,9 @@ func (t *Tally) checkSize() error {
 			return t.halve()
 		}
 	}
+	if t.fieldBytes() > mostFieldBytes {
+		return t.halve()
+	}
 	if t.size() <= t.Memory {
 		return nil
 	}
@@ -67,16 +78,13 @@ func (t *Tally) checkSize() error {
 // halve returns a *TooLarge, unless no smaller share would take less. It halves the fields when
 // their number or their names are what fills the memory, which no share of the slots would help.
 func (t *Tally) halve() error {
-	// A field takes about fieldBytes in its first slot. Those under leastFieldBytes in all are never parted, so that a slot
-	// stays one row in any file that other tools can read.
-	const fieldBytes, leastFieldBytes = 3 << 10, 16 << 20
 	first := Share{t.Share.slots, t.Share.fields, t.secret}
 	second, slots := first, uint64(0)
 	for p := range t.partitions() {
 		slots += uint64(p.index.len())
 	}
-	switch fields := t.fieldCount.Load(); {
-	case fields*fieldBytes+t.nameBytes.Load() > max(t.Memory/2, leastFieldBytes) && t.Share.fields.length < maxSplits:
+	switch {
+	case t.fieldBytes() > min(max(t.Memory/2, leastFieldBytes), mostFieldBytes) && t.Share.fields.length < maxSplits:
 		first.fields, second.fields = t.Share.fields.halves()
 	case slots > 1 && t.Share.slots.length < maxSplits:
 		first.slots, second.slots = t.Share.slots.halves()
@@ -85,3 +93,6 @@ func (t *Tally) halve() error {
 	}
 	return &TooLarge{model.ErrTooLarge, [2]Share{first, second}}
 }
+
+// fieldBytes estimates what the fields would take even if one slot had them all.
+func (t *Tally) fieldBytes() int64 { return t.fieldCount.Load()*firstSlotBytes + t.nameBytes.Load() }

@@ -1,0 +1,16 @@
+package budget
+
+import "testing"
+
+func TestGarbageFollowsWhatIsAliveAndNotWhatIsReserved(t *testing.T) {
+	const limit = 100 << 30
+	for _, c := range []struct{ live, reserved, least, most int64 }{
+		{live: 256 << 20, reserved: 8 << 30, least: 512 << 20, most: 768 << 20},
+		{live: 8 << 30, reserved: 8 << 30, least: 8 << 30, most: 9 << 30},
+		{live: 8 << 30, least: 1 << 30, most: 2 << 30},
+	} {
+		if garbage := c.live * int64(collectorPercent(c.live, c.reserved, limit)) / 100; garbage < c.least || garbage > c.most {
+			t.Errorf("with %d MiB alive and %d reserved, there may be %d of garbage", c.live>>20, c.reserved>>20, garbage>>20)
+		}
+	}
+}
