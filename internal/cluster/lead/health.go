@@ -15,6 +15,10 @@ const (
 	// average been at its present write for this share of timers.SlowDisk.
 	sickLostTime = 0.3
 	sickWait     = 0.2
+	// A writer is starved, well before it is sick, once pauses have cost it this share. Only the first countedPause
+	// of each counts, which alone is too little.
+	starvedLostTime = 0.18
+	countedPause    = 300 * time.Millisecond
 	// recent is the time constant of those means.
 	recent = 2 * time.Second
 
@@ -38,6 +42,8 @@ type Meter struct {
 	peak    roster.Health
 
 	lostTime, diskWait float64
+	// starvation is what lostTime would be if no pause were longer than countedPause.
+	starvation float64
 	// lastWrite is the strain of the disk's last write, and slowWrite that of the slower of its recent ones.
 	// stalled is set while the present one is far slower than that.
 	lastWrite, slowWrite float64
@@ -72,18 +78,26 @@ type Sample struct {
 	Load float64
 }
 
+// lostOf returns the share of a tick of that length which was lost to a pause.
+func (s Sample) lostOf(tick time.Duration) float64 {
+	if s.Computing {
+		return 0
+	}
+	return ratio(max(0, tick-timers.Hiccup), tick)
+}
+
+// weightOf returns the weight of a tick of that length in a mean of recent time.
+func weightOf(tick time.Duration) float64 { return 1 - math.Exp(-ratio(tick, recent)) }
+
 // Tick takes a sample. The waits have no cap, so in time any writer that works is clearly better.
 func (m *Meter) Tick(s Sample) {
 	if s.Elapsed <= 0 {
 		return
 	}
-	weight, wait := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
-	lost := max(0, s.Elapsed-timers.Hiccup)
-	if s.Computing {
-		lost = 0
-	}
-	m.lostTime += weight * (ratio(lost, s.Elapsed) - m.lostTime)
-	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
+	counted, wait := min(s.Elapsed, countedPause), ratio(s.DiskWait, timers.SlowDisk)
+	m.lostTime += weightOf(s.Elapsed) * (s.lostOf(s.Elapsed) - m.lostTime)
+	m.starvation += weightOf(counted) * (s.lostOf(counted) - m.starvation)
+	m.diskWait += weightOf(s.Elapsed) * (min(wait/sickWait, maxPeak) - m.diskWait)
 	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= m.DeadDisk()
 	if m.calling {
 		m.bucketWait, m.call = m.bucketWait+s.Awake, m.call+s.Awake
@@ -102,6 +116,10 @@ func (m *Meter) Peak() roster.Health {
 	peak.Disk = max(peak.Disk, m.lastWrite, ratio(m.usualSync, timers.SlowDisk))
 	return peak
 }
+
+// Starved reports whether the writer keeps being paused. One pause does not count, however long it was: a machine
+// that was frozen has all of its cores again, and refusing work would cure nothing.
+func (m *Meter) Starved() bool { return m.starvation >= starvedLostTime }
 
 // Wrote reports how long a write to the disk took.
 func (m *Meter) Wrote(took time.Duration) {
