@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -129,4 +130,16 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	printFindings(out, fmt.Sprintf("Orphaned objects (%s), %s", formatBytes(b.OrphanBytes), fate), b.OrphanCount, b.Orphans, printable)
 	printFindings(out, fmt.Sprintf("Unlisted objects that may be another program's (%s), which nothing deletes", formatBytes(b.StrayBytes)), b.StrayCount, b.Strays, printable)
 	fmt.Fprintf(out, "The sweep deletes only under: %s\n", printable(cmp.Or(strings.Join(b.SweptPrefixes, ", "), "/")))
+	printDrops(out, b)
+}
+
+func printDrops(out io.Writer, b *api.AuditBucketResponse) {
+	var commands []string
+	for _, f := range b.Missing {
+		commands = append(commands, hint.Command("drop-file", f.Table, f.Key))
+	}
+	for _, f := range b.WrongSize {
+		commands = append(commands, hint.Command("drop-file", f.Table, f.Key, "--damaged"))
+	}
+	printCommands(out, "Put each lost object back if you can. Otherwise give up its rows:", commands[:min(len(commands), shownFindings)])
 }

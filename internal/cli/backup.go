@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
@@ -60,7 +61,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	}
 	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s.\n", c.File, count(files, "file"), index, at.Format(time.RFC3339))
 	if c.Stale {
-		fmt.Fprintln(s.Out, "Give it to `keelson restore --from`, which uses it if it is ahead of the bucket.")
+		fmt.Fprintf(s.Out, "Stop the writers and run `%s`, which uses it if it is ahead of the bucket.\n", hint.Command("restore", "--from", c.File))
 	}
 	if hold.GetCaveat() == "" {
 		fmt.Fprintf(s.Out, "It restores whole until %s: the cluster keeps its objects in the bucket, as backup %s.\n", formatCell(hold.Until.AsTime()), hold.Id)

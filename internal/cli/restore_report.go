@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -104,7 +105,7 @@ func describeEased(e recovery.Eased) string {
 }
 
 // printOutcome follows a restore that has been applied.
-func printOutcome(out io.Writer, r recovery.Report) {
+func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, layout.ReportKey(r.Start.Epoch))
 	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" })
 	printAny(out, "Deletes whose rows are back", back, describeLaterDelete)
@@ -119,7 +120,12 @@ func printOutcome(out io.Writer, r recovery.Report) {
 		fmt.Fprintf(out, "Retention resumes %v late. If the clocks are right, `keelson job confirm-clock now` lets it catch up.\n", late)
 	}
 	if !r.Lossless {
-		fmt.Fprintln(out, "Repeat the later changes of policy that you want. Rollups are not called whole where points may be missing, until `keelson policy vouch`.")
+		fmt.Fprintln(out, "Repeat the later changes of policy that you want. Rollups are not called whole where points may be missing, until you vouch for them.")
 	}
+	var vouch []string
+	for _, rows := range inDoubt {
+		vouch = append(vouch, hint.Command("policy", "vouch", rows.Table, "--from", formatCell(rows.From), "--to", formatCell(rows.To)))
+	}
+	printCommands(out, "Once you have written the lost points again, or know that there were none, run:", vouch)
 	fmt.Fprintln(out, "The sweep is held, so the objects of any lost commits stay. Once you need none of them, run `keelson job release-sweep`.")
 }

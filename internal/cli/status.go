@@ -79,7 +79,7 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 func describeArchive(status *api.GetStatusResponse) string {
 	text := "not begun yet"
 	if a := status.Archive; a.Index != 0 {
-		text = fmt.Sprintf("up to index %d, at most %s behind", a.Index, formatDuration(a.Lag.AsDuration()))
+		text = fmt.Sprintf("up to index %d, at most %s behind", a.Index, formatDuration(roughly(a.Lag.AsDuration())))
 	}
 	if status.Settings.GetArchiveCommits() {
 		text += "; every commit waits for it"
@@ -130,11 +130,16 @@ func printProblems(out io.Writer, problems []*api.Problem) {
 	if len(problems) == 0 {
 		fmt.Fprintln(out, "Nothing needs a person.")
 	}
-	shown := problems[:min(len(problems), 2*worstShown)]
-	for _, p := range shown {
+	// Each kind has its own limit, so that many of one kind cannot hide their cause.
+	seen, hidden := map[string]int{}, 0
+	for _, p := range problems {
+		if seen[p.Kind]++; seen[p.Kind] > worstShown {
+			hidden++
+			continue
+		}
 		fmt.Fprintf(out, "! %s (%s)\n", printable(p.Message), p.Kind)
 	}
-	printRest(out, len(problems)-len(shown), "problems", "status --json")
+	printRest(out, hidden, "of these kinds", "status --json")
 }
 
 // worst returns the first worstShown items, by falling badness.

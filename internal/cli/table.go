@@ -119,3 +119,10 @@ func printFindings[T any](out io.Writer, heading string, total uint64, items []T
 		fmt.Fprintf(out, "  and %d more; see --json\n", rest)
 	}
 }
+
+// printCommands prints the commands that the operator may want next, if there are any.
+func printCommands(out io.Writer, heading string, commands []string) {
+	if len(commands) > 0 {
+		fmt.Fprintf(out, "%s\n  %s\n", heading, strings.Join(commands, "\n  "))
+	}
+}

@@ -25,7 +25,10 @@ func JobsOf(look service.Look, deletes []*api.Job, table string, now time.Time) 
 	work, clock := view.Jobs(), view.Clock()
 	res := &api.ListJobsResponse{
 		Halted: work.Halt(), SweepHeld: work.Sweep().Held, Tombstones: work.TombstoneCount(),
-		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))), ClockBehind: durationpb.New(clock.Lag()),
+		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))),
+	}
+	if view.Started() {
+		res.ClockBehind = durationpb.New(clock.Lag())
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
 		if files, failure := look(); work.Moot(setback, files) && failure() == nil {

@@ -3,10 +3,12 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 )
 
@@ -77,6 +79,10 @@ func (p *problems) add(kind, format string, args ...any) {
 func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
 	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
 	if view := m.node.Replica().View(); view != nil {
+		if !view.Roster().Formed {
+			// Until it has formed, the cluster waits for its writers, and not for the bucket.
+			status.Problems = slices.DeleteFunc(status.Problems, func(p *api.Problem) bool { return p.Kind == noLedger })
+		}
 		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
 		status.Problems = append(status.Problems, tableProblems(view.Jobs())...)
 	}
@@ -131,7 +137,8 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	}
 	for _, job := range work.GetJobs() {
 		if job.State == "parked" {
-			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
+			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s. Once you have cured that, run `%s`.",
+				job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn, hint.Command("job", "retry", job.Id))
 		}
 		// A delete has no policy to be late, and one that is never attempted is never parked.
 		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && (age > maxDeleteAge || job.Idle.AsDuration() > maxIdle) {
@@ -146,7 +153,7 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until `keelson job release-sweep`. A restore holds it, to keep the objects of any commits that were lost.")
 	}
 	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag || work.GetSweepHeld() && lag > maxRestoredClockLag {
-		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
+		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, run `keelson job confirm-clock now`.", lag.Round(time.Second))
 	}
 }
 
@@ -169,7 +176,7 @@ func describeLate(policy *api.Policy) string {
 	}
 	text += fmt.Sprintf(" is %v late.", policy.Late.AsDuration().Round(time.Second))
 	if policy.Paused {
-		text += " It is paused."
+		text += " It is paused. `" + resumeCommand(policy) + "` resumes it."
 	}
 	if idle := policy.Idle.AsDuration(); idle > maxIdle && !policy.Paused {
 		text += fmt.Sprintf(" Nothing has landed for %v.", idle.Round(time.Second))
@@ -183,6 +190,13 @@ func describeLate(policy *api.Policy) string {
 	return text
 }
 
+func resumeCommand(policy *api.Policy) string {
+	if policy.Into == "" {
+		return hint.Command("policy", "resume", policy.Kind, policy.Table)
+	}
+	return hint.Command("policy", "resume", policy.Kind, policy.Table, "--into", policy.Into)
+}
+
 func (m *Monitor) credentialProblems(now time.Time) (found problems) {
 	if m.credentials == nil {
 		return nil
@@ -191,7 +205,8 @@ func (m *Monitor) credentialProblems(now time.Time) (found problems) {
 		found.add(badCredentials, "This node keeps its earlier credentials, because it cannot use the %v.", err)
 	}
 	if expires := m.credentials.Expires(); expires.Sub(now) < certificateNotice {
-		found.add(badCredentials, "This node's certificate is valid only until %s.", expires.UTC().Format(time.RFC3339))
+		found.add(badCredentials, "This node's certificate is valid only until %s. Renew it with `keelson issue node %[2]s --out keelson-credentials/%[2]s`.",
+			expires.UTC().Format(time.RFC3339), m.node.Status().Self.Role)
 	}
 	for _, token := range m.credentials.Expiring(now, certificateNotice) {
 		found.add(badCredentials, "The token of %q is in use on this node, and is valid only until %s. Issue another: InfluxDB's clients drop points after a 401.",

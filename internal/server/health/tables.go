@@ -1,6 +1,9 @@
 package health
 
-import "github.com/tidewell-grid/keelson/internal/state/tables"
+import (
+	"github.com/tidewell-grid/keelson/internal/hint"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+)
 
 // tableNotice is the count of tables from which the limit on new ones is announced.
 const tableNotice = tables.MaxIngestTables * 9 / 10
@@ -8,7 +11,7 @@ const tableNotice = tables.MaxIngestTables * 9 / 10
 func tableProblems(work *tables.View) (found problems) {
 	for _, table := range work.Unmerged()[:min(len(work.Unmerged()), maxNamed)] {
 		found.add(mergesRefused, "Table %q is not merged, because no writer can read its files and so check a compactor's work. "+
-			"Give the writers that executor, or run `keelson policy trust-compactors` for the table.", table)
+			"Give the writers that executor, or run `%s`.", table, hint.Command("policy", "trust-compactors", table))
 	}
 	if work.TableCount() >= tableNotice {
 		found.add(manyTables, "%d tables have an origin, a policy or a pending delete. From %d on, a write that names a bucket for a new table is refused. "+

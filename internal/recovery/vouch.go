@@ -1,0 +1,35 @@
+package recovery
+
+import (
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// InDoubt returns, for each raw table that is rolled up, the ranges in which an applied restore may have given up
+// points. Its rollups are not called whole there until an operator vouches for them.
+func (r *Restore) InDoubt() (ranges []Range) {
+	if r.Lossless {
+		return nil
+	}
+	work, clock := r.past.source.Jobs(), r.past.source.Clock()
+	for _, t := range work.SortedTables() {
+		if t.Rollup != nil || len(t.Targets) == 0 {
+			continue
+		}
+		var delay int64
+		for rollup := range work.RollupsOf(t.Name) {
+			delay = max(delay, rollup.Delay)
+		}
+		skipped := model.Span{Min: spans.Plus(min(clock.Wall, clock.Now), -delay), Max: max(clock.Present().UnixNano(), r.Start.Time.UnixNano())}
+		if r.DoubtsAll {
+			skipped.Min = model.AllTime().Min
+		}
+		for _, earlier := range r.Doubted {
+			if earlier.Table == t.Name && earlier.From.UnixNano() < skipped.Min {
+				ranges = append(ranges, earlier)
+			}
+		}
+		ranges = append(ranges, Range{t.Name, instant(skipped.Min), instant(skipped.Max)})
+	}
+	return ranges
+}
