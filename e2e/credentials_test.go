@@ -76,8 +76,8 @@ func TestRunbookReplaceTheAuthority(t *testing.T) {
 	const host = "writer-1.keelson.example"
 	manual, err := os.ReadFile("../docs/operating/replace-the-authority.md")
 	c.check(err)
-	flags := regexp.MustCompile("`keelson init next([^`]*)`").FindSubmatch(manual)[1]
-	run(t, c.Environ(), append([]string{os.Args[0], "init", next}, strings.Fields(strings.ReplaceAll(string(flags), "HOST", host))...)...).expect(t, 0)
+	flags := regexp.MustCompile(`\$ keelson init next(.*)`).FindSubmatch(manual)[1]
+	run(t, c.Environ(), append([]string{os.Args[0], "init", next}, strings.Fields(string(flags))...)...).expect(t, 0)
 	// The writers' key once leaked, so they have another name, and the usual one is revoked.
 	c.issue("node", "writer", "--name", "writer-2027", "--out", c.Credentials("writer"))
 	c.check(os.WriteFile(filepath.Join(c.Credentials("writer"), identity.RevokedFile), []byte("writer\n"), 0o600))

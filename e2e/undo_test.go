@@ -16,6 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+var undoOffer = regexp.MustCompile(`run .keelson undo (\d+)`)
+
 // mistake runs a command that empties the table logs, and returns the index that it offers to undo.
 func (c cluster) mistake(args ...string) string {
 	c.t.Helper()

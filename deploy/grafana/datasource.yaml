@@ -1,5 +1,5 @@
 # A data source for the cluster of `keelson dev`. Copy this file into Grafana's provisioning/datasources.
-# docs/reference/influxql.md says what to add for a cluster that has credentials.
+# docs/operating/dashboards.md says what to add for a cluster that has credentials.
 apiVersion: 1
 datasources:
   - name: Keelson

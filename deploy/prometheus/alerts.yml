@@ -17,7 +17,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No Keelson node is being scraped, so no other alert can fire.
-          runbook: docs/operating/deploy.md
+          runbook: docs/operating/monitoring.md
 
       - alert: KeelsonNoLeader
         expr: max by (job) (keelson_has_leader) == 0
@@ -75,7 +75,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Half of the readers or more are dead, cut off or far behind.
-          runbook: docs/operating/members.md
+          runbook: docs/operating/lost-readers.md
 
       - alert: KeelsonMaintenanceLate
         expr: |
@@ -134,7 +134,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is cut off from a cluster that has a leader."
-          runbook: docs/operating/members.md
+          runbook: docs/operating/lost-readers.md
 
       - alert: KeelsonMergesBehind
         expr: max by (job) (keelson_problems{kind="merges_behind"} and on (job, instance) instance:keelson_witness) > 0
@@ -142,7 +142,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Small files come faster than the compactors merge them. Add compactors.
-          runbook: docs/operating/sizing.md
+          runbook: docs/operating/overloaded.md
 
       - alert: KeelsonNeedsAttention
         expr: |
@@ -178,7 +178,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses requests for want of cores or memory."
-          runbook: docs/operating/sizing.md
+          runbook: docs/operating/overloaded.md
 
       - alert: KeelsonMemoryShort
         expr: keelson_problems{kind="memory_short"} > 0
@@ -186,7 +186,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The catalog leaves {{ $labels.instance }} too little memory for its work."
-          runbook: docs/operating/sizing.md
+          runbook: docs/operating/overloaded.md
 
       - alert: KeelsonFencedWrites
         expr: increase(keelson_fenced_writes_total[1h]) > 0

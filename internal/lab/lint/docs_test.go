@@ -86,8 +86,8 @@ func TestEachAlertNamesARunbook(t *testing.T) {
 	for _, alert := range strings.Split(read(t, "deploy/prometheus/alerts.yml"), "- alert: ")[1:] {
 		_, rest, _ := strings.Cut(alert, "runbook: ")
 		page, _, _ := strings.Cut(rest, "\n")
-		if _, err := fs.Stat(repository, page); err != nil {
-			t.Errorf("%s: %v", strings.Fields(alert)[0], err)
+		if text, err := fs.ReadFile(repository, page); !strings.Contains(string(text), "```console") {
+			t.Errorf("%s names %q, which has no transcript (%v)", strings.Fields(alert)[0], page, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -158,5 +159,23 @@ func TestProblems(t *testing.T) {
 		if got := ProblemsOf(status); strings.Join(kindsOf(got), " ") != c.want {
 			t.Errorf("got %v, want %q", got, c.want)
 		}
+	}
+}
+
+func TestTheManualHasEveryKindOfProblem(t *testing.T) {
+	for _, name := range []string{"operating/README.md", "reference/api.md"} {
+		page, err := os.ReadFile("../../../docs/" + name)
+		for _, kind := range slices.Concat(problemKinds, []string{noNews}) {
+			if !strings.Contains(string(page), "`"+kind+"`") {
+				t.Errorf("%s lacks %s (%v)", name, kind, err)
+			}
+		}
+	}
+}
+
+func TestALatePolicyThatIsPausedSaysHowToResumeIt(t *testing.T) {
+	got := describeLate(&api.Policy{Kind: "rollup", Table: "wind farm", Into: "wind_1m", Paused: true})
+	if !strings.Contains(got, "`keelson policy resume rollup 'wind farm' --into wind_1m`") {
+		t.Error(got)
 	}
 }
