@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -188,6 +189,7 @@ func outcomeOf(err error) model.Reason {
 }
 
 func TestAChangeIsRefusedOnlyIfNoAttemptIsInDoubt(t *testing.T) {
+	need.Long(t)
 	calls := map[string]func(context.Context, *client.Client, model.ID) error{
 		"Commit": func(ctx context.Context, c *client.Client, id model.ID) error {
 			_, err := c.Commit(ctx, model.Change{ID: id})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -75,6 +76,7 @@ func TestAPausedPolicyWaitsAndSaysSo(t *testing.T) {
 }
 
 func TestAParkedJobIsNamedBlocksNoOtherAndCanBeRetried(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	points := readings(hoursAgo(2), 30)

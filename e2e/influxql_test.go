@@ -109,6 +109,7 @@ func TestTheQueryCommandTakesInfluxQL(t *testing.T) {
 
 // The sample's raw points have partly expired, and one of its turbines is erased.
 func TestEachQueryOfTheDashboardShowsTheSampleData(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Readers: 1, Compactors: 1})
 	seeded, err := sample.Seed(c.ctx(), c.client(), local.URLs(c.Nodes(model.Writer)))

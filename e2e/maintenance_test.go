@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -26,6 +27,7 @@ func (c cluster) nextWindow(points []point) []point {
 }
 
 func TestMaintenanceFollowsTheLeadThroughKillsAndRestarts(t *testing.T) {
+	need.Long(t)
 	c := start(t, local.Config{Writers: 3, Readers: 2, Compactors: 1})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	points := c.nextWindow(nil)

@@ -96,6 +96,7 @@ func (c cluster) add(role model.Role) *local.Node {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
 	l := c.startLoad()
@@ -159,6 +160,7 @@ func TestWritersJoinAndLeave(t *testing.T) {
 }
 
 func TestADeadWriterIsReplacedInOneCommand(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()
@@ -196,6 +198,7 @@ func TestAWriterWithAnEmptyDiskReplacesItself(t *testing.T) {
 }
 
 func TestReadersJoinDuringAnElection(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()

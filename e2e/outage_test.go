@@ -14,6 +14,7 @@ import (
 )
 
 func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	points := readings(hoursAgo(2), 90)

@@ -144,6 +144,7 @@ func TestACompactorMayReplaceNoFile(t *testing.T) {
 }
 
 func TestCredentialsAreRenewedAndRevokedWithNoRestart(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, TLS: true})
 	l := c.startLoad()

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestOneWriterCannotShortenTheGrace(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	shorten := func(writers ...*local.Node) {

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // The compactor has only its role's credential.
 func TestCompactionStripesATableSoThatAnErasureRewritesOnePart(t *testing.T) {
+	need.Long(t)
 	c := start(t, local.Config{Writers: 1, Compactors: 1, TLS: true})
 	cl, from := c.client(), hoursAgo(2)
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,6 +33,7 @@ func (c cluster) addOldLog() {
 }
 
 func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Readers: 1})
 	c.addOldLog()

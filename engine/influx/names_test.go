@@ -80,6 +80,7 @@ func TestNamesAndTypesNeedNoFile(t *testing.T) {
 
 // A copy of a table's files is committed with no schema, as all files were below level 5.
 func TestTheClusterLearnsTheNamesOfRowsThatCameWithoutThem(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c, ctx := startCluster(t), t.Context()
 	c.write("m,retired=yes once=true 0", fmt.Sprint("m,k=a v=1 ", 400*86_400_000))

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // Each turbine is silent for hours, and some lack a field or a tag.
@@ -57,6 +59,7 @@ func TestPagesThatInfluxDBGetsWrongAreRightOrRefused(t *testing.T) {
 
 // The reference is InfluxDB's answer for each series when it is given that series' first point as the start.
 func TestStepsWithAnOffsetAndNoStartBeginAtTheFirstPoint(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	influxDB, c, d := startInfluxDB(t), startCluster(t), newDraws(0)
 	readings := slices.DeleteFunc(d.readings(), func(r reading) bool { return r.at.Sub(d.start) < time.Duration(r.turbine)*time.Hour })

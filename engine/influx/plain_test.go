@@ -3,10 +3,13 @@ package influx_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // A limit that is never reached changes nothing, but it leaves the rows to the evaluator.
 func TestAPlainStatementIsAnsweredAsTheEvaluatorWould(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c, d := startCluster(t), newDraws(1)
 	readings := d.readings()[:3000]

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -124,6 +125,7 @@ func (r *rig) files() []model.File {
 }
 
 func TestARunThatIsBrokenOffGoesOnAndReadsNothingThatWasSaved(t *testing.T) {
+	need.Long(t)
 	r, stop := newRig(t, 7500), errors.New("stop")
 	if err := r.adoption(false).Run(t.Context(), func(*api.AdoptResponse) error { return stop }); !errors.Is(err, stop) {
 		t.Fatal(err)

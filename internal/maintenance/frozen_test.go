@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -38,6 +39,7 @@ func (c *cluster) expiringHour() {
 }
 
 func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.expiringHour()
 		c.write("raw", point(29*time.Minute, "a", 2))

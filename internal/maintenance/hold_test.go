@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -77,6 +78,7 @@ func TestAHoldThatComesAfterTheGraceSaysSo(t *testing.T) {
 // Each hold is placed a while after its state, overlaps others, and may be released. Leaders change, and
 // the bucket refuses deletes for long enough to send them to the back of their queues.
 func TestEveryBackupIsWholeWhileItIsHeldAndNothingIsLeftAfter(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			scenario(t, func(c *cluster) {

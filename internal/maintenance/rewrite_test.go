@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
@@ -142,6 +143,7 @@ func TestACopyThatAMergeHasMadeNeedlessIsDeletedWithNoSweep(t *testing.T) {
 }
 
 func TestRowsOfAWideFileDoNotOutstayTheirRetention(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		var rows []row
 		for h := -48 * time.Hour; h < 0; h += 30 * time.Minute {

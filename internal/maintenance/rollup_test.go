@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -46,6 +47,7 @@ func TestEachWindowLandsOnceItIsDue(t *testing.T) {
 }
 
 func TestLateFastAndExpiredDataIsCountedOnceOrRefused(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Hour)
 		c.write("raw", point(-13*time.Hour, "a", 1))

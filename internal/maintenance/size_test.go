@@ -69,6 +69,7 @@ func TestAFailingWindowIsPartedFromThoseThatShareItsJob(t *testing.T) {
 }
 
 func TestARollupThatIsTooLargeIsSplitAndNeverFails(t *testing.T) {
+	need.Long(t)
 	for name, test := range map[string]struct {
 		windows, turbines int
 		striped           bool

@@ -113,6 +113,7 @@ func (c *cluster) checkNoCommit() {
 }
 
 func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.restartEnded()
 	c.checkNoCommit()
@@ -122,6 +123,7 @@ func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
 }
 
 func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	backup := c.backUp()
 	c.stop("w1")
@@ -140,6 +142,7 @@ func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 }
 
 func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.startInMidRestore(func() {
 		for name, n := range c.nodes {
@@ -159,6 +162,7 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 }
 
 func TestWithNoArchiveWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
+	need.Long(t)
 	c := newSettledClusterAt(t, level.Four)
 	c.startInMidRestore(c.checkNoCommit)
 }
@@ -182,6 +186,7 @@ func (c *cluster) startInMidRestore(check func()) {
 
 // A restore knows of writers at new addresses only by their witnesses.
 func TestWithNoArchiveWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoCommit(t *testing.T) {
+	need.Long(t)
 	c := newSettledClusterAt(t, level.Four)
 	c.stopAll()
 	c.bucket.witnessesDown.Store(true)
@@ -194,6 +199,7 @@ func TestWithNoArchiveWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoComm
 
 // These writers see just what those of an ended cluster do.
 func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.stopAll()
 	c.bucket.down.Store(true)
@@ -271,6 +277,7 @@ func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
 }
 
 func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.save("w3") // The witnesses are behind the disks.
 	c.save("w3")
@@ -296,6 +303,7 @@ func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
 }
 
 func TestNoWriterStartsOnACopyThatIsBehind(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	early := c.copyBucket()
 	c.save("w1")
@@ -341,6 +349,7 @@ func TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate(t *testing.T) {
 }
 
 func TestNothingIsTakenOnACopyThatHasShownOnlyItsClaim(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	early := c.copyBucket()
 	c.save("w1")
@@ -406,6 +415,7 @@ func TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne(t *testing.T) {
 }
 
 func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
+	need.Long(t)
 	for name, hasLanded := range map[string]func(moved *cluster, head string) bool{
 		"a commit": func(moved *cluster, _ string) bool {
 			_, command := moved.newChange()
@@ -588,6 +598,7 @@ func TestADamagedWitnessStopsNoMove(t *testing.T) {
 }
 
 func TestAReaderThatHasMovedFollowsARestoreInItsNewPlace(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	awaitPlace := func(c *cluster) {
 		c.await("the reader has recorded its bucket", func() bool {
@@ -619,6 +630,7 @@ func TestAReaderThatHasMovedFollowsARestoreInItsNewPlace(t *testing.T) {
 }
 
 func TestAWriterThatWasAloneOnACopyThatAnsweredLateGoesBack(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.stop("w3")
 	stray := c.copyBucket()

@@ -66,6 +66,7 @@ func (c *cluster) awaitWaiting(name, phrase string) {
 }
 
 func TestNoNodeOnACopyOfTheBucketJoinsTheOriginal(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	c.start("r1", model.Reader)
 	c.save("r1")
@@ -111,6 +112,7 @@ func TestNoNodeOnAMirrorOfTheBucketJoinsTheOriginal(t *testing.T) {
 }
 
 func TestAnotherEndpointOfTheBucketIsNoCopy(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	c.stop("w3")
 	c.place.Endpoint = "other"
@@ -139,6 +141,7 @@ func TestAStoppedClusterMovesToACopyOfItsBucket(t *testing.T) {
 }
 
 func TestALostClaimFoundsNoSecondClusterAndIsPutBack(t *testing.T) {
+	need.Long(t)
 	for name, lose := range map[string]func(*cluster){
 		"deleted":     func(c *cluster) { c.must(c.bucket.Delete(c.Context(), []string{layout.ClaimKey})) },
 		"overwritten": func(c *cluster) { c.put(layout.ClaimKey, []byte("notes")) },

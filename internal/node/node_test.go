@@ -48,6 +48,7 @@ func TestSavedChangesSurviveEachLeader(t *testing.T) {
 }
 
 func TestRestartOfEveryWriter(t *testing.T) {
+	need.Long(t)
 	for _, tc := range []struct {
 		name             string
 		writers, restart int
@@ -208,6 +209,7 @@ func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
 // Peers keep the first process unless it falls silent for a moment, as it may on a busy machine.
 // TestASecondProcessOnACopyIsTurnedAway holds them to that on a steady clock.
 func TestOfTwoProcessesOnCopiesOneEndsAndTheOtherSaves(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	victim := c.follower()
 	c.stop(victim)
@@ -274,6 +276,7 @@ func TestDirectoryIsBoundToItsNode(t *testing.T) {
 }
 
 func TestAReaderRestartsWithNoBucketAndNoMajority(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	c.start("r1", model.Reader)
 	c.save("r1")

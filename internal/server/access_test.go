@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -185,6 +186,7 @@ func TestAClientThatForgotTLSIsTold(t *testing.T) {
 }
 
 func TestAWatchEndsWithItsCredential(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s := startSecured(t)
 	brief, err := s.authority.Token(identity.Holder{Name: "brief", Rights: []model.Right{model.ReadRight}}, 3*time.Second)

@@ -73,6 +73,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 }
 
 func TestABrowserLetsNoOtherPageWrite(t *testing.T) {
+	need.Long(t)
 	r := start(t)
 	var writes atomic.Int32
 	r.Handle("POST /write", model.IngestRight, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { writes.Add(1) }))

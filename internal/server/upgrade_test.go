@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -17,6 +18,7 @@ import (
 
 // A writer that has just started has no news of the learners, which is no sign that they are down.
 func TestTheFinishWaitsForNewsOfALearner(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	members, reports := servertest.Rolled()
 	r := startWith(t, members)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -41,6 +42,7 @@ func (d disorder) load(t testing.TB, feed turbines.Feed, seconds, postsPerFile i
 }
 
 func TestPostsOutOfOrderAreReadOnce(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const seconds = 24
 	for _, shape := range turbines.Shapes() {

@@ -123,6 +123,7 @@ func TestTheDocumentedScriptGivesKeelsonsAnswer(t *testing.T) {
 }
 
 func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
+	need.Long(t)
 	need.Program(t, "duckdb")
 	const tags = "m,site=a,turbine=t1 "
 	for name, c := range map[string]struct {
@@ -202,6 +203,7 @@ func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 }
 
 func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
+	need.Long(t)
 	need.Program(t, "duckdb")
 	names := strings.SplitSeq("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,label,value,text,mark,crc,byte,_tag", ",")
 	for name := range names {

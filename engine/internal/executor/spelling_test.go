@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -78,6 +79,7 @@ func TestLongSeriesInAFileOfManyTagsAreNotDecodedWhole(t *testing.T) {
 }
 
 func TestAMergeThatTurnsToWholeSeriesKeepsTheLastValueOfEachPoint(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		n, last := newFakeNode(), map[string]int{}

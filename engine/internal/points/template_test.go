@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // forms are lines that a template can take. Each takes four numbers.
@@ -49,6 +51,7 @@ func checkTemplates(t *testing.T, text []byte, precision time.Duration) {
 }
 
 func TestTemplatesChangeNoResult(t *testing.T) {
+	need.Long(t)
 	all := append(slices.Clone(forms), "m f=%d,g=%di,f=%d %d\n", "m,a=\\=%d,b=é%d f=%d,s=\"x\" %d\n", "m,a=%d,t%d=1 f=%d %d\n", "m,t%d=%d f=%d %d\n",
 		"m,a=%d,b=%d f=%d 9223372036%09d\n")
 	damage := []string{

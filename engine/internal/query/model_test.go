@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,6 +48,7 @@ type panel struct {
 }
 
 func TestAggregatesAgreeWithAMapOfPoints(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twin{fakeNode: newFakeNode(), points: map[pointKey]Point{}, undo: func() {}}

@@ -3,9 +3,12 @@ package learner_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestAReaderThatDialsOverLongLinksSettlesOnOneFeed(t *testing.T) {
+	need.Long(t)
 	s, _, reader := start(t, longTail)
 	s.Delay = 650 * ms
 	s.Run(30 * time.Second)

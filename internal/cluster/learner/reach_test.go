@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -12,6 +13,7 @@ import (
 func unready(n *sim.Node) bool { return n.Status().Waiting != "" }
 
 func TestAReaderWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s := sim.Start(t, sim.Config{Writers: 3, Readers: 3})
 	readers := s.Nodes[3:]
@@ -37,6 +39,7 @@ func TestAReaderWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
 }
 
 func TestAnOutageOfTheBucketTakesNoReaderOut(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s := sim.Start(t, sim.Config{Writers: 3, Readers: 3})
 	s.Run(10 * time.Second)
@@ -49,6 +52,7 @@ func TestAnOutageOfTheBucketTakesNoReaderOut(t *testing.T) {
 }
 
 func TestAnIdleReaderMakesNoTests(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s := sim.Start(t, sim.Config{Writers: 3, Readers: 2})
 	s.Run(10 * time.Second)
@@ -69,6 +73,7 @@ func TestACompactorWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
 }
 
 func TestAReaderThatAloneIsThrottledOrGetsNoAnswerGivesWay(t *testing.T) {
+	need.Long(t)
 	for name, strike := range map[string]func(*sim.Node){
 		"throttled": func(n *sim.Node) { n.BucketThrottle = 1 },
 		"silent":    func(n *sim.Node) { n.BucketLatency = time.Hour },

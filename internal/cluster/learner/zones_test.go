@@ -10,6 +10,7 @@ import (
 )
 
 func TestAReaderPrefersASoundFollowerInItsOwnZone(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s := sim.Start(t, sim.Config{Writers: 5, Readers: 12, Zones: []string{"a", "b", "c"}})
 	check := func(when string, down *sim.Node) {

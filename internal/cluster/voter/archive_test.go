@@ -71,6 +71,7 @@ func replay(t *testing.T, s *sim.Script, before uint64) uint64 {
 }
 
 func TestOnlyWhatWaitsForTheArchiveNeedsIt(t *testing.T) {
+	need.Long(t)
 	for name, c := range map[string]struct {
 		all, waits bool
 		request    func(*sim.Script) *sim.Change
@@ -147,6 +148,7 @@ func TestAnAnswerThatWaitsForTheArchiveOutlastsItsLeader(t *testing.T) {
 }
 
 func TestFollowersLeaveTheArchiveToALeaderThatKeepsIt(t *testing.T) {
+	need.Long(t)
 	for _, latency := range []time.Duration{10 * ms, 900 * ms} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
 			s, leader, _ := start(t, writers(5))
@@ -166,6 +168,7 @@ func TestFollowersLeaveTheArchiveToALeaderThatKeepsIt(t *testing.T) {
 }
 
 func TestTheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast(t *testing.T) {
+	need.Long(t)
 	tail := voter.Tail{Entries: 50, Bytes: 1 << 20}
 	for name, outage := range map[string]func(bool, ...*sim.Node){
 		"of the bucket": func(down bool, nodes ...*sim.Node) { setBucket(!down, nodes...) },
@@ -211,6 +214,7 @@ func TestTheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast(t
 }
 
 func TestTheArchiveAdvancesThoughEachCheckpointOutlastsTheLog(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: shortTail})
 	all(s, func(n *sim.Node) { n.BucketLatency = 300 * ms })
 	var writes []*sim.Reply

@@ -29,6 +29,7 @@ func holdStamps(t *testing.T, s *sim.Script, limit time.Duration, writers ...*si
 }
 
 func TestAWriterWhoseClockIsOffStampsByTheOthers(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for name, arrange := range map[string]func(s *sim.Script, leader *sim.Node, followers []*sim.Node) (wrong, right *sim.Node){
 		"a follower": func(_ *sim.Script, leader *sim.Node, f []*sim.Node) (_, _ *sim.Node) { return f[0], leader },
@@ -87,6 +88,7 @@ func TestAWriterThatHearsOnlyTheLeaderStampsRightly(t *testing.T) {
 }
 
 func TestNoDelayMovesAClockThatIsRight(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for name, delay := range map[string]func(s *sim.Script, n *sim.Node){
 		"long links": func(s *sim.Script, _ *sim.Node) {

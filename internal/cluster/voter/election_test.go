@@ -57,6 +57,7 @@ func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
 }
 
 func TestOneBadLinkCausesNoElection(t *testing.T) {
+	need.Long(t)
 	for name, cut := range map[string]func(s *sim.Script, leader, follower *sim.Node){
 		"to a follower":   func(s *sim.Script, leader, follower *sim.Node) { s.Cut(leader, follower) },
 		"from a follower": func(s *sim.Script, leader, follower *sim.Node) { s.Cut(follower, leader) },
@@ -167,6 +168,7 @@ func TestALeaderGivesUpThoughItsLastEntriesArrived(t *testing.T) {
 }
 
 func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
+	need.Long(t)
 	s, _, _ := start(t, writers(3))
 	for _, n := range s.Nodes {
 		n.Sync = 1200 * ms
@@ -256,6 +258,7 @@ func TestPatienceFitsTheJitterSeenWithNoWarning(t *testing.T) {
 }
 
 func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
+	need.Long(t)
 	s, _, _ := start(t, writers(5))
 	pause := func(n *sim.Node, d time.Duration) {
 		n.Pause()
@@ -362,6 +365,7 @@ func TestWritersThatDisagreeOnTheirRanksStillElect(t *testing.T) {
 
 // Each freeze ends a moment after its failover, and so lasts little longer than the wait that pauses have taught.
 func TestFaultsThatHealAfterTheirFailoverLengthenNoWait(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, writers(5))
 	for _, stall := range []time.Duration{20 * ms, 35 * ms, 60 * ms, 100 * ms, 180 * ms} {
 		leader.Pause()

@@ -140,6 +140,7 @@ func TestALongLackOfAMajorityIsNotBlamedOnTheBucket(t *testing.T) {
 }
 
 func TestAWriterThatAloneStoodStillNeedsNoBucket(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, _, followers := start(t, writers(5))
 		setBucket(false, s.Nodes...)
@@ -163,6 +164,7 @@ func TestAClusterThatStoodStillForLessThanARestoreWatchesNeedsNoBucket(t *testin
 }
 
 func TestAStrongQuorumOfWhichUnderHalfRestartsNeedsNoBucket(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		for size, restarted := range map[int]int{4: 1, 5: 2} {
 			t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -180,6 +182,7 @@ func TestAStrongQuorumOfWhichUnderHalfRestartsNeedsNoBucket(t *testing.T) {
 }
 
 func TestAMinorityThatWasFrozenWithItsClocksVouchesForNoEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, leader, followers := start(t, writers(5))
 		setBucket(false, s.Nodes...)
@@ -204,6 +207,7 @@ func TestAMinorityThatWasFrozenWithItsClocksVouchesForNoEpoch(t *testing.T) {
 
 // A restore that cannot reach the two does not see them wake, and apply the entries that waited in their sockets.
 func TestWritersThatWakeUnseenDuringARestoreVouchForNoEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, leader, followers := start(t, writers(5))
 		paused, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
@@ -229,6 +233,7 @@ func TestWritersThatWakeUnseenDuringARestoreVouchForNoEpoch(t *testing.T) {
 }
 
 func TestWritersWhoseDisksGoOnDuringARestoreVouchForNoEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, leader, followers := start(t, writers(5))
 		stalled, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
@@ -254,6 +259,7 @@ func TestWritersWhoseDisksGoOnDuringARestoreVouchForNoEpoch(t *testing.T) {
 }
 
 func TestWritersThatRestartInTurnDuringARestoreVouchForNoEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, leader, followers := start(t, writers(5))
 		down, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
@@ -277,6 +283,7 @@ func TestWritersThatRestartInTurnDuringARestoreVouchForNoEpoch(t *testing.T) {
 
 // See journal/bugs/peers-sight-renews-the-trust-in-the-epoch.md.
 func TestWritersThatRestartAndSeeTheBucketThroughAPeerVouchForNoEpoch(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(t *testing.T, writers func(int) sim.Config) {
 		s, leader, followers := start(t, writers(7))
 		down, restarted := followers[:4], followers[4:]

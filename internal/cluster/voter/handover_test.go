@@ -155,6 +155,7 @@ func TestTheLeadGoesToTheHealthiestWriter(t *testing.T) {
 }
 
 func TestTroubleThatAllShareMovesNothing(t *testing.T) {
+	need.Long(t)
 	for name, strike := range map[string]func(*sim.Node){
 		"load":   func(n *sim.Node) { n.Load = 2 },
 		"disk":   func(n *sim.Node) { n.Sync = 400 * ms },
@@ -214,6 +215,7 @@ func TestAHandoverAmongWritersInDoubtTakesOneBallot(t *testing.T) {
 
 // Under load the entries and their answers are mostly on the wire, where no pulse shows them.
 func TestAHandoverOnVeryLongLinksIsNotCalledOff(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, writers(5))
 	f[3].Crash()
 	for ; s.Delay < 500*ms; s.Delay += 10 * ms {

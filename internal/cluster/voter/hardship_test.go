@@ -29,6 +29,7 @@ func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
 }
 
 func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
+	need.Long(t)
 	for _, sync := range []time.Duration{2400 * ms, 3 * time.Second} {
 		t.Run(fmt.Sprint(sync), func(t *testing.T) {
 			s, _, _ := start(t, writers(3))
@@ -117,6 +118,7 @@ func TestLongChangesTakeTurnsOnALinkThatAllShare(t *testing.T) {
 }
 
 func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {
+	need.Long(t)
 	for name, burden := range map[string]func(*sim.Node){
 		"a slow bucket": func(n *sim.Node) { n.BucketLatency = 600 * ms },
 		"no bucket":     func(n *sim.Node) { n.BucketDown = true },
@@ -318,6 +320,7 @@ func TestSlowDisksHideNoOtherStrainFromTheRanking(t *testing.T) {
 
 // Each change waits for the middle disk, so the leader's own is no reason to stay, or to get the lead back.
 func TestTheOnlyQuickDiskKeepsNoLeaderWithASlowBucket(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, writers(3))
 	f[0].Sync, f[1].Sync = 300*ms, 300*ms
 	offerChanges(s, leader, 5*time.Second)

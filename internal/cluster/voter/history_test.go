@@ -32,6 +32,7 @@ func hasHalted(n *sim.Node) bool {
 // The first writer to reach the bucket again has joined the new history by a snapshot, so it cannot
 // see the loss. Four witnesses still name a lost entry when the others read them.
 func TestOneNewWitnessDoesNotHideWhatTheOthersShow(t *testing.T) {
+	need.Long(t)
 	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
 	late, early := followers[0], append([]*sim.Node{leader}, followers[1:]...)
 	backups := backUpAll(s.Nodes)

@@ -14,6 +14,7 @@ import (
 
 // Nothing measures a link before it is used, so one change is always admitted.
 func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
+	need.Long(t)
 	const seconds = 12
 	s, leader, _ := start(t, writers(3))
 	long, term := s.NewLargeChange(20_000), leader.Status().Term
@@ -32,6 +33,7 @@ func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
 
 // After the handover a change may wait for two calls to the ledger. That is late in about one seed of four.
 func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	var worst time.Duration
 	for seed := range uint64(16) {

@@ -62,6 +62,7 @@ func TestNoCandidateWaitsLongForASilentBucket(t *testing.T) {
 }
 
 func TestABareMajorityWithASilentBucketRefuses(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
 	s.Run(40 * time.Second)
@@ -387,6 +388,7 @@ func TestALeadersShortPauseTurnsNoRefusalIntoDoubt(t *testing.T) {
 }
 
 func TestReadsAreConfirmedThroughASlowBucket(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for _, n := range []int{1, 3} {
 		for _, latency := range []time.Duration{800 * ms, 1200 * ms, 1800 * ms} {

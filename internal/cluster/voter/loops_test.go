@@ -69,6 +69,7 @@ func TestTheLeadDoesNotReturnToAWriterThatSavedNothing(t *testing.T) {
 // The leader is cut from the follower that is up to date, and has a narrow link to one that has just
 // restarted. Those two are a healthy majority, and one of them holds every saved change.
 func TestALeaderThatFeedsOneFollowerSlowlyGivesWay(t *testing.T) {
+	need.Long(t)
 	s, leader, followers := start(t, writers(3))
 	current, restarted := followers[0], followers[1]
 	restarted.Crash()
@@ -104,6 +105,7 @@ func TestALeaderWhoseBucketAloneIsSlowGivesWay(t *testing.T) {
 }
 
 func TestAWriterIsBarredOnlyForAsLongAsItsLinksAreNarrow(t *testing.T) {
+	need.Long(t)
 	for _, mended := range []bool{false, true} {
 		t.Run(fmt.Sprint("mended: ", mended), func(t *testing.T) {
 			s, first, followers := start(t, writers(3))
@@ -125,6 +127,7 @@ func TestAWriterIsBarredOnlyForAsLongAsItsLinksAreNarrow(t *testing.T) {
 
 // Its heartbeats and its word that it has stepped down wait in the same queue as its entries.
 func TestALeaderWhoseWordsComeSecondsLateIsGivenUp(t *testing.T) {
+	need.Long(t)
 	s, leader, followers := start(t, writers(3))
 	s.Share([]*sim.Node{leader}, followers, 8000)
 	gap, terms := longestGap(s, followers...)
@@ -145,6 +148,7 @@ func TestALeaderWithNoBucketGivesWayToThrottledWriters(t *testing.T) {
 }
 
 func TestAFailoverOnLongLinksTakesOneTerm(t *testing.T) {
+	need.Long(t)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			s, leader, followers := start(t, writers(size))
@@ -185,6 +189,7 @@ func TestATransferToAWriterThatSavesNothingIsTriedOnce(t *testing.T) {
 }
 
 func TestALeaderThatCommitsAndAnswersNobodyGivesWay(t *testing.T) {
+	need.Long(t)
 	s, leader, followers := start(t, writers(3))
 	s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
 		answers, _ := m.(*peerpb.Answers)

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -16,6 +17,7 @@ import (
 
 // Two writers join by six changes: each is admitted, promoted and settled.
 func TestJoinsSurviveAFaultAtEachChange(t *testing.T) {
+	need.Long(t)
 	for name, strike := range map[string]func(*sim.Script){
 		"election": func(s *sim.Script) {
 			leader := s.Leader()
@@ -165,6 +167,7 @@ func TestAReplacementThatIsReadyStaysSettledThroughARestart(t *testing.T) {
 // Under load, a follower could get commands behind the settlement without word that it has committed.
 // Its log would be the longest, and it would wait for a majority of voters of which two are gone.
 func TestTheLongestLogKnowsOfASettlement(t *testing.T) {
+	need.Long(t)
 	for delay := range 12 {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			s, leader, followers := start(t, writers(3))
@@ -213,6 +216,7 @@ func TestAJoinerLoadsFromAFollowerThoughTheFirstHintsAreLost(t *testing.T) {
 }
 
 func TestWritersThatAreBothBehindDoNotWaitForEachOther(t *testing.T) {
+	need.Long(t)
 	for first := range 4 {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})

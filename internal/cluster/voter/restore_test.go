@@ -42,6 +42,7 @@ func confirmFor(s *sim.Script, through *sim.Node, d time.Duration) map[uint64]ti
 }
 
 func TestTheLossOfEveryDiskCostsOnlyThePlainCommitsOfTheLastMoment(t *testing.T) {
+	need.Long(t)
 	for lasts := time.Second; lasts < 1400*ms; lasts += 50 * ms {
 		t.Run(lasts.String(), func(t *testing.T) {
 			s, _, f := start(t, writers(3))
@@ -77,6 +78,7 @@ func TestTheLossOfEveryDiskInAnOutageCostsThePlainCommitsOfThatOutage(t *testing
 
 // This is the stated limit. These writers see just what they would in an outage of the bucket.
 func TestAQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits(t *testing.T) {
+	need.Long(t)
 	for _, test := range []struct {
 		name              string
 		frozen, restarted bool
@@ -196,6 +198,7 @@ func raceTheFence(t *testing.T, begin func() (*sim.Script, *sim.Restoration), co
 
 // The first changes go into the log with the entry that proves the epoch, and the first write of the ledger has its ETag.
 func TestABareMajorityThatRestartsOnASlowBucketSavesInTime(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(7) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, f := start(t, sim.Config{Writers: 3, Seed: seed})

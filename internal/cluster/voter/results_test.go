@@ -15,6 +15,7 @@ import (
 )
 
 func TestAFollowerThatRestartsDuringASharedFaultDoesNotLookBetter(t *testing.T) {
+	need.Long(t)
 	for name, strike := range map[string]func(*sim.Node){
 		"bucket": func(n *sim.Node) { n.BucketDown = true },
 		"disk":   func(n *sim.Node) { n.Sync = 400 * ms },
@@ -50,6 +51,7 @@ func TestABucketThatIsFlakyForAllMovesNothing(t *testing.T) {
 }
 
 func TestALeaderWhoseOwnLinksAreNarrowGivesWay(t *testing.T) {
+	need.Long(t)
 	t.Run("one large change", func(t *testing.T) {
 		s, leader, f := start(t, writers(3))
 		for _, n := range f {
@@ -124,6 +126,7 @@ func TestAWriterThatGaveUpCanBeTheNextSuccessor(t *testing.T) {
 }
 
 func TestNoHandoverGoesToAWriterThatCannotWin(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, writers(5))
 	for _, a := range f {
 		for _, b := range f {
@@ -138,6 +141,7 @@ func TestNoHandoverGoesToAWriterThatCannotWin(t *testing.T) {
 }
 
 func TestAFollowerThatCatchesUpIsAtWork(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, writers(3))
 	s.Isolate(f[0])
 	offerChanges(s, leader, 40*time.Second)

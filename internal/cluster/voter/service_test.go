@@ -169,6 +169,7 @@ func TestRestartingAFollowerCostsNoTerm(t *testing.T) {
 }
 
 func TestALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm(t *testing.T) {
+	need.Long(t)
 	for _, through := range []string{"the leader", "a follower"} {
 		t.Run(through, func(t *testing.T) {
 			s, leader, followers := start(t, writers(3))
@@ -235,6 +236,7 @@ func TestSlowDisksOnEveryWriterShedNothing(t *testing.T) {
 }
 
 func TestARemovedReaderThatThawsIsAMemberAgain(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})
 	reader := s.Nodes[3]
 	reader.Pause()

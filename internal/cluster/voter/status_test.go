@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -33,6 +34,7 @@ func TestARemovalDoesNotCountOnAWriterThatIsStopping(t *testing.T) {
 }
 
 func TestATermThatEndsAnOutageSaysThatThereWasNoMajority(t *testing.T) {
+	need.Long(t)
 	for first := range 5 {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			s, _, _ := start(t, writers(5))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -54,6 +55,7 @@ func TestAnOutageThatAWriterLivedThroughIsMadeUp(t *testing.T) {
 }
 
 func TestSlowClocksDoNotStopTheClustersTime(t *testing.T) {
+	need.Long(t)
 	for name, fault := range map[string]func(leader, one, other *sim.Node){
 		"one in a bare majority": func(_, slow, down *sim.Node) {
 			slow.Skew = -time.Hour

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func eachKnown(t *testing.T, pattern string, test func(*testing.T, History)) {
@@ -20,6 +22,7 @@ func eachKnown(t *testing.T, pattern string, test func(*testing.T, History)) {
 
 // Each file in testdata is a short history of a bug that there has been.
 func TestKnownHistories(t *testing.T) {
+	need.Long(t)
 	for _, pattern := range []string{"testdata/*.txt", "testdata/undo/*.txt", "testdata/level?/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
 			if result := Play(t, h, Options{}); result.Fault != nil {
@@ -30,6 +33,7 @@ func TestKnownHistories(t *testing.T) {
 }
 
 func TestKnownHistoriesAtLevel4(t *testing.T) {
+	need.Long(t)
 	for _, pattern := range []string{"testdata/*.txt", "testdata/level?/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
 			if h.level().NeedsConversion() {

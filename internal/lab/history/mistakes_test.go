@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // In these histories the raw rows and their objects are gone when a mistake takes the rollups' rows too. Within the grace,
 // the mistake is undone.
 func TestARestoreBringsBackTheWindowsThatAMistakeTook(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, (*operator).mistake)
 }
 

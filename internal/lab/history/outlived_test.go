@@ -14,25 +14,30 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 )
 
 // In these histories the raw rows expire and their objects go, and then every disk is lost.
 func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, func(o *operator) error { return o.outlive(1, false) })
 }
 
 // A late point comes just after the last restore, and must be refused or counted.
 func TestRollupsOutliveTheirRawRowsBesideALatePoint(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, func(o *operator) error { return o.outlive(1+o.rand.IntN(2), true) })
 }
 
 func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, func(o *operator) error { return o.outlive(3, false) })
 }
 
 // In these the rows pass a retention while the cluster is down, and then the clock is confirmed.
 func TestRollupsCountWhatExpiresWhileTheClusterIsDown(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, (*operator).expireMeanwhile)
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // listModel is a listing by its definition, with no paging and no seeks.
@@ -57,6 +59,7 @@ func unescape(text string) string {
 }
 
 func TestPagedListingsMatchTheModel(t *testing.T) {
+	need.Long(t)
 	h := newHarness(t)
 	text := func(minRunes, maxRunes int) *rapid.Generator[string] {
 		return rapid.StringOfN(rapid.RuneFrom([]rune("a/-+ \x00\U0010FFFF")), minRunes, maxRunes, -1)

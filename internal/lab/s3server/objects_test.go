@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestConditionalWrites(t *testing.T) {
@@ -50,6 +52,7 @@ func TestOneOfManyRacingSwapsAndDeletesWins(t *testing.T) {
 }
 
 func TestReadsDuringOverwritesAreWhole(t *testing.T) {
+	need.Long(t)
 	h := newHarness(t)
 	bodies := []string{large, "small", large + "x"}
 	h.want("200", "PUT /bkt/k", large)

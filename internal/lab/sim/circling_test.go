@@ -66,6 +66,7 @@ func TestThreeFaultsCostThreeLeadersWhileMaintenanceFillsTheCores(t *testing.T) 
 }
 
 func TestDisksAndLinksThatSlowTogetherMoveNothing(t *testing.T) {
+	need.Long(t)
 	inSeeds(t, 24, func(s *Script, chores *scenario) {
 		term, delay := s.LastTerm().Term, s.Delay
 		chores.keepBusy(nil, s.around(time.Second))
@@ -84,6 +85,7 @@ func TestDisksAndLinksThatSlowTogetherMoveNothing(t *testing.T) {
 
 // All writers wait for the cores of one host, each at its own moments.
 func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
+	need.Long(t)
 	inSeeds(t, 8, func(s *Script, chores *scenario) {
 		chores.onAll(func(n *Node) {
 			var wait func()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -11,6 +12,7 @@ import (
 // Every change is listed on a writer, on a reader that has room for a few blocks, and on a whole one.
 // Each listing is held against the history, and none may fail while the writers are up.
 func TestAPagedReaderListsWhatAWholeOneAndAWriterDo(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := New(Config{Seed: 1, Writers: 3, Settings: roster.Settings{Horizon: time.Minute, Grace: time.Second}})
 	defer c.Close()

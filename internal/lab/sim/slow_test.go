@@ -141,6 +141,7 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 }
 
 func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
+	need.Long(t)
 	for _, down := range []int{0, 2} {
 		s := Start(t, Config{Writers: 5})
 		leader, followers := s.Writers()

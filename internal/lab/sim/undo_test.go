@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -34,6 +35,7 @@ func hasOpen(work *tables.View, kind jobs.Kind) bool {
 // The leader freezes in its work on the mistake, or in an undo of its own. Another writer makes the undo. The leader
 // wakes once the grace of the returned files has passed.
 func TestALeaderThatWakesFromBeforeAnUndoHarmsNothing(t *testing.T) {
+	need.Long(t)
 	for name, moment := range map[string]func(*tables.View) bool{
 		"a rewrite":        func(work *tables.View) bool { return hasOpen(work, jobs.Delete) },
 		"its undo's hold":  func(work *tables.View) bool { return work.PreparesUndo() },
@@ -73,6 +75,7 @@ func TestALeaderThatWakesFromBeforeAnUndoHarmsNothing(t *testing.T) {
 
 // Every object is still in the bucket when the undo is asked for, and the old leader's job has been closed.
 func TestAnUndoIsRefusedWhileAnOldLeadersDeleteIsOnItsWay(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const grace, delay = 2 * time.Second, 30 * time.Second
 	s, mistake := mistaken(t, grace)
@@ -96,6 +99,7 @@ func TestAnUndoIsRefusedWhileAnOldLeadersDeleteIsOnItsWay(t *testing.T) {
 
 // Answers wait for the archive all the time, so it grows by a segment in each call's time.
 func TestAnUndoKeepsUpWithAnArchiveOnASlowBucket(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	s, mistake := mistaken(t, time.Hour)
 	for _, n := range s.Nodes {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
 
@@ -74,6 +75,7 @@ func TestLargeHeadersAreChargedUntilTheAnswerIsTaken(t *testing.T) {
 }
 
 func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r, plain := start(t), make(chan error, 1)
 	r.door.waiting.Add(maxWaiting - 2)

@@ -118,6 +118,7 @@ func TestOnlyTheStoresOwnAnswerShowsThatItWorks(t *testing.T) {
 }
 
 func TestOnlyTheStoresWordIsThrottling(t *testing.T) {
+	need.Long(t)
 	failing, _ := scripted(t, refuse(http.StatusInternalServerError, "InternalError"))
 	closed := httptest.NewServer(nil)
 	closed.Close()

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
@@ -262,6 +263,7 @@ func TestSlowRefusalOfALargeWriteIsNotLost(t *testing.T) {
 }
 
 func TestAStoreThatThrottlesGetsFewRetries(t *testing.T) {
+	need.Long(t)
 	store, requests := scripted(t, refuse(http.StatusServiceUnavailable, "SlowDown"))
 	const reads = 300
 	queue := queued(store)

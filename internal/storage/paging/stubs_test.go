@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -46,6 +47,7 @@ func (r *rig) checkBackup() {
 }
 
 func TestAPagedReaderNeitherLoadsNorKeepsTheTombstones(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const heap = 16 << 20
 	r := newRig(t, 1000, heap)

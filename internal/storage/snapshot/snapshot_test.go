@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -65,6 +66,7 @@ func size(packs []*logpb.Pack) (total int) {
 }
 
 func TestSavesAreIncrementalAndStayBounded(t *testing.T) {
+	need.Long(t)
 	l := busy(t, 300_000)
 	dir := Dir{FS: disk.OS{}, Path: filepath.Join(t.TempDir(), "snapshot")}
 	if _, err := dir.Load(); !errors.Is(err, ErrNone) {

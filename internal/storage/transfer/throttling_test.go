@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
@@ -53,6 +54,7 @@ func (c *tally) press(t *testing.T, calls int, op operation, store bucket.Store,
 }
 
 func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
+	need.Long(t)
 	const seconds = 60
 	for _, c := range []struct{ nodes, limit, burst int }{{1, 100, 100}, {5, 140, 140}, {5, 140, 14}, {7, 1000, 100}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -134,6 +136,7 @@ func TestTheLimitIsShownAndIsLiftedSoonAfterTheThrottlingEnds(t *testing.T) {
 }
 
 func TestAStoreThatRefusesAShareAtAnyRateIsStillUsed(t *testing.T) {
+	need.Long(t)
 	const readers, seconds = 30, 60
 	for _, share := range []float64{0.02, 0.1, 0.25, 0.5} {
 		synctest.Test(t, func(t *testing.T) {
