@@ -218,3 +218,17 @@ func TestThePageShowsLatenessAndTheArchivesLag(t *testing.T) {
 	}), nil)
 	b.await("none is green", `says("#policies .pill.warn", "27 s late") && says(".figure.bad", "Archive behind by1 min") && says("#learners .pill.bad", "cannot read the bucket")`)
 }
+
+func TestThePageShowsALostZoneAndWhatToRun(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		for i, zone := range []string{"north", "south", "west", "north", "south"} {
+			s.Members[i].Report.Zone, s.Members[i].Report.Live = zone, zone != "north"
+		}
+		s.CriticalZones = []string{"south"}
+		s.Archive = &api.Archive{Index: 5, Lag: durationpb.New(2200 * time.Millisecond)}
+		s.Problems = []*api.Problem{{Kind: "sweep_held", Message: "Run `keelson job release-sweep` later."}}
+	}), nil)
+	b.await("each zone has a row", `says("#writers table + table", "northall down") && says("#writers table + table", "southwriter-2, writer-50yes")`)
+	b.await("the problem has its kind and its command", `says("#verdict", "(sweep_held)") && $("#verdict code").textContent === "keelson job release-sweep"`)
+	b.await("an idle archive is no warning", `says("#figures", "Archive behind by2.2 s") && !$(".figure.warn")`)
+}

@@ -34,7 +34,9 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	members, reports := servertest.Fleet(3, 1)
 	leader := startWith(t, members)
 	delete(reports, 2)
-	leader.solo.Change(func(s *servertest.Solo) { s.News.Near = reports })
+	leader.solo.Change(func(s *servertest.Solo) {
+		s.News.Near, s.News.Archive = reports, &roster.Archive{Index: 5, Lag: time.Minute}
+	})
 
 	members.Members = slices.Clone(members.Members)
 	members.Members[0].Address = strings.TrimPrefix(leader.url, "http://")
@@ -48,7 +50,7 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); status.FailureTolerance == nil && time.Now().Before(deadline); {
 		status = reader.getStatus()
 	}
-	if status.Name != "reader-1" || status.GetFailureTolerance() != 0 || !slices.Equal(kindsOf(status.Problems), []string{"writer_down"}) {
+	if status.Name != "reader-1" || status.GetFailureTolerance() != 0 || !slices.Equal(kindsOf(status.Problems), []string{"writer_down", "archive_behind"}) {
 		t.Errorf("got %v", status)
 	}
 

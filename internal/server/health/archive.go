@@ -28,7 +28,7 @@ func (p *problems) inArchive(status *api.GetStatusResponse) {
 	}
 	cause := "The bucket has not answered."
 	if failure := status.Archive.Failure; failure != "" {
-		cause = status.Name + " cannot extend it: " + failure
+		cause = "The writers cannot extend it: " + failure
 	}
 	p.add(archiveBehind, "The archive is %v behind. No write of points or order is confirmed, and the plain commits of that time are only on the writers' disks. %s",
 		lag.Round(time.Second), cause)

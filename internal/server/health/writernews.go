@@ -53,6 +53,7 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 		}
 	}
 	status.FailureTolerance, status.CriticalZones, status.Lost = answer.FailureTolerance, answer.CriticalZones, answer.Lost
+	status.Archive = answer.Archive
 	return true
 }
 

@@ -58,11 +58,17 @@ const punctuality = (p) => (!p.late ? "none" : seconds(p.late) > 300 ? "bad" : s
 /** @type {(p: Policy) => boolean} */
 const isLate = (p) => ["warn", "bad"].includes(punctuality(p));
 
+/**
+ * Sets apart the commands that a message suggests, so that one click selects each.
+ * @type {(message: string) => Content[]}
+ */
+const withCommands = (message) => message.split(/`(keelson [^`]*)`/).map((part, i) => (i % 2 ? element("code", "", part) : part));
+
 /** @type {Panel} */
 function verdict({ problems = [] }) {
   if (problems.length === 0) return [element("div", "verdict good", element("strong", "", "All is well."), " Nothing needs a person.")];
   const heading = problems.length === 1 ? "1 thing needs a person" : `${problems.length} things need a person`;
-  const list = element("ul", "", ...problems.map((p) => element("li", "", p.message)));
+  const list = element("ul", "", ...problems.map((p) => element("li", "", ...withCommands(p.message), " ", quiet(`(${p.kind})`))));
   return [element("div", "verdict bad", element("strong", "", heading), list)];
 }
 
@@ -90,11 +96,14 @@ function tolerance({ failureTolerance: spare, members = [] }) {
   return spare < 0 ? figure(label, "no majority", live, "bad") : figure(label, String(spare), live, spare === 0 ? "warn" : "");
 }
 
-/** @type {(s: Status) => HTMLElement[]} */
+/**
+ * An idle cluster's archive lags by a little over 2 s, and from 15 s on the lag is a problem.
+ * @type {(s: Status) => HTMLElement[]}
+ */
 function archive({ archive }) {
   if (!archive) return [];
   const lag = seconds(archive.lag);
-  return [figure("Archive behind by", archive.index ? duration(lag) : "not begun", `a restore reaches index ${count(archive.index)}`, lag > 10 ? "bad" : lag > 2 ? "warn" : "")];
+  return [figure("Archive behind by", archive.index ? duration(lag) : "not begun", `up to index ${count(archive.index)}`, lag > 15 ? "bad" : lag > 5 ? "warn" : "")];
 }
 
 /** @type {Panel} */
@@ -142,9 +151,9 @@ function zones({ members = [], criticalZones = [] }) {
     const live = members.filter((m) => m.report?.zone === zone && m.report.live);
     const voters = live.filter((m) => m.voter).map((m) => m.name);
     const needed = criticalZones.includes(zone) ? pill("warn", "yes") : quiet("–");
-    return [text(zone), voters.length > 0 ? text(voters.join(", ")) : quiet("none"), count(live.length - voters.length), needed];
+    return [text(zone), voters.length > 0 ? text(voters.join(", ")) : members.some((m) => m.voter && m.report?.zone === zone) ? pill("bad", "all down") : quiet("none"), count(live.length - voters.length), needed];
   });
-  return rows.length > 0 ? [table(["Zone", "Voters up", "Learners up", "Its loss stops saves"], rows, "")] : [];
+  return rows.length > 0 ? [table(["Zone", "Voters up", "Other nodes up", "Its loss stops saves"], rows, "")] : [];
 }
 
 /** @type {Panel} */
