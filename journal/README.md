@@ -111,6 +111,7 @@ Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, i
 - [Checking the promises on real processes](chaos.md)
 - [Testing on real processes](real-processes.md)
 - [The independent promise check](promise-check.md)
+- [Figures of earlier commits](figures.md)
 - [On separate machines](separate-machines.md)
 - [A review of maintenance, state, engine and server](review.md)
 - [The review of the code](code-review.md)

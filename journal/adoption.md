@@ -112,5 +112,5 @@ One request gives the footer and the version id, and a page of the listing is on
 
 That met the rate and slowed saves. Most of an object's 0.6 ms is in the S3 client, outside the budget of cores. Three changes followed together: a pace that yields when the run is woken late,
 no reserved index for files of different series, and fewer reads at once for the leader's digest of series, which had begun on the adopted files.
-[The result](../docs/performance.md#adoption) is a trade. On two cores the p99 of saves fell to between 22 and 41 ms, and the lead moved in one run of three. The rate fell to about 2,000 on large writers, and below it on small ones.
+[The result](figures.md#adoption) is a trade. On two cores the p99 of saves fell to between 22 and 41 ms, and the lead moved in one run of three. The rate fell to about 2,000 on large writers, and below it on small ones.
 Saves are still slower than with no adoption, and what each of the three changes gained alone was not measured on an idle machine.

@@ -2,7 +2,7 @@
 
 The baseline is commit `63e505a20081b1bc85c909b251b95b7bdd880599`: the plain design. Readers and compactors are
 the Raft library's own learners, and an election waits out a one-second timeout. Any later build measures it with
-`keelson bench --binary OLD`. [docs/performance.md](../docs/performance.md) has the method and today's figures.
+`keelson bench --binary OLD`. [The page of figures](figures.md) has the method and the results.
 
 ## Its figures
 

@@ -8,7 +8,7 @@
 - The fleet's day by site took 4.5 s and 6,010 requests, and a turbine's day 148 requests and 8.6 MiB. The latest values took 293 ms.
 - In the mix, 11,303 of 12,000 queries failed. Each slice reserved up to 36 MiB before it read anything, and one query could hold a quarter of the memory. An answer that had to grow was then refused.
 
-[The manual](../docs/performance.md#dashboards) has the final figures. Those below are from single runs on a busy machine, where runs differ by up to a factor of two.
+[The page of figures](figures.md#dashboards) has the final figures. Those below are from single runs on a busy machine, where runs differ by up to a factor of two.
 
 ## The layout
 

@@ -4,7 +4,7 @@
 
 With 10,000 files a crash of the leader cost 50 ms, and we quoted that. With 10 million files and 60 readers it cost about 190, and a freeze
 about 200. etcd at its fastest setting took 150 on a small catalog. All figures here are milliseconds with `--realistic`, as median / worst.
-[Performance](../docs/performance.md#service-gaps) has the final runs.
+[The page of figures](figures.md#service-gaps) has the final runs.
 
 ## The roofline
 

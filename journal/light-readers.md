@@ -1,7 +1,7 @@
 # Keeping readers light under load
 
 [Paging](paged-catalog.md) made one reader of a quiet catalog small. Under load, in a crowd and after an outage, it was not. Figures here are from four cores of a busy machine unless they say otherwise.
-[The manual](../docs/performance.md#at-100-million-files) has those of an idle one.
+[The page of figures](figures.md#at-100-million-files) has those of an idle one.
 
 ## Memory
 

@@ -69,7 +69,7 @@ Eight bugs are planted now. The model finds seven, and the simulator finds the o
 
 ## Measurements
 
-`keelson bench undo --realistic` ran a805c8da and c1b1e878 in turn, three times each, on an idle machine. [Performance](../docs/performance.md#undo) has the method. The later build has both changes for slow buckets.
+`keelson bench undo --realistic` ran a805c8da and c1b1e878 in turn, three times each, on an idle machine. [The page of figures](figures.md#undo) has the method. The later build has both changes for slow buckets.
 
 | Files that return | The undo, s: drain through the archive | From the writer's log | The table's slowest save, ms: through the archive | From the writer's log |
 |---|---|---|---|---|

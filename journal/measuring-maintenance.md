@@ -1,7 +1,7 @@
 # Measuring maintenance
 
 The old benchmark rolled up eight tables from a feed that repeated its order, and checked one field's total. It reported 6.8 s for a window that took the
-customer's feed 31 to 53 s. `keelson bench maintenance` sends that feed. [The figures](../docs/performance.md#maintenance) stand in the docs.
+customer's feed 31 to 53 s. `keelson bench maintenance` sends that feed. [The figures](figures.md#maintenance) are on their own page.
 
 ## Choices
 

@@ -49,7 +49,7 @@ Three checks were not in the prototype:
 
 ## Figures
 
-Three runs at 06d5039, on an idle machine of 32 cores. [Performance](../docs/performance.md#restores) has the method. The figure for 79c5c2f is from an earlier trial, and was not taken again.
+Three runs at 06d5039, on an idle machine of 32 cores. [The page of figures](figures.md#restores) has the method. The figure for 79c5c2f is from an earlier trial, and was not taken again.
 
 | | Target | 79c5c2f | Now |
 |---|---|---|---|

@@ -44,7 +44,7 @@ a fold begins again when its table gets a stripe tag.
 
 ## On real processes
 
-[With two million series](../docs/performance.md#the-maintenance-gap), the median of 15 calm windows is now 0.50 s. The release's was 0.67. Before this work nine took 0.8 to 1.4 s, on 16 cores in place of 20.
+[With two million series](figures.md#the-maintenance-gap), the median of 15 calm windows is now 0.50 s. The release's was 0.67. Before this work nine took 0.8 to 1.4 s, on 16 cores in place of 20.
 Crashes and freezes take 0.7 to 1.4 s, and the second tier comes about half a second after the first.
 
 **Seven million series still miss the target.** One run on separate machines also had 100 million files, 10,000 changes a second and 400 readers. A minute took 1.4 to 2.2 s, and 5.9 when the leader's

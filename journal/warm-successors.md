@@ -28,7 +28,7 @@ then mostly took 40 to 80 ms to put them together.
 
 - **A job's record drops the tag if it takes every stripe.** The engine then took the fold of a striped table for another task's, and read the whole window.
   Every answer was right, so no model noticed. On 16 cores, with windows of 10 s, faults made feed A 1.1 to 3.9 s late and feed C 3.9 to 15.6 s.
-  A trace of each step showed it. [Since the fix](../docs/performance.md#the-maintenance-gap) the medians of nine faults are 0.41 s on A and 0.81 on C, against targets of 0.3 and 1, and the release's 1.19 and 3.3.
+  A trace of each step showed it. [Since the fix](figures.md#the-maintenance-gap) the medians of nine faults are 0.41 s on A and 0.81 on C, against targets of 0.3 and 1, and the release's 1.19 and 3.3.
 - **A call that hangs now outlives its term.** It stopped its window in each later term, which the simulator found in 2 of 300 seeds. A job now does without such a fold.
 
 ## What came next
