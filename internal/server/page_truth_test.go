@@ -198,7 +198,7 @@ func TestTheSameLanesStayWhicheverLandedLast(t *testing.T) {
 func TestANarrowPageCutsNoLabel(t *testing.T) {
 	began := time.Now()
 	b := openTab(t, 390, func() *api.GetStatusResponse { return troubledStatus(began) }, nil)
-	b.await("each is whole", `$$(".lane").length > 0 && $$(".lanes > span, .timeline span").every((e) => e.scrollWidth <= e.clientWidth)`)
+	b.await("each is whole", `$$(".lane").length > 0 && $$(".lanes > span, .timeline span, .figure > span").every((e) => e.scrollWidth <= e.clientWidth)`)
 }
 
 func TestLandingsFillTheirCardAndAFailureToLoadMoreIsShown(t *testing.T) {
@@ -228,7 +228,7 @@ func TestThePageShowsALostZoneAndWhatToRun(t *testing.T) {
 		s.Archive = &api.Archive{Index: 5, Lag: durationpb.New(2200 * time.Millisecond)}
 		s.Problems = []*api.Problem{{Kind: "sweep_held", Message: "Run `keelson job release-sweep` later."}}
 	}), nil)
-	b.await("each zone has a row", `says("#writers table + table", "northall down") && says("#writers table + table", "southwriter-2, writer-50yes")`)
+	b.await("each zone has a row", `says("#zones", "northall down") && says("#zones", "southwriter-2, writer-50yes")`)
 	b.await("the problem has its kind and its command", `says("#verdict", "(sweep_held)") && $("#verdict code").textContent === "keelson job release-sweep"`)
 	b.await("an idle archive is no warning", `says("#figures", "Archive behind by2.2 s") && !$(".figure.warn")`)
 }

@@ -114,12 +114,12 @@ function figures(s, entriesPerSecond) {
   return [
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
     tolerance(s),
-    figure("Maintenance late by", !policy ? "–" : isLate(policy) || s.policies?.every((p) => p.late) ? duration(seconds(policy.late)) : "unknown", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
+    figure("Work is late by", !policy ? "–" : isLate(policy) || s.policies?.every((p) => p.late) ? duration(seconds(policy.late)) : "unknown", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && isLate(policy) ? punctuality(policy) : ""),
     ...archive(s),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
-    figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}` + (s.level ? `, level ${s.level}` : ""), ""),
-    figure("Live files", count(s.files), `${count(s.work?.tombstones)} more await deletion`, ""),
+    figure("Entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}` + (s.level ? `, level ${s.level}` : ""), ""),
+    figure("Live files", count(s.files), `${count(s.work?.tombstones)} more to delete`, ""),
   ];
 }
 
@@ -141,19 +141,19 @@ function writers(s) {
     const strains = [health?.cpu, health?.disk, health?.bucket, health?.load].map((strain) => (health ? meter(strain ?? 0) : quiet("–")));
     return [titled(text(m.name), m.address), standing(s, m), ...strains, m.report ? count(m.report.lag) : quiet("–"), m.safeToStop ? quiet("yes") : s.failureTolerance === undefined ? quiet("unknown") : pill("bad", "no")];
   });
-  return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet."), ...zones(s)];
+  return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet.")];
 }
 
-/** @type {(s: Status) => HTMLElement[]} */
-function zones({ members = [], criticalZones = [] }) {
+/** @type {Panel} */
+function zones({ members = [], criticalZones = [], failureTolerance = -1 }) {
   const names = [...new Set(members.flatMap((m) => m.report?.zone ?? []))].sort();
   const rows = names.map((zone) => {
     const live = members.filter((m) => m.report?.zone === zone && m.report.live);
     const voters = live.filter((m) => m.voter).map((m) => m.name);
-    const needed = criticalZones.includes(zone) ? pill("warn", "yes") : quiet("–");
+    const needed = criticalZones.includes(zone) ? pill("warn", "yes") : quiet(failureTolerance > 0 || criticalZones.length > 0 ? "no" : "–");
     return [text(zone), voters.length > 0 ? text(voters.join(", ")) : members.some((m) => m.voter && m.report?.zone === zone) ? pill("bad", "all down") : quiet("none"), count(live.length - voters.length), needed];
   });
-  return rows.length > 0 ? [table(["Zone", "Voters up", "Other nodes up", "Its loss stops saves"], rows, "")] : [];
+  return [table(["Zone", "Voters up", "Other nodes up", "Its loss stops saves"], rows, "No node was started with --zone.")];
 }
 
 /** @type {Panel} */
@@ -229,7 +229,7 @@ function policies(s) {
 function runs(s) {
   const newestFirst = (s.runs ?? []).toReversed();
   const rows = newestFirst.map((r) => [
-    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), titled(quiet(r.node), `in term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
   const keys = newestFirst.map((r) => JSON.stringify([r.index, laneOf(r), r.windowStart, r.striping]));
   return [table(["Kind", "Table", "Span (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.", keys)];
@@ -284,4 +284,4 @@ function jobs(s) {
  * The panels, by the id of the element that each fills.
  * @type {Record<string, Panel>}
  */
-export const panels = { verdict, figures, writers, terms, learners, policies, runs, pulse, jobs };
+export const panels = { verdict, figures, writers, terms, learners, zones, policies, runs, pulse, jobs };
