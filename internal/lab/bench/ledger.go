@@ -16,9 +16,13 @@ import (
 // Files are grouped in cells, and every listing selects whole cells. A reader may show a change
 // before its sender learns the index, so a listing is judged only once no change to its cells is in
 // doubt.
+//
+// Every save takes the lock twice, and its wait counts as the cluster's. So a listing looks only at the hours that it
+// selects, and the millions of cells hold no pointer for the collector to follow.
 type ledger struct {
-	mu       sync.Mutex
-	tables   map[string]map[cell]account
+	mu sync.Mutex
+	// tables holds each table's sheets, by the start of their hour.
+	tables   map[string]map[int64]*sheet
 	waiting  []listing
 	newest   uint64
 	verdicts *verdicts
@@ -27,18 +31,31 @@ type ledger struct {
 // cell is a slot of one shard, or an hour of history, which has no shard here.
 type cell struct {
 	start int64
-	shard string
+	// shard is the hash of its name.
+	shard uint64
 }
 
+func (c cell) hour() int64 { return spanAround(c.start, time.Hour).Min }
+
+// sheet holds the cells of one hour of one table.
+type sheet struct {
+	accounts map[cell]account
+	entries  []entry
+}
+
+// account is the state of one cell.
 type account struct {
 	inDoubt int
-	entries []entry
+	// last is the number of its newest entry in the sheet, counted from one.
+	last int
 }
 
 // entry is what one saved change did to one cell.
 type entry struct {
 	index uint64
 	digest
+	// previous is what the account's last was before.
+	previous int
 }
 
 // digest identifies a set of files. The digests of disjoint sets add up to that of their union.
@@ -82,7 +99,7 @@ func cellOf(f *model.File) cell {
 	if isHistory(f.Shard) {
 		return cell{start: spanAround(f.Span.Min, time.Hour).Min}
 	}
-	return cell{spanAround(f.Span.Min, slot).Min, f.Shard}
+	return cell{spanAround(f.Span.Min, slot).Min, maphash.String(hashSeed, f.Shard)}
 }
 
 // slotOf selects the cell of a file that is not history.
@@ -91,7 +108,7 @@ func slotOf(f model.File) model.Selection {
 }
 
 func newLedger(v *verdicts) *ledger {
-	return &ledger{tables: map[string]map[cell]account{}, verdicts: v}
+	return &ledger{tables: map[string]map[int64]*sheet{}, verdicts: v}
 }
 
 // sending puts the change in doubt until saved is called with the result.
@@ -109,13 +126,17 @@ func (l *ledger) sending(change model.Change) effect {
 	defer l.mu.Unlock()
 	table := l.tables[e.table]
 	if table == nil {
-		table = map[cell]account{}
+		table = map[int64]*sheet{}
 		l.tables[e.table] = table
 	}
 	for c := range e.cells {
-		a := table[c]
-		a.inDoubt++
-		table[c] = a
+		s := table[c.hour()]
+		if s == nil {
+			s = &sheet{accounts: map[cell]account{}}
+			table[c.hour()] = s
+		}
+		a := s.accounts[c]
+		s.accounts[c] = account{a.inDoubt + 1, a.last}
 	}
 	e.floor = l.newest
 	return e
@@ -130,8 +151,10 @@ func (l *ledger) saved(e effect, index uint64) {
 	l.newest = max(l.newest, index)
 	table := l.tables[e.table]
 	for c, d := range e.cells {
-		a := table[c]
-		table[c] = account{a.inDoubt - 1, append(a.entries, entry{index, d})}
+		s := table[c.hour()]
+		a := s.accounts[c]
+		s.entries = append(s.entries, entry{index, d, a.last})
+		s.accounts[c] = account{a.inDoubt - 1, len(s.entries)}
 	}
 }
 
@@ -183,31 +206,49 @@ func (l *ledger) judge(answer listing) {
 
 func (l *ledger) expected(of model.Selection, index uint64) (want digest, known bool) {
 	known = true
-	add := func(a account) {
+	add := func(s *sheet, a account) {
 		known = known && a.inDoubt == 0
-		for _, e := range a.entries {
-			if e.index <= index {
+		for number := a.last; number != 0; number = s.entries[number-1].previous {
+			if e := s.entries[number-1]; e.index <= index {
 				want = want.plus(e.digest)
 			}
 		}
 	}
+	table := l.tables[of.Table]
 	if of.Shard != nil {
-		add(l.tables[of.Table][cell{of.Span.Min, *of.Shard}])
+		c := cell{of.Span.Min, maphash.String(hashSeed, *of.Shard)}
+		if s := table[c.hour()]; s != nil {
+			add(s, s.accounts[c])
+		}
 		return want, known
 	}
-	for c, a := range l.tables[of.Table] {
-		if of.Span.Min <= c.start && c.start <= of.Span.Max {
-			add(a)
+	for hour, s := range table {
+		if !of.Span.Overlaps(spanAround(hour, time.Hour)) {
+			continue
+		}
+		for c, a := range s.accounts {
+			if of.Span.Min <= c.start && c.start <= of.Span.Max {
+				add(s, a)
+			}
 		}
 	}
 	return want, known
 }
 
-// forget drops a table's cells that start before an instant. They must not be listed again.
+// forget drops the hours of a table that end before an instant. They must not be listed again.
 func (l *ledger) forget(table string, before int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.tables[table], func(c cell, a account) bool { return c.start < before && a.inDoubt == 0 })
+	maps.DeleteFunc(l.tables[table], func(hour int64, s *sheet) bool { return hour+int64(time.Hour) <= before && !s.inDoubt() })
+}
+
+func (s *sheet) inDoubt() bool {
+	for _, a := range s.accounts {
+		if a.inDoubt > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // verdicts counts the answers that were judged, and keeps the first few that were wrong.
