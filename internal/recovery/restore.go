@@ -96,6 +96,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if err := r.carryOver(ctx, request.Undo); err != nil {
 		return nil, err
 	}
+	r.recallIDs()
 	r.planStart()
 	err = watcher.awaitStillness(ctx)
 	if r.Alive, r.Unheard = errors.Is(err, ErrAlive), slices.Clone(watcher.unheard); err != nil && !r.Alive {
@@ -116,6 +117,15 @@ func (r *Restore) chooseLevel(keep bool) error {
 		r.Level = level.Newest
 	}
 	return nil
+}
+
+// recallIDs keeps a reader's state, from a cluster whose clocks have been ahead, from putting the id horizon ahead too.
+func (r *Restore) recallIDs() {
+	now := r.now()
+	if lacking := r.source.RecallIDs(now, r.past.latest); lacking.Sub(now) > state.MaxAhead {
+		r.addCaveat("The state is a reader's, and the cluster's clocks have been ahead. Ids made before %s will be refused. A restore from the bucket alone avoids that.",
+			lacking.UTC().Format(time.RFC3339))
+	}
 }
 
 // planStart places the new epoch above all that is known of the old ones, and notes what is unknown below it.

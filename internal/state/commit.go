@@ -132,7 +132,8 @@ func (j jobFiles) SpendAhead(id model.ID) {
 	}
 }
 
-func (j jobFiles) Spent(id model.ID) bool { return j.s.ids.used(id) }
+// Spent takes a writer's word for an id that a learner has dropped. Had that been unused, the entry would be void.
+func (j jobFiles) Spent(id model.ID) bool { return !j.s.ids.covers(id) || j.s.ids.used(id) }
 
 func (j jobFiles) Spend(id model.ID) error {
 	err := j.s.checkUnused(id)

@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -25,29 +24,6 @@ func TestIDsAreForgottenInTheUsualTimeAfterAnOutage(t *testing.T) {
 	var wrong error
 	if l.State.View().Answered(id) {
 		wrong = errors.New("one is remembered after four horizons")
-	}
-	known.Bug(t, wrong)
-}
-
-func TestAReaderKeepsNoOrdinaryIDsAfterAnOutage(t *testing.T) {
-	keptAfter := func(outage time.Duration) int {
-		l := statetest.New(t)
-		reader, base := throughSnapshot(t, l.State), l.State.View()
-		reader.Follow()
-		l.Now = l.Now.Add(outage)
-		l.Pass(0)
-		for range 100 {
-			mustSave(t, l.Apply(state.EncodeMark(l.ID())))
-			l.Pass(time.Second)
-		}
-		if err := reader.Patch(l.State.Position(), l.State.View().PatchFrom(base)); err != nil {
-			t.Fatal(err)
-		}
-		return reader.View().RememberedIDs()
-	}
-	var wrong error
-	if usual, lagging := keptAfter(0), keptAfter(time.Hour); lagging > usual {
-		wrong = fmt.Errorf("it keeps %d ids, and %d if there was no outage", lagging, usual)
 	}
 	known.Bug(t, wrong)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 )
 
 // Only writers judge a command by its id. They note the entries that were void: refused, expired or
@@ -17,9 +18,6 @@ const (
 	// learnersLead is how far ahead of the clock an id must be for a learner to keep it. A state that
 	// is restored from a learner's backup needs those, since its horizon will not have passed them.
 	learnersLead = 500 * time.Millisecond
-	// usualLag is how far Clock.Now may trail the wall clock in a sound cluster, since it starts from the bucket's
-	// clock, which tells whole seconds. An id that is ahead by no more than the lag is an ordinary one.
-	usualLag = 1500 * time.Millisecond
 )
 
 // Follow makes this a learner's state. From now on it must be given no data for a void entry.
@@ -27,9 +25,19 @@ func (s *State) Follow() { s.ids.floor, s.voids = s.clock.learnersFloor(), &pack
 
 func (s *State) follows() bool { return s.ids.floor != 0 }
 
-func (c Clock) learnersFloor() int64 { return c.ahead(learnersLead + min(c.Lag(), usualLag)) }
+// learnersFloor goes by the wall clock, as new ids do. Destructive time may trail that by the whole of an outage.
+func (c Clock) learnersFloor() int64 { return spans.Plus(max(c.Wall, c.Now), int64(learnersLead)) }
 
-func (c Clock) ahead(by time.Duration) int64 { return max(c.Now, c.Now+int64(by)) }
+// RecallIDs gives a learner's state the ids since an instant that it has dropped, if the later view is a writer's that has
+// them. There are such ids only if the cluster's clocks have been ahead of that instant. It returns the time
+// before which ids are still lacking, and past which BeginEpoch must move the horizon.
+func (s *State) RecallIDs(since time.Time, later *View) time.Time {
+	from := max(since.UnixNano(), later.clock.Horizon)
+	if from < s.ids.floor && later.idFloor == 0 && later.roster.Epoch == s.roster.Epoch && later.position.Index >= s.position.Index {
+		s.ids.recall(from, later.ids, s.position.Index)
+	}
+	return time.Unix(0, s.ids.floor)
+}
 
 // BlankVoids drops the data of the void ones among applied entries, given the index of the first.
 // It reports false if they are too old to tell.

@@ -37,6 +37,27 @@ func TestLearnerKeepsOnlyIDsThatAreAhead(t *testing.T) {
 	}
 }
 
+func TestAReaderKeepsNoOrdinaryIDsAfterAnOutage(t *testing.T) {
+	keptAfter := func(outage time.Duration) int {
+		l := statetest.New(t)
+		reader, base := throughSnapshot(t, l.State), l.State.View()
+		reader.Follow()
+		l.Now = l.Now.Add(outage)
+		l.Pass(0)
+		for range 100 {
+			mustSave(t, l.Apply(state.EncodeMark(l.ID())))
+			l.Pass(time.Second)
+		}
+		if err := reader.Patch(l.State.Position(), l.State.View().PatchFrom(base)); err != nil {
+			t.Fatal(err)
+		}
+		return reader.View().RememberedIDs()
+	}
+	if usual, lagging := keptAfter(0), keptAfter(time.Hour); lagging > usual {
+		t.Errorf("it keeps %d ids, and %d if there was no outage", lagging, usual)
+	}
+}
+
 func TestRestoreFromALearnerAppliesNothingTwice(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 100 * time.Millisecond, time.Minute} {
 		l := statetest.New(t)

@@ -66,8 +66,14 @@ func (m memory) remember(id model.ID, body uint64, o Outcome) {
 func (m memory) answer(id model.ID) (o Outcome, body uint64, ok bool) {
 	key := memoryKey(id, requestKind)
 	record, ok := m.records.Get(key[:])
-	if !ok || len(record.Value) < 8 {
-		return o, 0, ok
+	o, body = answerIn(record)
+	return o, body, ok
+}
+
+// answerIn returns zeros for the record of a file.
+func answerIn(record packed.Record) (o Outcome, body uint64) {
+	if len(record.Value) < 8 {
+		return o, 0
 	}
 	body, rest := binary.LittleEndian.Uint64(record.Value), record.Value[8:]
 	for _, field := range [...]*uint64{&o.Index, &o.Term} {
@@ -77,13 +83,22 @@ func (m memory) answer(id model.ID) (o Outcome, body uint64, ok bool) {
 	if len(record.Label) > 0 {
 		o.Refusal = &model.Refusal{Reason: model.Reason(record.Label), Message: string(rest)}
 	}
-	return o, body, true
+	return o, body
+}
+
+// recall lowers the floor, given a writer's records. It leaves out the answers that were given after an index.
+func (m *memory) recall(floor int64, records packed.View, index uint64) {
+	for record := range records.Records(packed.Range{From: firstKeyAt(floor), To: firstKeyAt(m.floor)}) {
+		if answer, _ := answerIn(record); answer.Index <= index {
+			m.records.Put(record)
+		}
+	}
+	m.floor = floor
 }
 
 func (m *memory) forget(c Clock) {
 	if m.floor != 0 {
-		// The ids below the floor are gone, so it does not fall when the lag shrinks.
-		m.floor = max(c.learnersFloor(), min(m.floor, c.ahead(learnersLead+usualLag)))
+		m.floor = max(m.floor, c.learnersFloor()) // The ids below it are gone, even if the clocks are set back.
 	}
 	m.records.Trim(firstKeyAt(max(c.Horizon, m.floor)), forgetStep)
 }

@@ -11,11 +11,9 @@ import (
 	"strconv"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
@@ -84,12 +82,6 @@ func (r *run) replant(ctx context.Context, c *localCluster) error {
 		return err
 	})
 	r.tell("a checkpoint has them")
-	// Destructive time has stood still meanwhile. Until it has caught up, every reader would hold the ids of that gap.
-	err = errors.Join(err, await(ctx, "the clock to be confirmed", func(ctx context.Context) error {
-		confirm := &api.ConfirmClockRequest{Id: newID().String(), Time: api.TimeOf(time.Now().UnixNano())}
-		_, err := r.writers[0].(*keelsonNode).maintenance.ConfirmClock(ctx, connect.NewRequest(confirm))
-		return err
-	}))
 	for _, n := range c.processes.Nodes(model.Reader) {
 		err = errors.Join(err, n.Start())
 	}
