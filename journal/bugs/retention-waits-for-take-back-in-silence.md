@@ -1,6 +1,6 @@
 # A retention that waited for take-back was called on time
 
-**Found** by a tester (a model), in this round's own fix for [rows that expire before take-back](rows-expire-before-take-back.md).
+**Found** by a tester (a model), in the fix for [rows that expire before take-back](rows-expire-before-take-back.md).
 
 **How it showed.** After a restore, `keelson policy` called a retention `active` and 0 s late while it took nothing. The metric was 0 too, so no alert on lateness could fire. Only `sweep_held` hinted at it.
 

@@ -1,6 +1,6 @@
 # Take-back passed over an embedded database's writes if their rows carried ranks
 
-**Found** by a tester (a model), who wrote a small database to the comments of `model`. The third release takes these rows back, so a fix of this round caused it.
+**Found** by a tester (a model), who wrote a small database to the comments of `model`. The third release takes these rows back, so a later fix caused it.
 
 **How it showed.** 20 writes were confirmed after the newest checkpoint. After the restore, `take-back` added none, named none and exited with 0, and `release-sweep` did not ask.
 
