@@ -1,117 +1,119 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and what failed. An entry describes its own time, and names
-commits. For today's product, read [the docs](../README.md#documentation). "The design" is [the requirements](../docs/promises.md#the-requirements).
+commits. For today's product, read [the manual](../docs/README.md). "The design" is [the requirements](../docs/promises.md#the-requirements) and the six promises.
+The developers, testers and reviewers in these entries are all language models, and "by hand" means without a script.
 
 Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, its fix, and its test. [Some limits have no fix](no-fix.md).
+Some suspicions [were never traced](suspicions.md), and others [proved to be no bug](suspicions-refuted.md).
 
 ## Consensus and disks
 
-- [Learners, pre-vote, joint consensus and transfer](raft-mechanisms.md)
-- [Readers outside Raft's configuration](learners.md)
-- [Sending readers effects](effects.md)
-- [Zones, and saving in a bare majority](zones.md)
-- [Joining the right cluster](joining.md)
-- [One old disk in a bare majority](old-disks.md)
-- [Worse damage halts, and the only copy stays](only-copy.md)
-- [The log store](log-store.md)
-- [The archive](archive.md)
-- [Levels](levels.md)
-- [Serving at two levels only](two-levels.md)
-- [Identity](identity.md)
+- [Learners, pre-vote, joint consensus and transfer](raft-mechanisms.md): What does Keelson take from the Raft library, and what are the traps?
+- [Readers outside Raft's configuration](learners.md): Why do readers pull the log from a follower?
+- [Sending readers effects](effects.md): Why does a reader run none of the rules?
+- [Zones, and saving in a bare majority](zones.md): Where is a node's zone recorded, and how do saves keep pace when one is lost?
+- [Joining the right cluster](joining.md): What stops a node on a copy of the bucket from joining the original?
+- [One old disk in a bare majority](old-disks.md): Why does a bare majority write a ledger to the bucket?
+- [Worse damage halts, and the only copy stays](only-copy.md): What happens when several disks are rolled back?
+- [The log store](log-store.md): Why does the log have a format of its own?
+- [The archive](archive.md): Why is the log copied to the bucket, and what does waiting for that cost?
+- [Trust in the epoch as a lease](epoch.md): How does a writer know that no restore has ended its cluster?
+- [Levels](levels.md): How can behaviour change during a rolling upgrade?
+- [Serving at two levels only](two-levels.md): Why must older clusters be converted?
+- [Identity](identity.md): Why does a certificate name a role, and not a host?
 
 ## The lead and the service gap
 
-- [The baseline, and how to measure against it](baseline.md)
-- [Failing over in tens of milliseconds](failover.md)
-- [The lead is held by results](lead.md)
-- [The size of the code that decides the lead](lead-size.md)
-- [One policy for the lead](lead-policy.md)
-- [The lead moves only when that helps](circling.md)
-- [Slow stores, links and names](slow-worlds.md)
-- [The save gap at the customer's size](gap.md)
-- [The client's retries](client-retries.md)
+- [The baseline, and how to measure against it](baseline.md): How fast was the plain design?
+- [Failing over in tens of milliseconds](failover.md): Why is there no random election timeout?
+- [The lead is held by results](lead.md): When should a leader that is alive give way?
+- [The size of the code that decides the lead](lead-size.md): Would fewer rules do?
+- [One policy for the lead](lead-policy.md): How were those rules brought into one?
+- [The lead moves only when that helps](circling.md): Why did load send the lead from writer to writer?
+- [Slow stores, links and names](slow-worlds.md): How long should a node wait for something that is merely slow?
+- [The save gap at the customer's size](gap.md): Why did a failover take longer with 10 million files?
+- [The client's retries](client-retries.md): When does the Go client try another node?
 
 ## The catalog
 
-- [The catalog's layout](catalog-layout.md)
-- [Readers start paged](paged-catalog.md)
-- [Keeping readers light under load](light-readers.md)
-- [Remembering ids](id-memory.md)
-- [What a replica pays for a change](apply-speed.md)
-- [The memory that requests and replies hold](replies.md)
-- [Time, and the settings that destroy data](time.md)
+- [The catalog's layout](catalog-layout.md): How is the list of files kept small, and quick to snapshot?
+- [Readers start paged](paged-catalog.md): How does a reader serve before it has loaded the catalog?
+- [Keeping readers light under load](light-readers.md): What made paged readers grow, and what limits the rate of changes?
+- [Remembering ids](id-memory.md): How does a retry get its first answer?
+- [What a replica pays for a change](apply-speed.md): Where did the time to apply an entry go?
+- [The memory that requests and replies hold](replies.md): How are large requests and slow clients bounded?
+- [Time, and the settings that destroy data](time.md): Why does retention not follow the clocks?
 
 ## Maintenance
 
-- [The fence](fence.md)
-- [The takeover](takeover.md)
-- [Rollup windows](rollup-windows.md)
-- [Frozen windows, and what a file has seen](rollup-records.md)
-- [Whole only on evidence](wholeness.md)
-- [Deletes, expiry and collection](deletes.md)
-- [The scheduler of maintenance](scheduler.md)
-- [Measuring maintenance](measuring-maintenance.md)
-- [Measuring the maintenance gap](measuring-the-gap.md)
-- [Folding windows as their files land](folding.md)
-- [Warm successors](warm-successors.md)
-- [How many writers keep the running sums](standbys.md)
-- [Seven million series on time](seven-million-series.md)
-- [What the commands ask, and what they claim](guard-rails.md)
+- [The fence](fence.md): How is a former leader kept from the bucket?
+- [The takeover](takeover.md): How does a new leader begin maintenance in few round trips?
+- [Rollup windows](rollup-windows.md): How is due work recorded?
+- [Frozen windows, and what a file has seen](rollup-records.md): What happens to a rollup when its raw rows go?
+- [Whole only on evidence](wholeness.md): When may a window be called whole?
+- [Deletes, expiry and collection](deletes.md): Why is a delete one record, and when is an object deleted?
+- [The scheduler of maintenance](scheduler.md): Whose job runs next?
+- [Measuring maintenance](measuring-maintenance.md): How is every value of a rollup checked at full rate?
+- [Measuring the maintenance gap](measuring-the-gap.md): How late is a real window after a fault?
+- [Folding windows as their files land](folding.md): Why is a window summed before it is due?
+- [Warm successors](warm-successors.md): How does a new leader already have those sums?
+- [How many writers keep the running sums](standbys.md): Must every writer pay for them?
+- [Seven million series on time](seven-million-series.md): Why did the design scale collapse at first?
+- [What the commands ask, and what they claim](guard-rails.md): When does a command ask before it destroys data?
 
 ## The bucket and recovery
 
-- [The local bucket and the S3 client](local-bucket.md)
-- [Is the store fit?](store-check.md)
-- [Whose object is it?](ownership.md)
-- [Adopting Parquet in place](adoption.md)
-- [Checkpoints in the bucket](checkpoints.md)
-- [Holding a backup's objects](holds.md)
-- [Restoring a cluster](restore.md)
-- [Restore by replay](replay.md)
-- [Undo on a live cluster](live-undo.md)
+- [The local bucket and the S3 client](local-bucket.md): Why does Keelson have its own S3 server?
+- [Is the store fit?](store-check.md): How is a store with racy conditions caught?
+- [Whose object is it?](ownership.md): Why does the sweep keep to the cluster's folder?
+- [Adopting Parquet in place](adoption.md): How can another program's files be used and deleted safely?
+- [Checkpoints in the bucket](checkpoints.md): How is a large state written every 30 s?
+- [Holding a backup's objects](holds.md): Why does a backup copy nothing?
+- [Restoring a cluster](restore.md): How did restores work before the archive? The next entry replaces much of it.
+- [Restore by replay](replay.md): Why does a restore no longer guess from the objects?
+- [Undo on a live cluster](live-undo.md): How does a running cluster switch to another history?
 
 ## Overload
 
-- [One budget for cores and memory](budget.md)
-- [One way to the bucket](transfer.md)
-- [A full bucket, and a store that caps versions](store-limits.md)
-- [Load follows health](load-follows-health.md)
-- [Tables take turns at a compactor](merge-turns.md)
-- [Trust in the epoch as a lease](epoch.md)
+- [One budget for cores and memory](budget.md): Who gets a node's cores and memory?
+- [One way to the bucket](transfer.md): Who queues and repeats requests to the bucket?
+- [A full bucket, and a store that caps versions](store-limits.md): Why do these need an operator?
+- [Load follows health](load-follows-health.md): When does a node leave the load balancer?
+- [Tables take turns at a compactor](merge-turns.md): Which table is merged next when compactors fall behind?
 
 ## The engine
 
-- [Backfills: few files, and no window twice](backfill.md)
-- [Backlogs: jobs by bytes, and windows that are carried over](backlogs.md)
-- [Points out of order: gaps behind the front](gaps.md)
-- [A narrower face for an embedding database](embedding-face.md)
-- [The engine's files](file-layout.md)
-- [Planning and caching queries](query-planner.md)
-- [A day of dashboards](dashboard-speed.md)
-- [Dense files](dense-files.md)
-- [A cheap check of merges](merge-check.md)
-- [A point written twice](duplicates.md)
-- [Partial writes, and writes that come late](partial-writes.md)
-- [The engine at 2 million points/s](rollup-speed.md)
-- [Summing on vectors](kernel.md)
-- [How fast points can be written and merged](write-speed.md)
-- [Cheaper and quicker writes](ingest-cost.md)
-- [Serving InfluxQL](influxql.md)
-- [Steps where the clocks change](time-zones.md)
-- [Finding the series of years of files](series-digest.md)
+- [Backfills: few files, and no window twice](backfill.md): How are old points flushed?
+- [Backlogs: jobs by bytes, and windows that are carried over](backlogs.md): How is late work cut into jobs?
+- [Points out of order: gaps behind the front](gaps.md): How is a late point counted without reading everything again?
+- [A narrower face for an embedding database](embedding-face.md): Why is a write one call?
+- [The engine's files](file-layout.md): Why is a table wide, with a column for each field?
+- [Planning and caching queries](query-planner.md): Which rollup does a query read, and what is cached?
+- [A day of dashboards](dashboard-speed.md): What bounds a real dashboard's panels?
+- [Dense files](dense-files.md): How are floats stored in few bytes and returned exactly?
+- [A cheap check of merges](merge-check.md): How does a writer check a compactor without sorting?
+- [A point written twice](duplicates.md): Which value wins, through merges and deletes?
+- [Partial writes, and writes that come late](partial-writes.md): Why are a request's good lines saved when one is bad?
+- [The engine at 2 million points/s](rollup-speed.md): What was the first design of rollups? The next entry replaces its scan.
+- [Summing on vectors](kernel.md): How are points summed without hashing each row?
+- [How fast points can be written and merged](write-speed.md): Why are merged files divided into stripes?
+- [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
+- [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
+- [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?
+- [Finding the series of years of files](series-digest.md): How is `SHOW TAG VALUES` answered without reading every file?
 
 ## Checking
 
-- [Model checking the fence and the evidence rule](model-checking.md)
-- [The simulator](simulator.md)
-- [The lasting phase](lasting.md)
-- [Planted bugs](planted-bugs.md)
-- [The model of points](model-of-points.md)
-- [Checking the promises on real processes](chaos.md)
-- [Testing on real processes](real-processes.md)
-- [The independent promise check](promise-check.md)
-- [Figures of earlier commits](figures.md)
-- [On separate machines](separate-machines.md)
-- [A review of maintenance, state, engine and server](review.md)
-- [The review of the code](code-review.md)
+- [Model checking the fence and the evidence rule](model-checking.md): What did Spin find?
+- [The simulator](simulator.md): What is real in it, and what has it found?
+- [The lasting phase](lasting.md): Why do some seeds keep their faults for 45 s?
+- [Planted bugs](planted-bugs.md): Does the search catch a bug that is put back?
+- [The model of points](model-of-points.md): How is a wrong answer noticed?
+- [Checking the promises on real processes](chaos.md): How are faults injected from outside a node?
+- [Testing on real processes](real-processes.md): How do tests run a cluster?
+- [The independent promise check](promise-check.md): What did a checker that shares no code find?
+- [Figures of earlier commits](figures.md): What was measured before the present figures?
+- [On separate machines](separate-machines.md): What did one machine hide?
+- [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
+- [The review of the code](code-review.md): What was written twice, or left over?

@@ -185,8 +185,8 @@ linearizable listing keep that label while their staleness grows.
 
 ## The check at 9d09664
 
-The promises are P1 to P6 in the design, the README and `docs/promises.md`, and the design's rules 1 (the lead is held by results),
-2 (no single disk is trusted) and 9 (a credential does its role's work and no more). Two clusters at a time shared six cores.
+The promises are P1 to P6 in the design, the README and `docs/promises.md`, and three rules: the lead is held by results,
+no single disk is trusted, and a credential does its role's work and no more. Two clusters at a time shared six cores.
 
 | Commit | Run | Writers | Seed | Load | Terms | Longest gap in saves | Broken |
 |---|---|---|---|---|---|---|---|
@@ -203,7 +203,7 @@ The promises are P1 to P6 in the design, the README and `docs/promises.md`, and 
 
 Each run of `verify` bore on all 38 checks. A bare majority met an old disk twice, an empty one 4 times, and a failing bucket 3 times.
 No run observed credentials, level 1, wrong clocks, a restore, the loss of several disks, a foreign bucket, the 30 days of a seal, or
-rule 1's times for a handover. These were tried by hand:
+the times for a handover. These were tried by hand:
 
 | Tried | Result |
 |---|---|

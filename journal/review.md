@@ -1,6 +1,6 @@
 # A review of maintenance, state, engine and server
 
-Done by reading, by someone who wrote none of it. Each fault below, but for the engine's, was shown here by a test that failed before its fix.
+Done by reading, by a model that wrote none of it. Each fault below, but for the engine's, was shown here by a test that failed before its fix.
 
 | Fault | Fix | Test |
 |---|---|---|
