@@ -82,7 +82,7 @@ mistake was found by reading: a staging cluster within this one's prefix has unl
 
 ## Each object has a fate
 
-Testers found 20 faults in restores and taking back, with three roots. Guesses stood in for indexes that the newest checkpoint had. A restore knew one step of
+Testers (models) found 20 faults in restores and taking back, with three roots. Guesses stood in for indexes that the newest checkpoint had. A restore knew one step of
 history, and trusted it blindly. And silence counted as success. So the restore now decides once, in its report, and taking back only carries that out.
 
 | The newest state | Fate | Taking back |
