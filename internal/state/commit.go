@@ -48,6 +48,9 @@ func (s *State) commit(encoded encodedChange) error {
 	if err := s.jobs.Admit(change.Add, change.Remove, env); err != nil {
 		return err
 	}
+	if err := s.jobs.CheckForeign(&change, env); err != nil {
+		return err
+	}
 	if err := s.backdate(change); err != nil {
 		return err
 	}
@@ -57,6 +60,7 @@ func (s *State) commit(encoded encodedChange) error {
 	for i := range change.Add {
 		s.ids.use(change.Add[i].ID)
 	}
+	s.jobs.RecordForeign(&change, env)
 	s.jobs.RecordSchemas(change.Add, change.Schemas, env)
 	s.catalog.Swap(change.Add, change.Remove)
 	if isFrozen(&s.jobs.View, change) {

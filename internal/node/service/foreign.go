@@ -6,6 +6,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -15,11 +16,11 @@ import (
 
 // noteForeign records that the ingest right is about to begin some tables. The change has not been proposed yet,
 // so every error is a refusal.
-func (s *Service) noteForeign(ctx context.Context, view *state.View, tables []string) error {
-	if len(tables) == 0 || view.Level() < level.Five {
+func (s *Service) noteForeign(ctx context.Context, view *state.View, change model.ID, begun []string) error {
+	if len(begun) == 0 || view.Level() < level.Five {
 		return nil
 	}
-	note := &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Foreign: tables}}}
+	note := &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Foreign: begun, Change: change[:]}}}
 	command, err := state.EncodeJobs(model.NewIDAt(s.Now()), note)
 	if err == nil {
 		_, err = s.consensus.Propose(ctx, command)
@@ -32,7 +33,7 @@ func (s *Service) noteForeign(ctx context.Context, view *state.View, tables []st
 
 // holdsForeign reports whether a table that the ingest right began still has such files.
 func (s *Service) holdsForeign(view *state.View, table string) bool {
-	if s.executor == nil || !view.Jobs().Table(table).Foreign {
+	if s.executor == nil || view.Jobs().Table(table).ForeignSince == 0 {
 		return false
 	}
 	first, found := firstFile(view, table)
@@ -50,5 +51,5 @@ func firstFile(view *state.View, table string) (_ model.File, found bool) {
 type foreignDoor string
 
 func (table foreignDoor) Closed(span model.Span) (model.Span, error) {
-	return span, model.Refuse(model.Precondition, "table %q holds another program's files, beside which no row could be queried: use another name, or drop the table", string(table))
+	return span, tables.ErrForeign(string(table))
 }

@@ -84,7 +84,7 @@ func (s *Service) vet(ctx context.Context, change model.Change) error {
 	if err := s.inspectAll(ctx, owned); err != nil {
 		return err
 	}
-	return s.noteForeign(ctx, view, begun)
+	return s.noteForeign(ctx, view, change.ID, begun)
 }
 
 // screen refuses the files that have no place in their tables. It returns those that the executor
@@ -102,7 +102,7 @@ func screen(view *state.View, executor model.Executor, change model.Change) (own
 			if err := checkTakesForeign(view, executor, file, change.Origins[file.Table]); err != nil {
 				return nil, nil, err
 			}
-			if _, found := firstFile(view, file.Table); !found && !view.Jobs().Table(file.Table).Foreign {
+			if _, found := firstFile(view, file.Table); !found || view.Jobs().Table(file.Table).Overtook(&change) {
 				begun = append(begun, file.Table)
 			}
 			takesForeign[file.Table] = true

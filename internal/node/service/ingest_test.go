@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/guard"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -154,11 +153,9 @@ func TestAForeignFileThatOvertakesATablesFirstWriteIsNotSavedBesideIt(t *testing
 	if _, err := ingestOne(t.Context(), s, adding(".csv", 0)); err != nil {
 		t.Fatal(err)
 	}
-	var wrong error
-	if _, err := s.Commit(t.Context(), adding(".own", arrived.Index)); err == nil {
-		wrong = errors.New("the table has points that cannot be queried")
+	if _, err := s.Commit(t.Context(), adding(".own", arrived.Index)); model.ReasonOf(err) != model.Precondition {
+		t.Errorf("points that cannot be queried got %v", err)
 	}
-	known.Bug(t, wrong)
 }
 
 func ingestOne(ctx context.Context, s *service.Service, change model.Change) (model.Position, error) {

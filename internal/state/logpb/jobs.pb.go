@@ -2794,7 +2794,8 @@ type TableRecord struct {
 	AwaitsTakeBack   bool           `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
 	Reserved         []*Reservation `protobuf:"bytes,58,rep,name=reserved,proto3" json:"reserved,omitempty"`
 	TrustsCompactors bool           `protobuf:"varint,90,opt,name=trusts_compactors,json=trustsCompactors,proto3" json:"trusts_compactors,omitempty"`
-	Foreign          bool           `protobuf:"varint,91,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	ForeignSince     uint64         `protobuf:"varint,91,opt,name=foreign_since,json=foreignSince,proto3" json:"foreign_since,omitempty"`
+	Announced        [][]byte       `protobuf:"bytes,141,rep,name=announced,proto3" json:"announced,omitempty"`
 	Schema           *TableSchema   `protobuf:"bytes,110,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The index at which an undo last replaced the table's history.
 	Switched      uint64 `protobuf:"varint,130,opt,name=switched,proto3" json:"switched,omitempty"`
@@ -2944,11 +2945,18 @@ func (x *TableRecord) GetTrustsCompactors() bool {
 	return false
 }
 
-func (x *TableRecord) GetForeign() bool {
+func (x *TableRecord) GetForeignSince() uint64 {
 	if x != nil {
-		return x.Foreign
+		return x.ForeignSince
 	}
-	return false
+	return 0
+}
+
+func (x *TableRecord) GetAnnounced() [][]byte {
+	if x != nil {
+		return x.Announced
+	}
+	return nil
 }
 
 func (x *TableRecord) GetSchema() *TableSchema {
@@ -3886,8 +3894,9 @@ func (x *Undone) GetOvertaken() []*Undone_Write {
 // Note is what a writer has found out about tables with its executor, which the state cannot ask.
 type JobsCommand_Note struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ingest right begins these with files that the executor does not own.
+	// The ingest right is about to begin these, in the change with that id, with files that the executor does not own.
 	Foreign []string `protobuf:"bytes,1,rep,name=foreign,proto3" json:"foreign,omitempty"`
+	Change  []byte   `protobuf:"bytes,141,opt,name=change,proto3" json:"change,omitempty"`
 	// A merge in this table was refused, since no writer could check it.
 	Unchecked     string          `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	Originals     *OriginalsCheck `protobuf:"bytes,140,opt,name=originals,proto3" json:"originals,omitempty"`
@@ -3928,6 +3937,13 @@ func (*JobsCommand_Note) Descriptor() ([]byte, []int) {
 func (x *JobsCommand_Note) GetForeign() []string {
 	if x != nil {
 		return x.Foreign
+	}
+	return nil
+}
+
+func (x *JobsCommand_Note) GetChange() []byte {
+	if x != nil {
+		return x.Change
 	}
 	return nil
 }
@@ -5017,7 +5033,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x91\x05\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xab\x05\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -5026,9 +5042,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04halt\x18\x05 \x01(\v2 .keelson.log.v1.JobsCommand.HaltH\x00R\x04halt\x126\n" +
 	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x126\n" +
 	"\x04note\x18F \x01(\v2 .keelson.log.v1.JobsCommand.NoteH\x00R\x04note\x12/\n" +
-	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x1a}\n" +
+	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x1a\x96\x01\n" +
 	"\x04Note\x12\x18\n" +
-	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x1c\n" +
+	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x17\n" +
+	"\x06change\x18\x8d\x01 \x01(\fR\x06change\x12\x1c\n" +
 	"\tunchecked\x18\x02 \x01(\tR\tunchecked\x12=\n" +
 	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x1a2\n" +
 	"\x04Ends\x12*\n" +
@@ -5315,7 +5332,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\x93\x06\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbd\x06\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -5333,8 +5350,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\x12(\n" +
 	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\x127\n" +
 	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\x12+\n" +
-	"\x11trusts_compactors\x18Z \x01(\bR\x10trustsCompactors\x12\x18\n" +
-	"\aforeign\x18[ \x01(\bR\aforeign\x123\n" +
+	"\x11trusts_compactors\x18Z \x01(\bR\x10trustsCompactors\x12#\n" +
+	"\rforeign_since\x18[ \x01(\x04R\fforeignSince\x12\x1d\n" +
+	"\tannounced\x18\x8d\x01 \x03(\fR\tannounced\x123\n" +
 	"\x06schema\x18n \x01(\v2\x1b.keelson.log.v1.TableSchemaR\x06schema\x12\x1b\n" +
 	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\"\x9e\x01\n" +
 	"\vTableSchema\x12\x18\n" +

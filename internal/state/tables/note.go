@@ -6,7 +6,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // MaxUnmerged bounds the tables that Unmerged names.
@@ -14,16 +13,10 @@ const MaxUnmerged = 256
 
 // takeNote records what only a writer's executor could tell.
 func (s *State) takeNote(note *logpb.JobsCommand_Note) error {
-	for _, table := range note.Foreign {
-		if err := model.ValidateTable(table); err != nil {
+	if len(note.Foreign) > 0 {
+		if err := s.announceForeign(note.Foreign, note.Change); err != nil {
 			return err
 		}
-	}
-	if err := s.checkOriginRoom(note.Foreign...); err != nil {
-		return err
-	}
-	for _, table := range note.Foreign {
-		s.edit(table).Foreign = true
 	}
 	if note.Originals != nil {
 		s.garbage.ForgetOriginals(note.Originals)

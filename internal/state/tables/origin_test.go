@@ -51,7 +51,7 @@ func TestJunkTablesLeaveRoomForOrders(t *testing.T) {
 		return p.jobs().Policy(table, view, jobs.Clock(view.Clock())).Full
 	}
 	p.refused(p.writeFrom("prod", 0, "job_0", "more"), model.Precondition, `no room for table "more"`)
-	p.refused(p.send(p.ID(), noting(&logpb.JobsCommand_Note{Foreign: []string{"more"}})), model.Precondition, "no room")
+	p.refused(p.announce("more", p.ID()), model.Precondition, "no room")
 	p.equal("full for a new table, and for a known one", []bool{full("more"), full("job_0")}, []bool{true, false})
 	p.must(p.writeFrom("prod", 0, "job_0"))
 	p.must(p.write("unnamed", p.minuteAgo(time.Hour)))
@@ -65,12 +65,13 @@ func noting(note *logpb.JobsCommand_Note) *logpb.JobsCommand {
 
 func TestWhatWritersNoteOfATableIsStoredUntilItsDrop(t *testing.T) {
 	p := newPlanner(t)
-	p.must(p.send(p.ID(), noting(&logpb.JobsCommand_Note{Foreign: []string{"theirs"}, Unchecked: "theirs"})))
+	p.must(p.announced("theirs", 0)())
+	p.must(p.send(p.ID(), noting(&logpb.JobsCommand_Note{Unchecked: "theirs"})))
 	p.must(p.order(&logpb.Order{Table: "other", Action: &logpb.Order_TrustCompactors{TrustCompactors: true}}))
 	loaded, err := tables.Load(encoded(p.jobs()))
 	p.must(err)
-	p.equal("as loaded", fmt.Sprint(loaded.Table("theirs").Foreign, loaded.Table("other").TrustsCompactors, loaded.Unmerged()), "true true [theirs]")
+	p.equal("as loaded", fmt.Sprint(loaded.Table("theirs").ForeignSince != 0, loaded.Table("other").TrustsCompactors, loaded.Unmerged()), "true true [theirs]")
 	p.must(p.drop("theirs"))
 	p.must(p.drop("other"))
-	p.equal("after the drops", fmt.Sprint(p.jobs().Table("theirs").Foreign, p.jobs().Table("other").TrustsCompactors, p.jobs().Unmerged()), "false false []")
+	p.equal("after the drops", fmt.Sprint(p.jobs().Table("theirs").ForeignSince != 0, p.jobs().Table("other").TrustsCompactors, p.jobs().Unmerged()), "false false []")
 }

@@ -26,9 +26,12 @@ func encodeTables(tables iter.Seq[*Table]) []byte {
 func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.Proto(),
-		TrustsCompactors: t.TrustsCompactors, Foreign: t.Foreign, Schema: schemaProto(t.Schema), Switched: t.Switched,
+		TrustsCompactors: t.TrustsCompactors, ForeignSince: t.ForeignSince, Schema: schemaProto(t.Schema), Switched: t.Switched,
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
+	}
+	for _, id := range t.announced {
+		stored.Announced = append(stored.Announced, id[:])
 	}
 	for _, r := range t.reserved {
 		stored.Reserved = append(stored.Reserved, &logpb.Reservation{Into: r.into, Window: r.window, Windows: r.windows.Proto()})
@@ -79,7 +82,12 @@ func (s *State) loadTable(stored *logpb.TableRecord) {
 
 func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
-	t.TrustsCompactors, t.Foreign, t.Schema = stored.TrustsCompactors, stored.Foreign, schemaOf(stored.Schema)
+	t.TrustsCompactors, t.ForeignSince, t.Schema = stored.TrustsCompactors, stored.ForeignSince, schemaOf(stored.Schema)
+	for _, id := range stored.Announced {
+		if len(id) == len(model.ID{}) {
+			t.announced = append(t.announced, model.ID(id))
+		}
+	}
 	t.hiding.load(stored.Deletes, stored.Expired)
 	t.gone.Load(stored.Gone)
 	t.unchecked.Load(stored.Unchecked)

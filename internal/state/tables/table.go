@@ -30,8 +30,10 @@ type Table struct {
 	Schema *model.Schema
 	// TrustsCompactors lets a merge land that no writer can check.
 	TrustsCompactors bool
-	// Foreign is set once the ingest right has begun the table with a file that the writers cannot read.
-	Foreign bool
+	// ForeignSince is the index at which the ingest right began the table with a file that the writers cannot read, or zero.
+	// announced holds the changes that are about to do so.
+	ForeignSince uint64
+	announced    []model.ID
 	// Switched is the index at which an undo last replaced the table's history. What was learnt of its files before is void.
 	Switched uint64
 	hiding
@@ -115,8 +117,8 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
 		return
 	}
-	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors && !t.Foreign &&
-		t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors &&
+		t.ForeignSince == 0 && len(t.announced) == 0 && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
 	if t.Rollup == nil && !unused {
 		return
 	}
