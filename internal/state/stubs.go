@@ -8,8 +8,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 )
 
-// Each removed file leaves a tombstone for a grace, or for as long as a backup is held. So the tombstones can outweigh
-// the catalog, though a reader needs them only for a backup. A paged reader keeps stubs in the place of most.
+// Each removed file leaves a tombstone for a grace, for as long as a backup is held, or for good if it was adopted. So
+// the tombstones can outweigh the catalog, though a reader needs them only for a backup. A paged reader keeps stubs in the place of most.
 
 // PageableBytes returns about what the files and the tombstones take in memory.
 func (v *View) PageableBytes() int64 {

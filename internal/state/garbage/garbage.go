@@ -69,13 +69,23 @@ func (v *Bin) Store(stored *logpb.JobsState) (tombstones, erased *cow.Queue, hel
 	stored.Sweep, stored.Checkpoints, stored.Requeued = v.sweep, v.checkpoints, v.requeued
 	stored.CollectionReach, stored.Revocations, stored.Forked = v.reach, v.revocations, v.forked
 	if stored.Adoptions = v.adoptions; v.adoptions != nil {
-		held = append(held, &v.kept, &v.condemned, &v.readopted)
+		held = v.originalQueues()
 	}
 	for i := range v.holds {
 		stored.Holds, held = append(stored.Holds, v.holds[i].Hold), append(held, &v.holds[i].kept)
 	}
 	return &v.tombstones, &v.erased, held
 }
+
+// HeldQueues counts those that Store returns last: the queues of the originals, and of the holds.
+func HeldQueues(stored *logpb.JobsState) int {
+	if stored.Adoptions == nil {
+		return len(stored.Holds)
+	}
+	return len(new(Bin).originalQueues()) + len(stored.Holds)
+}
+
+func (v *Bin) originalQueues() []*cow.Queue { return []*cow.Queue{&v.kept, &v.condemned, &v.readopted} }
 
 // Load undoes Store, but for the contents of the queues.
 func (s *State) Load(stored *logpb.JobsState) error {

@@ -2,13 +2,14 @@ package tables
 
 import (
 	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"google.golang.org/protobuf/proto"
 )
 
 // holdsTombstones reports whether the queue at a place of the stored form is one whose length follows the removals.
 func holdsTombstones(stored *logpb.JobsState, place, queues int) bool {
-	return place == 0 || place >= queues-len(stored.Holds)
+	return place == 0 || place >= queues-garbage.HeldQueues(stored)
 }
 
 // TombstoneQueues returns those in which a paged reader has stubs. Only the owner of a State may change them.
