@@ -30,7 +30,15 @@ type Decoder struct {
 func (f *File) Decoder(group int) *Decoder { return &Decoder{file: f, number: group} }
 
 // RivalChunks returns those of other groups that Cells reads. It reads more of them only if a row is in fact repeated.
-func (d *Decoder) RivalChunks() []Chunk { return d.file.keyChunks(d.file.rivalsOf(d.number)) }
+func (d *Decoder) RivalChunks(columns []int) []Chunk { return d.file.chunksOf(d.rivals(columns), nil) }
+
+// rivals returns those that have to be read for some Columns.
+func (d *Decoder) rivals(columns []int) []int {
+	if len(d.file.unresolved(columns)) == 0 {
+		return nil
+	}
+	return d.file.rivalsOf(d.number)
+}
 
 // Rows gives empty vectors the group's times, versions, tags and changes.
 func (d *Decoder) Rows(source Source, v *points.Vectors) error {
@@ -101,9 +109,9 @@ type repeats struct {
 	positions map[int]uint32
 }
 
-func (d *Decoder) findRepeats(source Source) (found []repeats, _ error) {
+func (d *Decoder) findRepeats(source Source, rivals []int) (found []repeats, _ error) {
 	span := model.Span{Min: slices.Min(d.times), Max: slices.Max(d.times)}
-	for _, rival := range d.file.rivalsOf(d.number) {
+	for _, rival := range rivals {
 		times, err := d.file.Times(source, rival)
 		if err != nil {
 			return nil, err
@@ -150,7 +158,7 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 	if len(columns) == 0 {
 		return nil
 	}
-	later, err := d.findRepeats(source)
+	later, err := d.findRepeats(source, d.rivals(columns))
 	if err != nil {
 		return err
 	}
@@ -174,6 +182,12 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 func (d *Decoder) dropOverwritten(source Source, field *Column, cells *storedCells, later []repeats) error {
 	for _, at := range d.twins {
 		cells.yield(d.order[at-1], d.order[at])
+	}
+	if known := d.file.knownOverwrites()[field.place]; known != nil {
+		for row := range marked(known[d.number]) {
+			cells.present[row] = false
+		}
+		return nil
 	}
 	var rival storedCells
 	for _, r := range later {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -30,8 +31,10 @@ type File struct {
 	// keys counts the time and the tags.
 	keys int
 	rank uint64
-	// rivals is set by a Survey.
-	rivals atomic.Pointer[[][]int]
+	// A Survey sets rivals, and replaces overwrites while it holds mu.
+	rivals     atomic.Pointer[[][]int]
+	mu         sync.Mutex
+	overwrites overwrites
 }
 
 // Column is the time, a tag or a field.

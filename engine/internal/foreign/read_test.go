@@ -62,7 +62,7 @@ func upTo(count int) (numbers []int) {
 }
 
 func surveyAll(f *File, source Source) error {
-	if survey := f.Survey(upTo(len(f.Groups))); survey != nil {
+	if survey := f.Survey(upTo(len(f.Groups)), upTo(len(f.Columns))); survey != nil {
 		return survey.Run(func(_ []Chunk, work func(Source) error) error { return work(source) })
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 // A group's rivals are the later groups that may repeat one of its rows. In a sorted file the footer leaves few. In one
@@ -55,100 +57,157 @@ func apart(a, b *parquet.FileColumnChunk) bool {
 		(a.Type().Compare(mostA, leastB) < 0 || a.Type().Compare(mostB, leastA) < 0)
 }
 
-// keyChunks returns those of the times and tags of some groups.
-func (f *File) keyChunks(groups []int) (chunks []Chunk) {
+// chunksOf returns those of the times, the tags and some fields of some groups.
+func (f *File) chunksOf(groups, fields []int) (chunks []Chunk) {
 	for _, group := range groups {
 		chunks = append(chunks, f.Groups[group].Chunks[:f.keys]...)
+		for _, field := range fields {
+			chunks = append(chunks, f.Groups[group].Chunks[field])
+		}
 	}
 	return chunks
 }
 
-// Survey narrows the rivals of a file's groups.
+// haveManyRivals reports whether reading those of some groups would cost more than a pass over the file.
+func (f *File) haveManyRivals(groups []int) bool {
+	pairs := 0
+	for _, group := range groups {
+		if pairs += len(f.rivalsOf(group)); pairs > fewRivals*len(f.Groups) {
+			return true
+		}
+	}
+	return false
+}
+
+// Survey narrows the rivals of a file's groups, for a read of some groups and fields.
 type Survey struct {
-	file      *File
-	numbering *numbering
-	seed      maphash.Seed
+	file           *File
+	groups, fields []int
+	numbering      *numbering
+	seed           maphash.Seed
 	// A slot holds the upper bits of a row's hash, and in its lower groupBits a group that has it, plus one.
 	slots        []uint64
 	groupBits    int
 	size, passes int
 	rivals       [][]int
+	// suspects marks, in each group, the rows that may repeat one of an earlier group. suspected counts them.
+	suspects  []points.Bitmap
+	suspected int
 }
 
-// Survey returns nil unless one would pay, for a read of some groups.
-func (f *File) Survey(groups []int) *Survey {
-	if f.rivals.Load() != nil {
+// rowKey is a row's series and time.
+type rowKey struct{ series, time int64 }
+
+// Step must fetch the chunks, and then do the work.
+type Step func(chunks []Chunk, work func(Source) error) error
+
+// Survey returns nil unless one would pay, for a read of some groups and Columns.
+func (f *File) Survey(groups, columns []int) *Survey {
+	fields := f.unresolved(columns)
+	if len(fields) == 0 || !f.haveManyRivals(groups) {
 		return nil
 	}
-	var pairs, rows int
-	for i := 0; i < len(groups) && pairs <= fewRivals*len(f.Groups); i++ {
-		pairs += len(f.rivalsOf(groups[i]))
-	}
-	if pairs <= fewRivals*len(f.Groups) {
-		return nil
-	}
-	for i := range f.Groups {
-		rows += f.Groups[i].Rows
-	}
+	rows := int(f.footer.NumRows())
 	wanted := rows + rows/3 + 1
 	passes := (wanted + surveySlots - 1) / surveySlots
-	return &Survey{file: f, seed: maphash.MakeSeed(), groupBits: bits.Len(uint(len(f.Groups))), size: wanted/passes + 1, passes: passes}
+	return &Survey{
+		file: f, groups: groups, fields: fields, numbering: newNumbering(f), seed: maphash.MakeSeed(),
+		groupBits: bits.Len(uint(len(f.Groups))), size: wanted/passes + 1, passes: passes,
+	}
 }
 
 // Bytes estimates the memory that Run takes.
 func (s *Survey) Bytes() int64 { return 8*int64(s.size) + min(surveyBatchBytes, s.file.footer.Size()) }
 
-// Run calls step for each batch of groups, which must fetch the chunks and then do the work.
-func (s *Survey) Run(step func(chunks []Chunk, work func(Source) error) error) error {
-	s.numbering, s.slots, s.rivals = newNumbering(s.file), make([]uint64, s.size), make([][]int, len(s.file.Groups))
-	for pass := range s.passes {
-		clear(s.slots)
-		for _, batch := range s.batches() {
-			if err := step(s.file.keyChunks(batch), func(source Source) error { return s.add(source, batch, pass) }); err != nil {
-				return err
-			}
+// Run calls step for each batch of groups.
+func (s *Survey) Run(step Step) error {
+	if err := s.findRivals(step); err != nil || !s.file.haveManyRivals(s.groups) {
+		return err
+	}
+	for fields := range slices.Chunk(s.fields, fieldsPerWalk) {
+		if err := s.resolve(step, fields); err != nil {
+			return err
 		}
 	}
-	s.file.rivals.Store(new(s.rivals)) // A pointer into the survey would keep its table.
 	return nil
 }
 
-func (s *Survey) batches() (batches [][]int) {
+func (s *Survey) findRivals(step Step) error {
+	all := make([]int, len(s.file.Groups))
+	for i := range all {
+		all[i] = i
+	}
+	s.slots, s.rivals, s.suspects = make([]uint64, s.size), make([][]int, len(all)), make([]points.Bitmap, len(all))
+	for pass := range s.passes {
+		clear(s.slots)
+		err := s.visit(step, all, nil, func(_ Source, group int, keys []rowKey) error {
+			for row, key := range keys {
+				if share, hash := bits.Mul64(s.hash(key), uint64(s.passes)); share == uint64(pass) && s.insert(hash, group) {
+					mark(&s.suspects[group], row, len(keys))
+					s.suspected++
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.slots = nil
+	s.file.rivals.Store(new(s.rivals)) // A pointer into the survey would keep all of it.
+	return nil
+}
+
+func (s *Survey) hash(key rowKey) uint64 { return maphash.Comparable(s.seed, key) }
+
+// visit reads the keys of some groups in turn. The source also holds some of their fields.
+func (s *Survey) visit(step Step, groups, fields []int, each func(source Source, group int, keys []rowKey) error) error {
+	var keys []rowKey
+	for _, batch := range s.batches(groups, fields) {
+		err := step(s.file.chunksOf(batch, fields), func(source Source) (err error) {
+			for i := 0; i < len(batch) && err == nil; i++ {
+				if keys, err = s.appendKeys(keys[:0], source, batch[i]); err == nil {
+					err = each(source, batch[i], keys)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Survey) batches(groups, fields []int) (batches [][]int) {
 	var bytes int64
-	for group := range s.file.Groups {
-		if group == 0 || bytes >= surveyBatchBytes {
+	for i, group := range groups {
+		if i == 0 || bytes >= surveyBatchBytes {
 			batches, bytes = append(batches, nil), 0
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], group)
-		for _, c := range s.file.keyChunks([]int{group}) {
+		for _, c := range s.file.chunksOf([]int{group}, fields) {
 			bytes += c.End - c.Start
 		}
 	}
 	return batches
 }
 
-func (s *Survey) add(source Source, groups []int, pass int) error {
-	for _, group := range groups {
-		times, err := s.file.Times(source, group)
-		if err != nil {
-			return err
-		}
-		series, err := s.numbering.seriesOf(source, &s.file.Groups[group])
-		if err != nil {
-			return err
-		}
-		for row, at := range times {
-			if share, hash := bits.Mul64(maphash.Comparable(s.seed, [2]int64{int64(series[row]), at}), uint64(s.passes)); share == uint64(pass) {
-				s.insert(hash, group)
-			}
-		}
+func (s *Survey) appendKeys(keys []rowKey, source Source, group int) ([]rowKey, error) {
+	times, err := s.file.Times(source, group)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	series, err := s.numbering.seriesOf(source, &s.file.Groups[group])
+	for row, number := range series {
+		keys = append(keys, rowKey{int64(number), times[row]})
+	}
+	return keys, err
 }
 
-// insert makes a group the rival of each earlier one that has the hash. If the table is full, as only chance can make
-// it, the group gets every later one as a rival.
-func (s *Survey) insert(hash uint64, group int) {
+// insert makes a group the rival of each earlier one that has the hash, and reports whether there may be any. If the
+// table is full, as only chance or many copies of a row can make it, the group gets every later one as a rival.
+func (s *Survey) insert(hash uint64, group int) (repeats bool) {
 	first, _ := bits.Mul64(hash, uint64(len(s.slots)))
 	entry := hash>>s.groupBits<<s.groupBits | uint64(group+1)
 	for _, slots := range [...][]uint64{s.slots[first:], s.slots[:first]} {
@@ -156,15 +215,17 @@ func (s *Survey) insert(hash uint64, group int) {
 			switch {
 			case slot == 0 || slot == entry:
 				slots[i] = entry
-				return
+				return repeats
 			case (slot^entry)>>s.groupBits == 0:
 				s.addRival(int(slot&(1<<s.groupBits-1))-1, group)
+				repeats = true
 			}
 		}
 	}
 	for later := group + 1; later < len(s.rivals); later++ {
 		s.addRival(group, later)
 	}
+	return true
 }
 
 func (s *Survey) addRival(group, later int) {

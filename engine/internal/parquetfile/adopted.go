@@ -143,13 +143,13 @@ func (r *Reader) exactSpan(ctx context.Context, pool model.Cores, number int) (m
 	return model.Span{Min: slices.Min(times), Max: slices.Max(times)}, nil
 }
 
-// Prepare is for a caller that is about to read some groups. It may read an adopted file's times and tags once, so that
-// each group need not read those of all the others. The memory may be nil.
-func (r *Reader) Prepare(ctx context.Context, groups []int, pool model.Cores, memory model.Memory) error {
+// Prepare is for a caller that is about to read some groups. It may read through an adopted file first, so that
+// each group need not read all the others. The memory may be nil.
+func (r *Reader) Prepare(ctx context.Context, groups []int, only Projection, pool model.Cores, memory model.Memory) error {
 	if r.foreign == nil {
 		return nil
 	}
-	survey := r.foreign.Survey(groups)
+	survey := r.foreign.Survey(groups, r.Group(groups[0], only).wanted)
 	if survey == nil {
 		return nil
 	}
@@ -180,10 +180,7 @@ func (g *Group) adoptedRanges() (ranges []byteRange) {
 	for _, i := range g.wanted {
 		ranges = append(ranges, g.chunks[i].bytes)
 	}
-	if g.only.NoCells {
-		return withRanges(ranges, nil)
-	}
-	return withRanges(ranges, g.adopted.RivalChunks())
+	return withRanges(ranges, g.adopted.RivalChunks(g.wanted))
 }
 
 // withRanges adds those of some chunks, and leaves each range that is not empty once, in order.

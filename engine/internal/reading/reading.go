@@ -265,7 +265,7 @@ func (p *pipeline) prepare(ctx context.Context, f *openFile, groups []*Group) er
 	for i, g := range groups {
 		numbers[i] = g.Number
 	}
-	return Blame(p.Files[f.position], f.reader.Prepare(ctx, numbers, p.cores, p.rowGroups))
+	return Blame(p.Files[f.position], f.reader.Prepare(ctx, numbers, p.Projection, p.cores, p.rowGroups))
 }
 
 func (p *pipeline) start(ctx context.Context, g *Group) (err error) {

@@ -8,7 +8,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,9 +32,7 @@ func passesOver(t *testing.T, repeated int) float64 {
 }
 
 func TestRepeatedRowsDoNotMultiplyTheReadsOfAnAdoptedFile(t *testing.T) {
-	var wrong error
 	if plain, repeating := passesOver(t, 0), passesOver(t, 2000); repeating > 4 {
-		wrong = fmt.Errorf("the rollup reads %.1f times the file's size, and %.1f times if no row is repeated", repeating, plain)
+		t.Errorf("the rollup reads %.1f times the file's size, and %.1f times if no row is repeated", repeating, plain)
 	}
-	known.Bug(t, wrong)
 }
