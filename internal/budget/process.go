@@ -22,8 +22,10 @@ import (
 const (
 	// LeastMemory is the smallest limit under which a node can do its work.
 	LeastMemory = 256 << 20
-	// Go's runtime may have runtimePercent of the limit. The rest is the program's code and the kernel's buffers.
-	runtimePercent = 90
+	// The program's code and the kernel's buffers take outsidePercent of the limit, and at least outsideBytes, of which
+	// the code alone is 60 MiB. Go's runtime may have the rest.
+	outsidePercent = 10
+	outsideBytes   = 80 << 20
 	// The garbage collector needs garbagePercent on top of what is alive, and on a small heap is given garbageBytes.
 	garbagePercent = 20
 	garbageBytes   = 128 << 20
@@ -52,8 +54,9 @@ var inherited = sync.OnceValue(func() Limits { return Limits{Cores: runtime.GOMA
 
 // LimitsOf returns the process's limits. Cores and memory that are not zero take the place of the container's.
 func LimitsOf(cores int, memory int64) (Limits, error) {
-	l := Limits{Cores: min(cmp.Or(cores, inherited().Cores), runtime.NumCPU()), Memory: memory / 100 * runtimePercent}
+	l := Limits{Cores: min(cmp.Or(cores, inherited().Cores), runtime.NumCPU())}
 	if memory > 0 {
+		l.Memory = runtimeShareOf(memory)
 		return l, nil
 	}
 	bytes, err := memlimit.FromSystem()
@@ -66,10 +69,15 @@ func LimitsOf(cores int, memory int64) (Limits, error) {
 	} else {
 		l.Shared = true
 	}
-	if l.Memory = int64(min(bytes, math.MaxInt64)) / 100 * runtimePercent; inherited().Memory < l.Memory {
+	if l.Memory = runtimeShareOf(int64(min(bytes, math.MaxInt64))); inherited().Memory < l.Memory {
 		l.Memory, l.Shared = inherited().Memory, false
 	}
 	return l, nil
+}
+
+// runtimeShareOf leaves the runtime half of a container that is too small, in which the kernel pages the code.
+func runtimeShareOf(limit int64) int64 {
+	return max(limit-max(limit/100*outsidePercent, outsideBytes), limit/2)
 }
 
 // hasQuota reports whether the process could run on more cores than it may use.

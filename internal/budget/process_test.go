@@ -14,3 +14,12 @@ func TestGarbageFollowsWhatIsAliveAndNotWhatIsReserved(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallLimitLeavesRoomForTheProgramsCode(t *testing.T) {
+	const code = 64 << 20
+	for limit := int64(LeastMemory); limit < 64<<30; limit *= 2 {
+		if l, err := LimitsOf(0, limit); err != nil || l.Memory+code >= limit || l.Memory < limit*2/3 {
+			t.Errorf("of %d MiB, the runtime may have %d: %v", limit>>20, l.Memory>>20, err)
+		}
+	}
+}
