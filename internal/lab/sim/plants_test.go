@@ -181,7 +181,7 @@ var releasedBugs = []plant{
 		{"cluster/lead/failings.go", "r.Bucket >= 2*min(1, c.health.Bucket)", "r.Bucket >= 1"},
 	}},
 	{"slow disks shed ingest", Lead, []string{"SlowDisksOnEveryWriterShedNothing"}, []edit{
-		{"cluster/voter/core.go", "c.Lead.Present.CPU >= shedCPU", "max(c.Lead.Present.CPU, c.Lead.Present.Disk) >= shedCPU"},
+		{"cluster/voter/core.go", "c.Lead.Starved()", "c.Lead.Starved() || c.Lead.Present.Disk >= 0.6"},
 	}},
 	{"a follower's restart costs a term", Lead, []string{"RestartingAFollowerCostsNoTerm"}, []edit{
 		{"cluster/trust/restart.go", "term = max(term, a.Term)\n		}", "term = max(term, a.Term)\n}\nif len(r.answers) < len(voters.New)-1 { term++ }"},
