@@ -73,6 +73,17 @@ type flakyBucket struct {
 	down atomic.Bool
 	// witnessesDown fails only the reads of witnesses.
 	witnessesDown atomic.Bool
+	// swapDelay is how long each replacement of an object takes.
+	swapDelay atomic.Int64
+}
+
+func (b *flakyBucket) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	if delay := time.Duration(b.swapDelay.Load()); delay > 0 {
+		if err := machine.System().Sleep(ctx, delay); err != nil {
+			return "", err
+		}
+	}
+	return b.Store.Swap(ctx, key, body, etag)
 }
 
 func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {

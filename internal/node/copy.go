@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ const movePatience = 5 * timers.Witness
 
 var errOlderCopy = errors.New("an older copy")
 
-// keepRecord keeps the identity's Witnessed up with the witness.
+// keepRecord keeps the identity's Mark up with the witness.
 func (w *writer) keepRecord(ctx context.Context) error {
 	for w.cfg.Runtime.Sleep(ctx, recordInterval) == nil {
 		w.recordWitnessed()
@@ -32,15 +33,16 @@ func (w *writer) keepRecord(ctx context.Context) error {
 }
 
 func (w *writer) recordWitnessed() {
-	index := w.witnessed.Load()
-	if index > w.recorded.Load() && w.node.amendIdentity(func(id *identity) { id.Witnessed = max(id.Witnessed, index) }) == nil {
-		w.recorded.Store(index)
+	if mark := w.witnessed.Load(); mark != nil {
+		if err := w.node.amendIdentity(func(id *identity) { id.Mark = id.Max(*mark) }); err != nil {
+			w.cfg.Logger.Warn("could not record the witness", "error", err)
+		}
 	}
 }
 
 // recordMove records a new place, with a witness that the old one lacks, so that the next start refuses that. It
 // waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
-func (w *writer) recordMove(ctx context.Context) error {
+func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 	var users discovery.Users
 	mostAreShown := func() bool {
 		members := w.cfg.Replica.Roster()
@@ -57,7 +59,8 @@ func (w *writer) recordMove(ctx context.Context) error {
 				users = users.After(witnesses, w.cfg.Place.String())
 			}
 		}
-		if index := w.witnessed.Load(); index != 0 && mostAreShown() && w.node.confirmed() && w.node.led() && w.node.recordPlace(index) {
+		mark := w.witnessed.Load()
+		if mark != nil && mark.Index > found.Index && mostAreShown() && w.node.confirmed() && w.node.led() && w.node.recordPlace(*mark) {
 			w.tell(func(c *voter.Core) { c.Epoch.RecordedMove() })
 			return nil
 		}
@@ -77,12 +80,16 @@ func (n *Node) awaitMove(ctx context.Context) error {
 	return nil
 }
 
-// witnessStop follows the end of ctx. It witnesses the last second too, or a copy from within that would pass.
+// witnessStop follows the end of ctx. It writes the witness once more, so that every copy from before the stop is behind.
+// It does so even if nothing was applied since the last write, since a follower learns only later that an entry was saved.
 func (w *writer) witnessStop(ctx context.Context, keeper *discovery.Tenure) {
-	ctx, cancel := w.cfg.Runtime.WithTimeout(context.WithoutCancel(ctx), timers.Witness)
+	ctx, cancel := w.cfg.Runtime.WithTimeout(context.WithoutCancel(ctx), movePatience)
 	defer cancel()
-	for keeper.Held() && keeper.Stored() < w.witnessable().Commit.Index && ctx.Err() == nil && w.raiseWitness(ctx, keeper) == nil {
-		continue // A write that the stop had cut off may have landed first.
+	for before := keeper.Stored(); keeper.Stored() == before; { // A write that the stop had cut off may land first.
+		if err := cmp.Or(ctx.Err(), w.raiseWitness(ctx, keeper)); err != nil {
+			w.cfg.Logger.Warn("could not write the witness at the stop, so a copy of the bucket from just before would not be refused", "error", err)
+			return
+		}
 	}
 }
 
@@ -96,13 +103,13 @@ func (n *Node) checkNotBehind(ctx context.Context) error {
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
 	defer cancel()
-	index, damaged, err := discovery.Witnessed(ctx, n.records, id.ID)
+	mark, damaged, err := discovery.Witnessed(ctx, n.records, id.ID)
 	if err != nil {
 		return err
 	}
-	if index < id.Witnessed && !damaged { // A damaged witness proves nothing, and never will.
-		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d, and not %d. "+
-			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, index, id.Witnessed)
+	if !mark.Covers(id.Mark) && !damaged { // A damaged witness proves nothing, and never will.
+		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d and write %d of its witness, and not %d and %d. "+
+			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, mark.Index, mark.Count, id.Index, id.Count)
 	}
 	n.uncompared.Store(nil)
 	return nil

@@ -42,8 +42,8 @@ type identity struct {
 	discovery.Cluster
 	// Bucket is the bucket.Place in which it has last seen its cluster at work, if any.
 	Bucket string `json:"bucket,omitempty"`
-	// Witnessed is an index that a writer's witness has named, so a store in which it names less is an older copy.
-	Witnessed uint64 `json:"witnessed,string,omitempty"`
+	// Mark is one that a writer's witness has reached.
+	discovery.Mark
 	// Seed tells its restored epoch from another of the same number, on a bucket that was copied anew.
 	Seed string `json:"seed,omitempty"`
 	// ExpectWriters is what a writer was given when it joined a restored epoch.

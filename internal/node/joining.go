@@ -82,7 +82,7 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	if moved {
 		patience = movedClaimPatience
 	}
-	if moved && id.Bucket != "" && id.Witnessed != 0 {
+	if moved && id.Bucket != "" && id.Mark != (discovery.Mark{}) {
 		n.uncompared.Store(&id)
 	}
 	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)

@@ -51,7 +51,9 @@ func (w *writer) readRecords(ctx context.Context, last model.Position) error {
 // fails is repeated, and while the leader is in doubt the other calls try a write too, as the leader's are.
 func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped func() bool) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
-	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)), Last: last}
+	own := w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)
+	own.Count = w.id.Count // The stored witness may have been lost.
+	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, own), Last: last}
 	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 		continue // The rest of the log may add writers.
 	}
@@ -92,7 +94,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 			continue
 		}
 	}
-	if stopped() && !w.bucketFails.Load() {
+	if stopped() && w.tookPart.Load() && !w.bucketFails.Load() {
 		w.witnessStop(ctx, &keeper)
 	}
 	w.recordWitnessed()
@@ -111,8 +113,8 @@ func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) err
 			w.tell(func(c *voter.Core) { c.Epoch.Witnessed() })
 		}
 		// A witness that only catches up with the disk shows no new work in this bucket, so a copy lacks nothing by it.
-		if keeper.Stored() > keeper.Last.Index {
-			w.witnessed.Store(keeper.Stored())
+		if w.tookPart.Load() {
+			w.witnessed.Store(new(keeper.Stored()))
 		}
 	}()
 	switch {

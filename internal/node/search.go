@@ -158,14 +158,14 @@ func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
 // records the place, so that its next start needs no bucket.
 func (n *Node) endDoubt() {
 	if n.doubt.Swap(nil) != nil {
-		n.recordPlace(0)
+		n.recordPlace(discovery.Mark{})
 	}
 }
 
-// recordPlace reports whether it has recorded the place, and the index that a writer's witness has named there, if any.
-func (n *Node) recordPlace(witnessed uint64) bool {
+// recordPlace reports whether it has recorded the place, and the mark that a writer's witness has reached there, if any.
+func (n *Node) recordPlace(witnessed discovery.Mark) bool {
 	place := n.cfg.Place.String()
-	if err := n.amendIdentity(func(id *identity) { id.Bucket, id.Witnessed = place, max(id.Witnessed, witnessed) }); err != nil {
+	if err := n.amendIdentity(func(id *identity) { id.Bucket, id.Mark = place, id.Max(witnessed) }); err != nil {
 		n.cfg.Logger.Warn("could not record the bucket's place", "error", err)
 		return false
 	}

@@ -30,7 +30,7 @@ type Witness struct {
 	Bucket string `json:"bucket,omitempty"`
 	// Directory is the machine.Locate of its data directory, which no copy shares.
 	Directory string `json:"directory,omitempty"`
-	// Boot and Count make each body differ, since an ETag may be a hash of it.
+	// Boot and Count make each body differ, since an ETag may be a hash of it. Count goes on from one process to the next.
 	Boot  uint64 `json:"boot,string"`
 	Count uint64 `json:"probe"`
 	Progress
@@ -41,6 +41,21 @@ type Progress struct {
 	Term   uint64         `json:"term"`
 	Commit model.Position `json:"commit"`
 }
+
+// Mark is how far a witness has come. Neither part ever falls, so a store that is behind in either is an older copy.
+// Earlier releases recorded only the index.
+type Mark struct {
+	Index uint64 `json:"witnessed,string,omitempty"`
+	Count uint64 `json:"witnessWrites,string,omitempty"`
+}
+
+// Max returns the higher of each part.
+func (m Mark) Max(other Mark) Mark { return Mark{max(m.Index, other.Index), max(m.Count, other.Count)} }
+
+// Covers reports whether m is behind the other in neither part.
+func (m Mark) Covers(other Mark) bool { return m.Max(other) == m }
+
+func (w Witness) mark() Mark { return Mark{w.Commit.Index, w.Count} }
 
 // Member returns the writer that the witness speaks for.
 func (w Witness) Member() roster.Member {
@@ -70,10 +85,10 @@ func ReadWitness(ctx context.Context, store bucket.Store, writer uint64) (Witnes
 	return witness, err
 }
 
-// Witnessed returns the index that a writer's witness names, which is zero if it has none or that is damaged.
-func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (index uint64, damaged bool, err error) {
+// Witnessed returns the mark of a writer's witness, which is zero if it has none or that is damaged.
+func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (mark Mark, damaged bool, err error) {
 	witness, etag, err := readOwn[Witness](ctx, store, layout.WitnessKey(writer))
-	return witness.Commit.Index, etag != "" && witness.ID == "", err
+	return witness.mark(), etag != "" && witness.ID == "", err
 }
 
 // AllWitnesses returns the witnesses of every cluster and epoch.
@@ -127,11 +142,11 @@ type Keeper struct {
 	etag string
 	// written is set once the stored witness has been this process's.
 	written bool
-	stored  uint64
+	stored  Mark
 }
 
-// Stored returns the index that the last write which succeeded has named.
-func (k *Keeper) Stored() uint64 { return k.stored }
+// Stored returns the mark of the last write that succeeded.
+func (k *Keeper) Stored() Mark { return k.stored }
 
 // NewKeeper returns the keeper of a witness.
 func NewKeeper(store bucket.Store, own Witness) *Keeper { return &Keeper{store: store, own: own} }
@@ -157,6 +172,7 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 				return err
 			}
 			k.own.raise(stored.Progress)
+			k.own.Count = max(k.own.Count, stored.Count)
 		}
 		k.etag = etag
 	}
@@ -167,7 +183,7 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 		return err // The ETag stays. To read it again would give each retry two chances to be throttled.
 	}
 	if err == nil {
-		k.written, k.stored = true, k.own.Commit.Index
+		k.written, k.stored = true, k.own.mark()
 	}
 	if k.etag = etag; errors.Is(err, bucket.ErrPrecondition) {
 		return nil // The bucket works, and took another attempt of this writer's. The next raise reads that.
