@@ -34,10 +34,13 @@ func (s *store) iterator(r *read, in *input) eval.Iterator {
 			}
 			parts = append(parts, part)
 		}
+		// The parts have the same tags, which a merge would otherwise compare for each point.
+		merging := in.opt
+		merging.Dimensions = nil
 		if left = left[len(parts):]; in.function != "" { // The evaluator applies the function to the parts' values.
-			return eval.NewMergeIterator(parts, in.opt), nil
+			return eval.NewMergeIterator(parts, merging), nil
 		}
-		return parts.Merge(in.opt)
+		return parts.Merge(merging)
 	})
 }
 

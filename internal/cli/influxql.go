@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,11 +38,15 @@ func (c *queryCommand) runInfluxQL(ctx context.Context, s *session, hasTags bool
 				return err
 			}
 		}
+		var text bytes.Buffer
 		for _, series := range result.Series {
 			if !s.JSON {
-				printSeries(s.Out, series, rows > 0)
+				printSeries(&text, series, rows > 0)
 			}
 			rows += len(series.Values)
+		}
+		if _, err := text.WriteTo(s.Out); err != nil {
+			return err
 		}
 	}
 	fmt.Fprintf(s.Err, "%s (%s)\n", count(rows, "row"), describeRead(read))

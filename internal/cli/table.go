@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"strconv"
@@ -11,10 +12,15 @@ import (
 )
 
 // table prints aligned columns.
-type table struct{ out *tabwriter.Writer }
+type table struct {
+	out *tabwriter.Writer
+	// buffer spares a system call for each cell.
+	buffer *bufio.Writer
+}
 
 func newTable(out io.Writer, headings ...any) table {
-	t := table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	buffer := bufio.NewWriter(out)
+	t := table{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer}
 	if len(headings) > 0 {
 		t.row(headings...)
 	}
@@ -29,7 +35,7 @@ func (t table) row(cells ...any) {
 	fmt.Fprintln(t.out, strings.Join(texts, "\t"))
 }
 
-func (t table) flush() { _ = t.out.Flush() }
+func (t table) flush() { _, _ = t.out.Flush(), t.buffer.Flush() }
 
 func formatCell(cell any) string {
 	switch v := cell.(type) {
