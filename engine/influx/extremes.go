@@ -51,7 +51,7 @@ func (s *store) locateExtremes(ctx context.Context, r *read, selector query.Sele
 		for _, m := range r.members {
 			if rows := m.rows.Of(z.field); len(rows) > 0 {
 				all.span.Min = min(all.span.Min, max(rows[0].Start, selector.Span.Min))
-				all.add(m, &rows[0])
+				all.add(m, rows[0])
 			}
 		}
 		if err := z.search(ctx, all); err != nil {
@@ -138,7 +138,7 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 	leads := map[int64]*lead{}
 	for _, g := range groups {
 		m, rows := bySeries[g.Tags], g.Fields.Of(z.field)
-		i := slices.IndexFunc(rows, func(row query.Row) bool { return m != nil && z.same(&row, &m.rows.Of(z.field)[0]) })
+		i := slices.IndexFunc(rows, func(row *query.Row) bool { return m != nil && z.same(row, m.rows.Of(z.field)[0]) })
 		if i < 0 {
 			continue
 		}
@@ -146,7 +146,7 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 		if leads[start] == nil {
 			leads[start] = &lead{span: model.Span{Min: max(l.span.Min, start), Max: min(l.span.Max, points.WindowEnd(start, step))}}
 		}
-		if leads[start].add(m, &rows[i]); m.extremes == nil {
+		if leads[start].add(m, rows[i]); m.extremes == nil {
 			m.extremes = map[extreme]int64{}
 		}
 		m.extremes[z.extreme] = start

@@ -1,8 +1,6 @@
 package influx
 
 import (
-	"slices"
-
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
@@ -64,7 +62,7 @@ func (in *input) resultType() influxql.DataType {
 
 func (s *store) memberIterator(r *read, m *member, in *input) (eval.Iterator, error) {
 	if in.aggregated {
-		return iteratorTypes[in.resultType()].of(r.table, m.tags, s.aggregates(m, in), &s.meter), nil
+		return iteratorTypes[in.resultType()].of(r.table, m.tags, s.aggregateSamples(m, in), &s.meter), nil
 	}
 	c := s.newRowCursor(r.table, m.series, m.points, in)
 	raw := iteratorTypes[in.fieldType()].of(r.table, m.tags, func() (sample, bool) {
@@ -83,37 +81,16 @@ func (s *store) memberIterator(r *read, m *member, in *input) (eval.Iterator, er
 	return eval.NewCallIterator(raw, in.opt)
 }
 
-// aggregates gives one value for each step. The planner has joined all parts of it, so the evaluator's counts of 32 bits
-// never weigh a mean.
-func (s *store) aggregates(m *member, in *input) samples {
-	field := in.field.Val
-	rows, kinds, t := m.rows.Of(field), s.declared[field], in.resultType()
-	isCast := in.function != "count" && slices.Contains(s.traits.casts[field], in.field.Type)
-	reached, located := m.extremes[extreme{in.function, field}]
+func (s *store) aggregateSamples(m *member, in *input) samples {
 	var aux []any
 	if len(in.opt.Aux) > 0 {
 		aux = s.newRowCursor("", m.series, nil, in).sample().aux
 	}
-	given := 0
+	values := s.aggregatesOf(in)
+	values.begin(m)
 	return func() (sample, bool) {
-		for isField(in.field) && given < len(rows) {
-			i := given
-			if given++; !in.opt.Ascending {
-				i = len(rows) - given
-			}
-			p := valueOf(&rows[i], in.function, kinds)
-			if located {
-				p.Time = reached
-			}
-			if isCast {
-				p = cast(p, t)
-			}
-			// A rollup's window may reach beyond the range, and the evaluator never gets past a point that is outside it.
-			if p.Time = min(max(p.Time, in.opt.StartTime), in.opt.EndTime); convertible(p, t) {
-				return sample{p, aux}, true
-			}
-		}
-		return sample{}, false
+		found := values.advance()
+		return sample{values.value, aux}, found
 	}
 }
 

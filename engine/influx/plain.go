@@ -1,7 +1,6 @@
 package influx
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -54,19 +53,18 @@ type plainWriter struct {
 	opt     eval.IteratorOptions
 	head    seriesHead
 	columns []plainColumn
-	values  []any
+	// first is the start of the first step.
+	first int64
 	// picks is set if a row has the time of its point. Otherwise it has that of its step.
 	picks bool
 }
 
 // plainColumn holds an input's next value for the series in hand, and the time of that value's row.
 type plainColumn struct {
-	*input
-	rest  samples
-	value points.Point
-	at    int64
+	aggregates
+	at int64
 	// filler is shown in a row for which it has no value.
-	filler any
+	filler string
 }
 
 // noRow is the time of a column that has no more values.
@@ -74,13 +72,14 @@ const noRow = math.MaxInt64
 
 func (s *store) writePlain(statement *influxql.SelectStatement, names []string) error {
 	r := s.onlyRead()
-	w := plainWriter{store: s, opt: r.opt, head: seriesHead{name: r.table, columns: names}, values: make([]any, len(names))}
+	w := plainWriter{store: s, opt: r.opt, head: seriesHead{name: r.table, columns: names}}
 	for _, name := range slices.Sorted(slices.Values(r.dimensions)) {
 		w.head.tags = append(w.head.tags, [2]string{name})
 	}
 	for _, column := range statement.Fields {
-		w.columns = append(w.columns, plainColumn{input: inputFor(column, s.final)})
+		w.columns = append(w.columns, plainColumn{aggregates: s.aggregatesOf(inputFor(column, s.final))})
 	}
+	w.first, _ = r.opt.Window(r.opt.StartTime)
 	w.picks = len(s.final) == 1 && influxql.IsSelector(s.final[0].opt.Expr) && r.opt.Interval.IsZero()
 	for _, m := range r.members {
 		if err := w.writeSeries(m); err != nil {
@@ -93,9 +92,10 @@ func (s *store) writePlain(statement *influxql.SelectStatement, names []string) 
 func (w *plainWriter) writeSeries(m *member) error {
 	for i := range w.columns {
 		c := &w.columns[i]
-		c.rest, c.filler = w.aggregates(m, c.input), nil
+		c.begin(m)
+		c.at, c.filler = noRow, "null"
 		if w.advance(c); c.function == "count" && c.at != noRow && w.opt.Fill == influxql.NullFill {
-			c.filler = int64(0)
+			c.filler = "0"
 		}
 	}
 	if w.earliest() == noRow {
@@ -105,26 +105,31 @@ func (w *plainWriter) writeSeries(m *member) error {
 		w.head.tags[i][1] = m.series.Tag(w.head.tags[i][0])
 	}
 	w.out.beginSeries(w.head)
-	at, next := w.earliest(), func(int64) int64 { return w.earliest() }
-	if step := int64(w.opt.Interval.Duration); step > 0 && w.opt.Fill == influxql.NullFill {
-		at, _ = w.opt.Window(w.opt.StartTime)
-		next = func(at int64) int64 { return min(at, noRow-step) + step }
+	at, step := w.earliest(), int64(w.opt.Interval.Duration)
+	fills := step > 0 && w.opt.Fill == influxql.NullFill
+	if fills {
+		at = w.first
 	}
-	for ; at <= w.opt.EndTime; at = next(at) {
+	for at <= w.opt.EndTime {
 		if err := w.writeRow(at); err != nil {
 			return err
+		}
+		if at = min(at, noRow-step) + step; !fills {
+			at = w.earliest()
 		}
 	}
 	return nil
 }
 
 func (w *plainWriter) advance(c *plainColumn) {
-	next, found := c.rest()
-	switch c.value, c.at = next.Point, next.Time; {
+	previous, step := c.at, int64(w.opt.Interval.Duration)
+	switch found := c.advance(); {
 	case !found:
 		c.at = noRow
-	case !w.picks:
-		c.at, _ = w.opt.Window(c.at)
+	case w.picks, step > 0 && c.value.Time > previous && c.value.Time-step == previous:
+		c.at = c.value.Time
+	default:
+		c.at, _ = w.opt.Window(c.value.Time)
 	}
 }
 
@@ -137,35 +142,43 @@ func (w *plainWriter) earliest() int64 {
 }
 
 func (w *plainWriter) writeRow(at int64) error {
-	for i := range w.columns {
-		if c := &w.columns[i]; c.at == at {
-			w.values[1+i] = typed(c.value, c.resultType())
-			w.advance(c)
-		} else {
-			w.values[1+i] = c.filler
-		}
-	}
+	shown := at
 	if at == influxql.MinTime { // A range with no start is shown as if it began in 1970.
-		at = 0
+		shown = 0
 	}
-	w.values[0] = time.Unix(0, at).UTC()
-	return cmp.Or(w.out.addRow(w.values...), w.meter.rowDone())
+	w.out.beginRow()
+	w.out.writeTime(time.Unix(0, shown).UTC())
+	for i := range w.columns {
+		c := &w.columns[i]
+		if w.out.write(","); c.at != at {
+			w.out.write(c.filler)
+			continue
+		}
+		if err := w.writeTyped(c.value, c.result); err != nil {
+			return err
+		}
+		w.advance(c)
+	}
+	if err := w.out.endRow(); err != nil {
+		return err
+	}
+	return w.meter.rowDone()
 }
 
-// typed returns a point's value as the evaluator would show it in a column of a type.
-func typed(p points.Point, t influxql.DataType) any {
+// writeTyped writes a point's value as the evaluator would show it in a column of a type.
+func (w *plainWriter) writeTyped(p points.Point, t influxql.DataType) error {
 	switch t {
 	case influxql.Integer:
-		return asNumber[int64](p)
+		return w.out.writeValue(asNumber[int64](p))
 	case influxql.Unsigned:
-		return asNumber[uint64](p)
+		return w.out.writeValue(asNumber[uint64](p))
 	case influxql.Boolean:
-		return p.Bits != 0
+		return w.out.writeValue(p.Bits != 0)
 	case influxql.String:
-		return asText(p)
+		return w.out.writeValue(asText(p))
 	}
 	if value := asNumber[float64](p); !math.IsNaN(value) {
-		return value
+		return w.out.writeFloat(value)
 	}
-	return nil
+	return w.out.writeValue(nil)
 }

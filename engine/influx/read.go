@@ -50,10 +50,15 @@ func (r *read) tagsOf(series points.Series) eval.Tags {
 }
 
 func (r *read) addMember(series points.Series) *member {
-	m := &member{series: series, tags: r.tagsOf(series)}
-	m.id = m.tags.Subset(r.opt.Dimensions).ID()
+	m := &member{series: series}
+	r.identify(m)
 	r.members = append(r.members, m)
 	return m
+}
+
+func (r *read) identify(m *member) {
+	m.tags = r.tagsOf(m.series)
+	m.id = m.tags.Subset(r.opt.Dimensions).ID()
 }
 
 // groups counts the series that the evaluator makes of the members, which are arranged.
@@ -113,7 +118,7 @@ func (r *read) noteKinds(found, declared names.Schema) error {
 				if err := rows[i].Inexact(); err != nil && needsOf[in.function]&query.Sums != 0 {
 					return err
 				}
-				if p := valueOf(&rows[i], in.function, all); p.Kind != 0 {
+				if p := valueOf(rows[i], in.function, all); p.Kind != 0 {
 					kinds = kinds.With(p.Kind)
 				}
 			}
@@ -149,11 +154,12 @@ func (s *store) aggregate(ctx context.Context, r *read, selector query.Selector)
 		aggregation.Needs |= needsOf[in.function]
 	}
 	groups, err := s.snapshot.Aggregate(ctx, selector, aggregation)
-	for _, g := range groups {
-		if s.plain { // The groups are in order, and the evaluator will not see them.
-			r.members = append(r.members, &member{series: g.Tags, rows: g.Fields})
-		} else {
-			r.addMember(g.Tags).rows = g.Fields
+	members := make([]member, len(groups))
+	r.members = slices.Grow(r.members, len(groups))
+	for i, g := range groups {
+		members[i].series, members[i].rows = g.Tags, g.Fields
+		if r.members = append(r.members, &members[i]); !s.plain { // Otherwise the evaluator will not see it.
+			r.identify(&members[i])
 		}
 	}
 	if err != nil || !r.opt.Interval.IsZero() || !s.traits.showsTime {

@@ -45,9 +45,10 @@ type response struct {
 
 	// The statement in hand has this id, and its result begins at this offset in the body.
 	id, start int
-	// head is of the series in hand. The body ends in its list of values, after so many rows, unless head is nil.
-	head *seriesHead
-	rows int
+	// head is of the series in hand. If inSeries is set, the body ends in its list of values, after so many rows.
+	head     seriesHead
+	inSeries bool
+	rows     int
 }
 
 func newResponse(f format, held model.Reservation) *response { return &response{format: f, held: held} }
@@ -93,7 +94,7 @@ func (r *response) writeHead(head *seriesHead) {
 	r.endList(`],"values":[`)
 }
 
-func (r *response) beginStatement(id int) { r.id, r.start, r.head = id, len(r.body), nil }
+func (r *response) beginStatement(id int) { r.id, r.start, r.inSeries = id, len(r.body), false }
 
 // endStatement takes back the rows of a statement that has failed.
 func (r *response) endStatement(failure error) {
@@ -103,7 +104,7 @@ func (r *response) endStatement(failure error) {
 		r.openResult()
 		r.write(`,"error":`)
 		r.writeString(failure.Error())
-	case r.head == nil:
+	case !r.inSeries:
 		r.openResult()
 	default:
 		r.write(`]}]`)
@@ -124,43 +125,58 @@ func (r *response) openResult() {
 
 // beginSeries must be followed by at least one row.
 func (r *response) beginSeries(head seriesHead) {
-	if r.head != nil {
+	if r.inSeries {
 		r.write(`]}`)
 	}
-	r.openSeries(&head)
+	r.head = head
+	r.openSeries()
 }
 
 // openSeries is called once the series before it is closed.
-func (r *response) openSeries(head *seriesHead) {
-	if r.head != nil && r.chunkRows == 0 {
+func (r *response) openSeries() {
+	if r.inSeries && r.chunkRows == 0 {
 		r.write(`,`)
 	} else {
-		if r.head != nil {
+		if r.inSeries {
 			r.write(`],"partial":true}]}` + "\n")
 		}
 		r.openResult()
 		r.write(`,"series":[`)
 	}
-	r.writeHead(head)
-	r.head, r.rows = head, 0
+	r.writeHead(&r.head)
+	r.inSeries, r.rows = true, 0
 }
 
 func (r *response) addRow(values ...any) error {
+	r.beginRow()
+	for i, value := range values {
+		if i > 0 {
+			r.write(`,`)
+		}
+		if err := r.writeValue(value); err != nil {
+			return err
+		}
+	}
+	return r.endRow()
+}
+
+func (r *response) beginRow() {
 	if r.chunkRows > 0 && r.rows == r.chunkRows {
 		r.write(`],"partial":true}`)
-		r.openSeries(r.head)
+		r.openSeries()
 	}
 	if r.rows++; r.rows > 1 {
 		r.write(`,`)
 	}
 	r.write(`[`)
-	for _, value := range values {
-		if err := r.writeValue(value); err != nil {
-			return err
-		}
-		r.write(`,`)
+}
+
+func (r *response) endRow() error {
+	// By itself, append would grow a body by quarters, and so copy a usual answer four times over.
+	const rowBytes, usualBytes = 256, 4 << 20
+	if r.write(`]`); cap(r.body)-len(r.body) < rowBytes && len(r.body) < usualBytes {
+		r.body = slices.Grow(r.body, len(r.body)+rowBytes)
 	}
-	r.endList(`]`)
 	return r.charge()
 }
 
@@ -194,15 +210,19 @@ func (r *response) writeValue(value any) error {
 	case string:
 		r.writeString(v)
 	case time.Time:
-		if r.epoch > 0 {
-			r.body = strconv.AppendInt(r.body, v.UnixNano()/int64(r.epoch), 10)
-		} else {
-			r.body = append(v.AppendFormat(append(r.body, '"'), time.RFC3339Nano), '"')
-		}
+		r.writeTime(v)
 	default:
 		r.write("null")
 	}
 	return nil
+}
+
+func (r *response) writeTime(at time.Time) {
+	if r.epoch > 0 {
+		r.body = strconv.AppendInt(r.body, at.UnixNano()/int64(r.epoch), 10)
+	} else {
+		r.body = append(at.AppendFormat(append(r.body, '"'), time.RFC3339Nano), '"')
+	}
 }
 
 // writeFloat uses an exponent where package json does.

@@ -2,11 +2,62 @@ package influx
 
 import (
 	"math"
+	"slices"
+
+	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/names"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 )
+
+// aggregates gives an input one value for each step of a member. The planner has joined all parts of a step, so the
+// evaluator's counts of 32 bits never weigh a mean.
+type aggregates struct {
+	*input
+	kinds  names.Kinds
+	result influxql.DataType
+	isCast bool
+
+	member *member
+	rows   []*query.Row
+	value  points.Point
+}
+
+func (s *store) aggregatesOf(in *input) aggregates {
+	isCast := in.function != "count" && slices.Contains(s.traits.casts[in.field.Val], in.field.Type)
+	return aggregates{input: in, kinds: s.declared[in.field.Val], result: in.resultType(), isCast: isCast}
+}
+
+func (a *aggregates) begin(m *member) {
+	if a.member = m; isField(a.field) {
+		a.rows = m.rows.Of(a.field.Val)
+	}
+}
+
+// advance reports whether there is another value.
+func (a *aggregates) advance() bool {
+	for p := &a.value; len(a.rows) > 0; {
+		if last := len(a.rows) - 1; a.opt.Ascending {
+			*p, a.rows = valueOf(a.rows[0], a.function, a.kinds), a.rows[1:]
+		} else {
+			*p, a.rows = valueOf(a.rows[last], a.function, a.kinds), a.rows[:last]
+		}
+		if len(a.member.extremes) > 0 {
+			if reached, located := a.member.extremes[extreme{a.function, a.field.Val}]; located {
+				p.Time = reached
+			}
+		}
+		if a.isCast {
+			*p = cast(*p, a.result)
+		}
+		// A rollup's window may reach beyond the range, and the evaluator never gets past a point that is outside it.
+		if p.Time = min(max(p.Time, a.opt.StartTime), a.opt.EndTime); convertible(*p, a.result) {
+			return true
+		}
+	}
+	return false
+}
 
 // valueOf returns a function's value for one step of a field that has had some kinds. It has no kind if it is null.
 func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {

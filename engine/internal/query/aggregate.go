@@ -51,14 +51,15 @@ func (s *shape) checkUncut(at int64, step model.Span) error {
 type aggregate struct {
 	shape
 	seriesOf func(slot uint32) points.Series
-	lines    map[lineKey]*line
-	// order holds the lines as they were made, which is often sorted already.
+	// lines has those that were made from files. The lines of partial results are found by their order instead.
+	lines map[lineKey]*line
+	// order holds the lines as they were made, until they are sorted.
 	order []*line
 	// bySlot is by field. It holds nil for the slots that have yet to be seen.
 	bySlot      map[string][]*line
 	rows, slots int
 	lineSlab    slab[line]
-	rowSlab     slab[answerRow]
+	rowSlab     slab[Row]
 	// spans is filled if the shape asks for it.
 	spans []seriesSpan
 	// spelling is scratch for the tags of a group.
@@ -75,10 +76,10 @@ type lineKey struct {
 type line struct {
 	lineKey
 	// rows are in order of time, and recent is the position of the last one that was used.
-	rows   []*answerRow
+	rows   []*Row
 	recent int
 	// one backs rows at first, since many answers have thousands of lines of one row.
-	one [1]*answerRow
+	one [1]*Row
 	// tagBytes is what each of its rows takes in the answer for its tags.
 	tagBytes int
 }
@@ -95,14 +96,8 @@ func (s *slab[T]) next() *T {
 	return &(*s)[len(*s)-1]
 }
 
-type answerRow struct {
-	// Its Start is that of its earliest point or window, until the answer is made.
-	Row
-	step model.Span
-}
-
 // ends returns those of its first and last values that are needed.
-func (r *answerRow) ends(needs Needs) (ends [2]Point) {
+func (r *Row) ends(needs Needs) (ends [2]Point) {
 	if needs&First != 0 {
 		ends[0] = r.First
 	}
@@ -181,7 +176,7 @@ func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []ui
 }
 
 // addWindows notes that a row counts the windows from one start to another. Those between are as sound as the two ends.
-func (a *aggregate) addWindows(row *answerRow, first, last int64) error {
+func (a *aggregate) addWindows(row *Row, first, last int64) error {
 	row.Start, row.old = min(row.Start, first), row.old || a.roundedUntil != 0 && first < a.roundedUntil
 	if first >= a.span.Min && uint64(min(row.step.Max, a.span.Max)-last) >= uint64(a.grain-1) {
 		return nil
@@ -197,14 +192,9 @@ func (a *aggregate) spelledLine(field string) *line {
 	if l := a.lines[lineKey{points.Series(a.spelling), field}]; l != nil {
 		return l
 	}
-	return a.newLine(lineKey{points.Series(a.spelling), field})
-}
-
-func (a *aggregate) line(key lineKey) *line {
-	if l := a.lines[key]; l != nil {
-		return l
-	}
-	return a.newLine(key)
+	l := a.newLine(lineKey{points.Series(a.spelling), field})
+	a.lines[l.lineKey] = l
+	return l
 }
 
 func (a *aggregate) newLine(key lineKey) *line {
@@ -213,12 +203,12 @@ func (a *aggregate) newLine(key lineKey) *line {
 	for _, name := range a.GroupBy {
 		l.tagBytes += len(name)
 	}
-	a.lines[key], a.order = l, append(a.order, l)
+	a.order = append(a.order, l)
 	return l
 }
 
 // rowOf returns the row of a line that holds an instant. That is mostly the one that was last used, or the next.
-func (a *aggregate) rowOf(l *line, at int64) (*answerRow, error) {
+func (a *aggregate) rowOf(l *line, at int64) (*Row, error) {
 	for i := l.recent; i < min(l.recent+2, len(l.rows)); i++ {
 		if l.rows[i].step.Holds(at) {
 			l.recent = i
@@ -256,8 +246,8 @@ func (a *aggregate) addRow(l *line) error {
 }
 
 // all yields the rows in no order.
-func (a *aggregate) all() iter.Seq2[*line, *answerRow] {
-	return func(yield func(*line, *answerRow) bool) {
+func (a *aggregate) all() iter.Seq2[*line, *Row] {
+	return func(yield func(*line, *Row) bool) {
 		for _, l := range a.order {
 			for _, row := range l.rows {
 				if !yield(l, row) {
@@ -289,25 +279,27 @@ func (a *aggregate) dropLastsBefore(start int64) {
 	a.order = slices.DeleteFunc(a.order, func(l *line) bool { return l.rows[0].Last.Time < start })
 }
 
-func (s *shape) compareLines(x, y *line) int {
+func (s *shape) compareLines(x *line, y lineKey) int {
 	if order := s.compareGroups(x.tags, y.tags); order != 0 {
 		return order
 	}
 	return strings.Compare(x.field, y.field)
 }
 
-// result returns the groups in order of their tags.
+func (a *aggregate) sortLines() {
+	slices.SortFunc(a.order, func(x, y *line) int { return a.compareLines(x, y.lineKey) })
+}
+
+// result returns the groups of sorted lines.
 func (a *aggregate) result() []Group {
-	slices.SortStableFunc(a.order, a.compareLines) // This sort is quick on a few sorted runs.
-	groups, fields, rows := make([]Group, 0, len(a.order)), make(Fields, 0, len(a.order)), make([]Row, 0, a.rows)
+	groups, fields := make([]Group, 0, len(a.order)), make(Fields, 0, len(a.order))
 	for i, l := range a.order {
-		for _, row := range l.rows {
-			if a.Step.Every != 0 {
+		if a.Step.Every != 0 {
+			for _, row := range l.rows {
 				row.Start = row.step.Min
 			}
-			rows = append(rows, row.Row)
 		}
-		fields, rows = append(fields, FieldRows{l.field, slices.Clip(rows)}), rows[len(rows):]
+		fields = append(fields, FieldRows{l.field, l.rows})
 		if i+1 == len(a.order) || a.order[i+1].tags != l.tags {
 			groups, fields = append(groups, Group{l.tags, slices.Clip(fields)}), fields[len(fields):]
 		}
@@ -316,7 +308,7 @@ func (a *aggregate) result() []Group {
 }
 
 func (s *shape) compareGroups(x, y points.Series) int {
-	if len(s.GroupBy) == 1 {
+	if len(s.GroupBy) == 1 || x == y {
 		return strings.Compare(string(x), string(y))
 	}
 	for _, name := range s.GroupBy {

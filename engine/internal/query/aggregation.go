@@ -50,11 +50,11 @@ type Fields []FieldRows
 // FieldRows holds a field's steps that have a point, in order.
 type FieldRows struct {
 	Name string
-	Rows []Row
+	Rows []*Row
 }
 
 // Of returns the rows of a field.
-func (f Fields) Of(name string) []Row {
+func (f Fields) Of(name string) []*Row {
 	if i, found := slices.BinarySearchFunc(f, name, func(field FieldRows, name string) int { return strings.Compare(field.Name, name) }); found {
 		return f[i].Rows
 	}
@@ -63,8 +63,9 @@ func (f Fields) Of(name string) []Row {
 
 // Row aggregates one field of a group over one step.
 type Row struct {
-	// Start is that of the step. With one step for all time, it is that of the earliest point or window.
+	// Start is that of the step. With one step for all time, and until the answer is made, it is that of the earliest point or window.
 	Start int64
+	step  model.Span
 	points.Summary
 	First, Last Point
 	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
@@ -136,7 +137,7 @@ func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error 
 		field string
 		at    int64
 	}
-	rows, times := map[end]*answerRow{}, map[int64]bool{}
+	rows, times := map[end]*Row{}, map[int64]bool{}
 	for line, row := range a.all() {
 		for _, p := range row.ends(a.Needs) {
 			if p.Kind == points.Text {
@@ -147,7 +148,7 @@ func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error 
 	if len(rows) == 0 {
 		return nil
 	}
-	rowOf := func(series points.Series, field string, at int64) *answerRow {
+	rowOf := func(series points.Series, field string, at int64) *Row {
 		return rows[end{points.Series(a.appendTags(nil, series)), field, at}]
 	}
 	found, err := collectPoints(ctx, l, s.Grow, func(series points.Series, field string, at int64) bool {
@@ -181,6 +182,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 		case err != nil:
 		case result == nil:
 			result = part
+			result.sortLines()
 		default:
 			result.spans, err = append(result.spans, part.spans...), result.include(part.partial())
 		}

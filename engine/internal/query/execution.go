@@ -67,11 +67,11 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 	for _, leg := range slices.Backward(legs) {
 		parts, err := e.slicesOf(ctx, leg)
 		slices.Reverse(parts)
-		for ; err == nil && len(parts) > 0 && len(e.total.lines) < lines; batch = min(2*batch, mostSlicesAtOnce) {
+		for ; err == nil && len(parts) > 0 && len(e.total.order) < lines; batch = min(2*batch, mostSlicesAtOnce) {
 			newer := min(batch, len(parts))
 			parts, err = parts[newer:], e.add(ctx, parts[:newer])
 		}
-		if err != nil || len(e.total.lines) == lines {
+		if err != nil || len(e.total.order) == lines {
 			return err
 		}
 	}

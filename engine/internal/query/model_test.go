@@ -215,7 +215,7 @@ type outcome struct {
 	first, last Point
 }
 
-func (p panel) outcomeOf(row Row) (o outcome) {
+func (p panel) outcomeOf(row *Row) (o outcome) {
 	if p.Needs&Sums != 0 {
 		o.count, o.sum = row.Count, row.Total()+1e9*float64(row.Strings())
 	}
@@ -269,7 +269,7 @@ func (w *twin) expect(p panel) map[pointKey]outcome {
 	}
 	outcomes := map[pointKey]outcome{}
 	for key, row := range rows {
-		outcomes[key] = p.outcomeOf(*row)
+		outcomes[key] = p.outcomeOf(row)
 	}
 	return outcomes
 }

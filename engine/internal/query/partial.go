@@ -47,7 +47,7 @@ func (a *aggregate) partial() *partial {
 		}
 	}
 	var text []byte
-	slices.SortFunc(a.order, a.compareLines)
+	a.sortLines()
 	for i, l := range a.order {
 		p.lines[i] = partialLine{int32(len(l.tags)), int32(len(l.field)), int32(len(l.rows))}
 		p.lineHash, text = chain(p.lineHash, l.lineKey), append(append(text, l.tags...), l.field...)
@@ -64,24 +64,24 @@ func (a *aggregate) partial() *partial {
 	return p
 }
 
-// include adds rows that count other points.
+// include adds rows that count other points. The aggregate's lines must be sorted, and stay so.
 func (a *aggregate) include(p *partial) error {
-	if len(a.lines) == 0 {
-		a.lines = make(map[lineKey]*line, len(p.lines))
-	}
+	old := a.order
+	a.order = make([]*line, 0, max(len(old), len(p.lines)))
 	next, text := 0, p.text
 	cut := func(bytes int32) (part string) {
 		part, text = text[:bytes], text[bytes:]
 		return part
 	}
-	for position, part := range p.lines {
-		var l *line
+	for _, part := range p.lines {
 		key := lineKey{points.Series(cut(part.tagBytes)), cut(part.fieldBytes)}
-		if position < len(a.order) && a.order[position].lineKey == key { // Most slices have the same lines.
-			l = a.order[position]
+		passed, found := a.seek(old, key)
+		if a.order, old = append(a.order, old[:passed]...), old[passed:]; found {
+			a.order, old = append(a.order, old[0]), old[1:]
 		} else {
-			l = a.line(key)
+			a.newLine(key)
 		}
+		l := a.order[len(a.order)-1]
 		for end := next + int(part.rows); next < end; next++ {
 			sums := &p.sums[next]
 			row, err := a.rowOf(l, sums.start)
@@ -101,7 +101,24 @@ func (a *aggregate) include(p *partial) error {
 			}
 		}
 	}
+	a.order = append(a.order, old...)
 	return nil
+}
+
+// seek is a binary search of sorted lines that is quick near their start, since most results have the same lines.
+func (s *shape) seek(lines []*line, key lineKey) (position int, found bool) {
+	for reach := 1; position < len(lines); reach *= 2 {
+		probe := min(position+reach, len(lines)) - 1
+		switch order := s.compareLines(lines[probe], key); {
+		case order == 0:
+			return probe, true
+		case order > 0:
+			within, found := slices.BinarySearchFunc(lines[position:probe], key, s.compareLines)
+			return position + within, found
+		}
+		position = probe + 1
+	}
+	return position, false
 }
 
 func (e *rowEnd) point(text string) Point {

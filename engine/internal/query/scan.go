@@ -24,7 +24,7 @@ type scanner struct {
 
 // segment is rows of one series that go into one row of the answer. It excludes to.
 type segment struct {
-	into     *answerRow
+	into     *Row
 	from, to uint32
 }
 
