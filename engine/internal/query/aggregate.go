@@ -24,6 +24,8 @@ type shape struct {
 	roundedUntil int64
 	// notesSpans asks for the times of each series.
 	notesSpans bool
+	// timelineBytes, if set, asks for runs in place of rows, and is about what they should take.
+	timelineBytes int64
 }
 
 // appendTags appends the spelling of a series' group.
@@ -60,7 +62,8 @@ type aggregate struct {
 	rows, slots int
 	lineSlab    slab[line]
 	rowSlab     slab[Row]
-	// spans is filled if the shape asks for it.
+	// spans and runs are filled if the shape asks for them.
+	runs  []run
 	spans []seriesSpan
 	// spelling is scratch for the tags of a group.
 	spelling []byte
@@ -113,7 +116,10 @@ func newAggregate(s shape, held model.Reservation) *aggregate {
 
 // Add implements tally.Totals.
 func (a *aggregate) Add(c *tally.Cells) error {
-	lines := a.bySlot[c.Field]
+	lines, add := a.bySlot[c.Field], a.addCells
+	if a.timelineBytes > 0 {
+		add = a.keepRun
+	}
 	for _, p := range c.Pieces {
 		slot := p.Slot
 		if len(a.GroupBy) == 0 {
@@ -132,7 +138,7 @@ func (a *aggregate) Add(c *tally.Cells) error {
 			a.spelling = a.appendTags(a.spelling[:0], series)
 			lines[slot] = a.spelledLine(c.Field)
 		}
-		if err := a.addCells(lines[slot], c.Kind, c.Times[p.From:p.To], c.Bits[p.From:p.To]); err != nil {
+		if err := add(lines[slot], c.Kind, c.Times[p.From:p.To], c.Bits[p.From:p.To]); err != nil {
 			return err
 		}
 	}

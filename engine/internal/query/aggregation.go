@@ -112,7 +112,7 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 			return nil, err
 		}
 		total := newAggregate(shape{Aggregation: how}, nil)
-		if err := (&execution{Snapshot: s, Selector: selector, Aggregation: how, total: total, lineSets: map[uint64]bool{}}).run(ctx, legs); err != nil {
+		if err := (&execution{Snapshot: s, Selector: selector, Aggregation: how, total: total, lineSets: map[uint64]int64{}}).run(ctx, legs); err != nil {
 			return nil, err
 		}
 		unrecorded := total.unrecorded()
@@ -184,6 +184,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 			result = part
 			result.sortLines()
 		default:
+			result.runs = append(result.runs, part.runs...)
 			result.spans, err = append(result.spans, part.spans...), result.include(part.partial())
 		}
 		if err != nil {

@@ -22,8 +22,8 @@ type execution struct {
 	Selector
 	Aggregation
 	total *aggregate
-	// lineSets holds the line hash of each slice that was added.
-	lineSets map[uint64]bool
+	// lineSets holds the line hash of each slice that was added, with the time of its earliest last value.
+	lineSets map[uint64]int64
 	// releases give back the memory of its lists of files.
 	releases []func()
 }
@@ -49,7 +49,7 @@ func (e *execution) run(ctx context.Context, legs []Leg) error {
 	if e.onlyLast() {
 		slices.Reverse(all)
 	}
-	return e.add(ctx, all)
+	return e.each(ctx, all, e.include)
 }
 
 // lastValues returns the most values that the answer can have, if it is only of last values and the query names all of its groups.
@@ -69,7 +69,7 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 		slices.Reverse(parts)
 		for ; err == nil && len(parts) > 0 && len(e.total.order) < lines; batch = min(2*batch, mostSlicesAtOnce) {
 			newer := min(batch, len(parts))
-			parts, err = parts[newer:], e.add(ctx, parts[:newer])
+			parts, err = parts[newer:], e.each(ctx, parts[:newer], e.include)
 		}
 		if err != nil || len(e.total.order) == lines {
 			return err
@@ -78,8 +78,8 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 	return nil
 }
 
-// add reads slices side by side, and adds them in order, so that a sum rounds alike whichever of them were cached.
-func (e *execution) add(ctx context.Context, parts []slice) error {
+// each reads slices side by side, and gives their results in order, so that a sum rounds alike whichever of them were cached.
+func (e *execution) each(ctx context.Context, parts []slice, take func(*partial) error) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(int(min(1+e.service.memory.Size()/memoryPerSlice, mostSlicesAtOnce)))
 	previous := make(chan struct{})
@@ -88,16 +88,7 @@ func (e *execution) add(ctx context.Context, parts []slice) error {
 		turn, done := previous, make(chan struct{})
 		previous = done
 		reads.Go(func() error {
-			result, err := e.resultOf(ctx, part)
-			if err != nil {
-				return err
-			}
-			select {
-			case <-turn:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if err := e.include(result); err != nil {
+			if err := e.give(ctx, part, turn, take); err != nil {
 				return err
 			}
 			close(done)
@@ -107,12 +98,47 @@ func (e *execution) add(ctx context.Context, parts []slice) error {
 	return reads.Wait()
 }
 
-// include adds the result of the next slice. Last values come newest first, so a slice adds none if a newer one had the same lines.
-func (e *execution) include(result *partial) error {
-	if e.onlyLast() && e.lineSets[result.lineHash] {
+// give reads a slice at once, and gives its results once the turn has come.
+func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, take func(*partial) error) (err error) {
+	results := make([]*partial, 1)
+	var rest []slice
+	switch part.kind {
+	case openSlice:
+		held := e.service.memory.Empty()
+		defer held.Release()
+		results, rest, err = e.readOpen(ctx, part, held)
+	case cutSlice:
+		results[0], err = e.resultOfCut(ctx, part)
+	default:
+		results[0], err = e.resultOf(ctx, part)
+	}
+	if err != nil {
+		return err
+	}
+	select {
+	case <-turn:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for _, result := range results {
+		if err := take(result); err != nil {
+			return err
+		}
+	}
+	if rest == nil {
 		return nil
 	}
-	e.lineSets[result.lineHash] = true
+	return e.each(ctx, rest, take)
+}
+
+// include adds the result of the next slice. Last values come newest first, and a slice adds none if its lines all have later ones.
+func (e *execution) include(result *partial) error {
+	if e.onlyLast() {
+		if earliest, seen := e.lineSets[result.lineHash]; seen && earliest > result.lasts.Max {
+			return nil
+		}
+		e.lineSets[result.lineHash] = result.lasts.Min
+	}
 	before := e.total.memory
 	if err := e.total.include(result); err != nil {
 		return err
@@ -122,26 +148,33 @@ func (e *execution) include(result *partial) error {
 
 func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) {
 	return reading.Result(ctx, e.cache, part.key, (*partial).size, func() (result *partial, err error) {
-		if part.fresh {
-			if result, err = e.joinFiles(ctx, part); result != nil || err != nil {
-				return result, err
-			}
-		}
-		l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small}
-		if part.Grain > 1 {
-			l.memory = min(l.memory, scanBytes)
-		}
-		err = e.read(ctx, l, func(ctx context.Context, l listed) error {
-			rows, err := aggregateOf(ctx, l, shape{e.Aggregation, part.Span, part.Grain, e.state.Lineage(part.Table).RoundedUntil, part.alone})
-			if err == nil {
-				err = e.readTexts(ctx, l, rows)
-			}
-			if err == nil {
-				result = rows.partial()
-			}
-			return err
-		})
+		err = e.scan(ctx, part, func(a *aggregate) { result = a.partial() })
 		return result, err
+	})
+}
+
+// scan reads a slice's files. What it gives to keep is valid only during that call.
+func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate)) error {
+	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small}
+	if part.Grain > 1 {
+		l.memory = min(l.memory, scanBytes)
+	}
+	how := shape{
+		Aggregation: e.Aggregation, span: part.Span, grain: part.Grain,
+		roundedUntil: e.state.Lineage(part.Table).RoundedUntil, notesSpans: part.kind == batchSlice,
+	}
+	if part.kind == cutSlice {
+		how.timelineBytes = e.timelineBytes()
+	}
+	return e.read(ctx, l, func(ctx context.Context, l listed) error {
+		rows, err := aggregateOf(ctx, l, how)
+		if err == nil {
+			err = e.readTexts(ctx, l, rows)
+		}
+		if err == nil {
+			keep(rows)
+		}
+		return err
 	})
 }
 

@@ -1,10 +1,12 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // partial is the result of a slice. It never changes, since queries share it.
@@ -20,6 +22,8 @@ type partial struct {
 	// text has each line's tags and field, followed by the strings of its rows' ends.
 	text  string
 	spans []seriesSpan
+	// lasts covers the times of its last values.
+	lasts model.Span
 }
 
 type partialLine struct{ tagBytes, fieldBytes, rows int32 }
@@ -40,7 +44,8 @@ type rowSums struct {
 
 // partial returns a copy of its rows.
 func (a *aggregate) partial() *partial {
-	p := &partial{lines: make([]partialLine, len(a.order)), sums: make([]rowSums, 0, a.rows), spans: a.spans}
+	p := &partial{lines: make([]partialLine, len(a.order)), sums: make([]rowSums, 0, a.rows), spans: sortedSpans(a.spans)}
+	p.lasts = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
 	for end, need := range [...]Needs{First, Last} {
 		if a.Needs&need != 0 {
 			p.ends[end] = make([]rowEnd, 0, a.rows)
@@ -53,6 +58,7 @@ func (a *aggregate) partial() *partial {
 		p.lineHash, text = chain(p.lineHash, l.lineKey), append(append(text, l.tags...), l.field...)
 		for _, row := range l.rows {
 			p.sums = append(p.sums, rowSums{row.Start, row.Summary, row.old})
+			p.lasts = model.Span{Min: min(p.lasts.Min, row.Last.Time), Max: max(p.lasts.Max, row.Last.Time)}
 			for end, point := range [...]*Point{&row.First, &row.Last} {
 				if p.ends[end] != nil {
 					p.ends[end], text = append(p.ends[end], rowEnd{point.Time, point.Bits, int32(len(point.Text)), point.Kind}), append(text, point.Text...)

@@ -58,7 +58,7 @@ func TestANewFlushCostsAPanelOnlyThatFile(t *testing.T) {
 	n := newFakeNode()
 	for gateway := range 20 {
 		n.MustLoad(t, fmt.Sprintf("m,gateway=g%d f=1 0\nm,gateway=g%[1]d f=1 %d", gateway, second))
-		if files := filesComputed(t, n, 0, 1, Aggregation{Needs: Sums}); gateway >= fewestFreshFiles && files != 1 {
+		if files := filesComputed(t, n, 0, 1, Aggregation{Needs: Sums}); gateway >= fewestOpenFlushes && files != 1 {
 			t.Fatalf("flush %d cost %d files", gateway, files)
 		}
 	}

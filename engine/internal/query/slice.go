@@ -24,10 +24,21 @@ type slice struct {
 	Leg
 	files []*model.File
 	// key is empty if the result cannot be cached.
-	key string
-	// fresh is set if it is to be joined from the results of its files, and alone if it is of one such file.
-	fresh, alone bool
+	key  string
+	kind sliceKind
+	// window is the round span around a cutSlice.
+	window model.Span
 }
+
+// sliceKind says how a slice is read.
+type sliceKind int
+
+const (
+	timeSlice  sliceKind = iota // from its files
+	cutSlice                    // from a timeline, to which its key belongs
+	openSlice                   // in batches
+	batchSlice                  // from its files, with the times of each series
+)
 
 // slicesOf lists a leg, and leaves out the spans that have no file.
 func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
@@ -37,16 +48,51 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 		return nil, err
 	}
 	e.releases = append(e.releases, release)
-	return cores.Do(ctx, e.service.cores, func() ([]slice, error) { return e.divide(leg, files), nil })
+	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
+		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+		// A query of a few series reads little of each file, and has few viewers to share that with.
+		if leg.Grain > 1 || len(files) == 0 || len(e.Tags) > 0 || !e.cacheable() {
+			return e.divide(leg, files), nil
+		}
+		return e.divideRaw(leg, files), nil
+	})
 }
 
+func (s *Selector) cacheable() bool { return s.Match == nil || s.MatchKey != "" }
+
+// divideRaw sets apart the ends of a leg, which differ at each refresh.
+func (e *execution) divideRaw(leg Leg, files []*model.File) []slice {
+	var head, tail []slice
+	last, found := openEnd(leg, files)
+	if !found {
+		last, found = e.cutAt(leg.Span.Max, leg, files)
+	}
+	if found {
+		if tail = []slice{last}; last.Span == leg.Span {
+			return tail
+		}
+		leg.Span.Max = last.Span.Min - 1
+	}
+	if first, found := e.cutAt(leg.Span.Min, leg, files); found {
+		if head = []slice{first}; first.Span == leg.Span {
+			return append(head, tail...)
+		}
+		leg.Span.Min = first.Span.Max + 1
+	}
+	return slices.Concat(head, e.divide(leg, overlapping(files, leg.Span)), tail)
+}
+
+func overlapping(files []*model.File, span model.Span) []*model.File {
+	return slices.DeleteFunc(slices.Clone(files), func(f *model.File) bool { return !f.Span.Overlaps(span) })
+}
+
+// divide returns slices of time, given files in order of their start.
 func (e *execution) divide(leg Leg, files []*model.File) (parts []slice) {
-	slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 	extents := make([]planner.Extent, len(files))
 	for i, file := range files {
 		extents[i] = planner.Extent{Span: file.Span, Bytes: file.Bytes}
 	}
-	question := e.question(leg)
+	question := e.question(leg, timeSlice)
 	var within []*model.File
 	var hasher hiddenHasher
 	for _, span := range planner.Slices(leg, extents) {
@@ -58,18 +104,17 @@ func (e *execution) divide(leg Leg, files []*model.File) (parts []slice) {
 			continue
 		}
 		part := slice{Leg: Leg{Table: leg.Table, Grain: leg.Grain, Span: filledPart(span, leg, within)}, files: within}
-		if e.Match == nil || e.MatchKey != "" {
+		if e.cacheable() {
 			part.key = hasher.keyOf(question, part.Span, within)
 		}
 		parts = append(parts, part)
 	}
-	e.markFresh(parts)
 	return parts
 }
 
 // question spells all that a result depends on, but for its span and its files.
-func (e *execution) question(leg Leg) []byte {
-	return fmt.Appendf(nil, "%q %q %q %q %d %d %q %d %d %d;", e.Fields, e.Tags, e.MatchKey, e.GroupBy,
+func (e *execution) question(leg Leg, kind sliceKind) []byte {
+	return fmt.Appendf(nil, "%d %q %q %q %q %d %d %q %d %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.GroupBy,
 		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
 }
 
