@@ -34,7 +34,7 @@ type liveFleet struct {
 func (d *dashboards) mix(ctx context.Context, panels []panel) error {
 	const leastStretch, setUp = 20 * time.Second, 5 * time.Second
 	length, start := max(d.Duration, leastStretch), time.Now().Add(setUp).Truncate(time.Second)
-	d.model.extend(d.end(), start.Truncate(time.Minute), time.Minute)
+	d.model.extend(time.Unix(0, d.model.ticks[len(d.model.ticks)-1].span.Max+1), start.Truncate(time.Minute), time.Minute)
 	if err := d.write(ctx, len(d.model.ticks)-d.written); err != nil {
 		return err
 	}
