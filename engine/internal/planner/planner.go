@@ -50,12 +50,25 @@ func Plan(q Query, tiers []Tier) ([]Leg, error) {
 	if q.Span.Min > q.Span.Max {
 		return nil, nil
 	}
-	named := tiers[0]
 	finestFirst := slices.SortedStableFunc(slices.Values(tiers[1:]), func(a, b Tier) int { return cmp.Compare(a.Grain, b.Grain) })
+	legs, refusal := planWith(q, tiers[0], finestFirst, len(finestFirst))
+	// Where windows do not divide each other, a wide leg may leave half of a narrower window that has no raw rows.
+	for preferred := len(finestFirst) - 1; refusal != nil && preferred >= 0; preferred-- {
+		if legs, err := planWith(q, tiers[0], finestFirst, preferred); err == nil {
+			return legs, nil
+		}
+	}
+	return legs, refusal
+}
+
+// planWith prefers so many of the finest rollups to the named table. It uses the others only where that has lost its rows.
+func planWith(q Query, named Tier, finestFirst []Tier, preferred int) ([]Leg, error) {
 	p := plan{Query: q, open: spanSet{q.Span}}
 	var sole spanSet
-	for _, t := range slices.Backward(finestFirst) {
-		p.take(t, p.open.intersect(t.Whole).intersect(p.usable(t)).narrowed(t.Grain))
+	for i, t := range slices.Backward(finestFirst) {
+		if i < preferred {
+			p.take(t, p.open.intersect(t.Whole).intersect(p.usable(t)).narrowed(t.Grain))
+		}
 		sole = sole.union(t.Sole)
 	}
 	p.refuseWithin(named, named.Endless)

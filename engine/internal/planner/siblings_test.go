@@ -1,0 +1,22 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestARollupWhoseWindowsCutAnothersCausesNoRefusal(t *testing.T) {
+	hour := []model.Span{{Max: int64(time.Hour) - 1}}
+	tiers := []Tier{
+		{Table: "raw", Grain: 1},
+		{Table: "2m", Grain: 2 * time.Minute, Whole: hour, Sole: hour},
+		{Table: "5m", Grain: 5 * time.Minute, Whole: hour, Sole: hour},
+	}
+	span := model.Span{Min: int64(2 * time.Minute), Max: int64(20*time.Minute) - 1}
+	if legs, err := Plan(Query{Span: span}, tiers); err != nil || !slices.Equal(legs, []Leg{{"2m", 2 * time.Minute, span}}) {
+		t.Errorf("the plan is %v, %v", legs, err)
+	}
+}
