@@ -154,6 +154,15 @@ func TestEachFieldKeepsTheLastValueOfItsSeriesAndTime(t *testing.T) {
 	})
 }
 
+func TestARepeatWithNoValueRevivesNoEarlierOne(t *testing.T) {
+	rows := make([]reading, 12)
+	rows[0], rows[5].Note, rows[11].KW = reading{KW: new(1.0), Note: new("old")}, new("new"), new(2.0)
+	got, _, err := readAll("f", write(rows, 1), byUnit)
+	if wrong := difference(got, map[point]any{{"unit=0,", 0, "kw"}: 2.0, {"unit=0,", 0, "note"}: "new"}); err != nil || wrong != "" {
+		t.Error(err, wrong)
+	}
+}
+
 func TestDamageNeverPanics(t *testing.T) {
 	body := write([]reading{{1, new("a"), 1, new(1.5), new("x")}, {2, nil, 1, nil, new("y")}, {2, new("a"), 2, new(2.5), nil}}, 2)
 	refused := 0
