@@ -1,6 +1,6 @@
 // Package adoption adds objects that another program wrote to the catalog, where they lie.
 //
-// It lists a folder, has the executor describe each object, and saves each page of the listing as one change. A few
+// It lists a folder, has the executor describe each object, and saves each page of the listing in small changes. A few
 // pages are under way at once, so its memory does not grow with the folder. It keeps no record of its own: what has been
 // adopted is in the replicated state, so a run can be broken off anywhere and made again on any writer.
 package adoption
@@ -32,6 +32,7 @@ type Node interface {
 	ReadWhole(context.Context, model.Freshness) (*state.View, error)
 	Reserve(context.Context) (uint64, error)
 	CommitAdoption(context.Context, model.Change) (model.Position, error)
+	AwaitArchived(ctx context.Context, index uint64) error
 	Now() time.Time
 }
 
@@ -49,7 +50,7 @@ type Adoption struct {
 	Owned, DryRun bool
 }
 
-// Run reports each page once it has been saved.
+// Run reports each page once it has been saved and archived.
 func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) error) error {
 	view, err := a.Node.ReadWhole(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
@@ -63,29 +64,43 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	}
 	r := run{Adoption: a, ownFolder: ownFolder(view), known: newKnown(view, a), remarked: map[string]bool{}}
 	tasks, ctx := errgroup.WithContext(ctx)
-	pages, work := make(chan *page, pagesAhead), make(chan *candidate)
+	listed, reading, saved, work := make(chan *page), make(chan *page, pagesAhead), make(chan *page, pagesAhead), make(chan *candidate)
 	tasks.Go(func() error {
-		defer close(pages)
+		defer close(listed)
+		return r.list(ctx, listed)
+	})
+	tasks.Go(func() error {
 		defer close(work)
-		return r.list(ctx, pages, work)
+		defer close(reading)
+		return r.dispatch(ctx, listed, reading, work)
 	})
 	for range readers {
 		tasks.Go(func() error {
 			for c := range work {
 				c.failure = r.describe(ctx, c)
-				c.page.reading.Done()
+				c.reading.Done()
 			}
 			return nil
 		})
 	}
 	tasks.Go(func() error {
-		for p := range pages {
-			p.reading.Wait()
-			index, err := r.save(ctx, p)
-			if err == nil {
-				err = report(r.summarise(p, index))
+		defer close(saved)
+		for p := range reading {
+			if err := r.save(ctx, p); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := send(ctx, saved, p); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		for p := range saved {
+			if err := r.awaitArchived(ctx, p); err != nil {
+				return err
+			}
+			if err := report(r.summarise(p)); err != nil {
 				return err
 			}
 		}
@@ -94,44 +109,60 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	return tasks.Wait()
 }
 
+func send(ctx context.Context, to chan<- *page, p *page) error {
+	select {
+	case to <- p:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // run is an Adoption that is under way.
 type run struct {
 	*Adoption
 	// ownFolder is where the cluster writes, which a run over its whole prefix passes.
 	ownFolder string
 	known     *known
+	batches   batching
 	// remarked holds the remarks that have been reported.
 	remarked map[string]bool
 	// readsVersions is set once the store has let an object be read by its version id.
 	readsVersions atomic.Bool
 }
 
-// list hands each object that has to be read to a reader, and then its page to be saved.
-func (r *run) list(ctx context.Context, pages chan<- *page, work chan<- *candidate) error {
-	pace := pace{rate: mostRate}
-	for after, more := r.After, true; more; {
-		var objects []bucket.Object
-		var err error
-		if objects, more, err = r.Store.List(ctx, r.Prefix, after); err != nil {
+func (r *run) list(ctx context.Context, pages chan<- *page) error {
+	for after := r.After; ; {
+		objects, more, err := r.Store.List(ctx, r.Prefix, after)
+		if err != nil {
 			return bucketFailure(fmt.Errorf("list %q: %w", r.Prefix, err))
 		}
 		if len(objects) == 0 {
 			return nil
 		}
-		p, sampled := newPage(objects), false
+		if err := send(ctx, pages, newPage(objects)); err != nil || !more {
+			return err
+		}
+		after = objects[len(objects)-1].Key
+	}
+}
+
+// dispatch passes each page on to be saved, and then hands each of its objects that has to be read to a reader.
+func (r *run) dispatch(ctx context.Context, listed <-chan *page, reading chan<- *page, work chan<- *candidate) error {
+	pace := pace{rate: mostRate}
+	for p := range listed {
+		if err := send(ctx, reading, p); err != nil {
+			return err
+		}
+		sampled := false
 		for i := range p.candidates {
 			if c := &p.candidates[i]; r.screen(c) {
 				c.sample, sampled = !sampled, true
-				p.reading.Add(1)
 				pace.await(ctx)
 				work <- c
+			} else {
+				c.reading.Done()
 			}
-		}
-		select {
-		case pages <- p:
-			after = objects[len(objects)-1].Key
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 	return nil

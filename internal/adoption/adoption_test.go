@@ -30,6 +30,7 @@ type rig struct {
 	reads atomic.Int64
 	// beforeCommit, if set, runs once, between a run's judging and its commit.
 	beforeCommit func()
+	archiveErr   error
 
 	mu  sync.Mutex
 	log *statetest.Log
@@ -84,6 +85,8 @@ func (r *rig) CommitAdoption(_ context.Context, change model.Change) (model.Posi
 	}
 	return r.apply(r.log.Encode(change))
 }
+
+func (r *rig) AwaitArchived(context.Context, uint64) error { return r.archiveErr }
 
 func (r *rig) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (model.Original, error) {
 	r.reads.Add(1)
@@ -283,7 +286,33 @@ func TestOnlyObjectsOfDifferentSeriesOrTimesShareARank(t *testing.T) {
 	for _, values := range [][]string{{"a", ""}, {"b", ""}, {"a", "x"}, {"", "y"}, nil} {
 		candidates = append(candidates, &candidate{original: model.Original{TagValues: values}})
 	}
-	if depths, count := depthsOf(candidates); !slices.Equal(depths, []int{0, 0, 1, 1, 2}) || count != 3 {
-		t.Errorf("got %v and %d", depths, count)
+	var ranks ranking
+	r := newRig(t, 0)
+	first := r.view().Position().Index + 1
+	for batch := range slices.Chunk(candidates, 3) {
+		if err := ranks.extend(t.Context(), r, batch); err != nil {
+			t.Fatal(err)
+		}
 	}
+	for i, depth := range []uint64{0, 0, 1, 1, 2} {
+		if candidates[i].rank != first+depth {
+			t.Errorf("object %d has the rank %d, want %d", i, candidates[i].rank, first+depth)
+		}
+	}
+}
+
+func TestNoObjectIsReportedUntilItsAdoptionIsArchived(t *testing.T) {
+	r := newRig(t, 40)
+	r.archiveErr = errors.New("the archive is behind")
+	for _, run := range []string{"that saves them", "that finds them saved"} {
+		err := r.adoption(false).Run(t.Context(), func(batch *api.AdoptResponse) error {
+			t.Errorf("the run %s reported %v", run, batch)
+			return nil
+		})
+		if model.ReasonOf(err) != model.Overloaded {
+			t.Errorf("the run %s ended with %v", run, err)
+		}
+	}
+	r.archiveErr = nil
+	r.expect(false, 0, 40)
 }

@@ -27,6 +27,8 @@ type known struct {
 	claims []claim // by key
 	// through is an index up to which it has every adoption but the run's own.
 	through uint64
+	// last is the index of the last adoption that it has learnt of.
+	last uint64
 }
 
 // claim is a reason not to adopt what lies at a key.
@@ -94,7 +96,14 @@ func (k *known) saved(index uint64) {
 	k.through = index
 }
 
+func (k *known) lastOfOthers() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.last
+}
+
 func (k *known) learn(view *state.View) {
+	k.last = view.Jobs().LastAdoption()
 	before, own := len(k.claims), ownFolder(view)
 	for file := range view.Catalog().Outside(own, k.through) {
 		k.add(file.Key, file.Table, live)

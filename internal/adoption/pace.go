@@ -45,3 +45,20 @@ func (p *pace) woke(now time.Time) {
 		p.rate = max(p.rate*0.9, leastRate)
 	}
 }
+
+// Every save waits while the writers apply a change that is ahead of it. So a run's changes are as small as lets them, one
+// at a time, carry batchRate files a second. That is above mostRate, so that it can catch up after a slow read.
+const leastBatch, batchRate = 16, mostRate * 5 / 4
+
+// batching decides how many files the next change adds.
+type batching struct {
+	// usual is the mean time of the recent ones.
+	usual time.Duration
+}
+
+func (b *batching) size() int { return max(leastBatch, int(batchRate*b.usual.Seconds())) }
+
+// saved lets one stall enlarge the next batches only a little.
+func (b *batching) saved(took time.Duration) {
+	b.usual += (min(took, 2*b.usual+shortestPause) - b.usual) / 4
+}

@@ -27,3 +27,18 @@ func TestThePaceYieldsWhileTheCoresAreBusy(t *testing.T) {
 		t.Errorf("%d objects a second are read on idle cores", idle)
 	}
 }
+
+func TestBatchesAreAsSmallAsKeepsThePace(t *testing.T) {
+	var b batching
+	for _, took := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, 3 * time.Millisecond} {
+		for range 40 {
+			b.saved(took)
+		}
+		if needed := int(mostRate * took.Seconds()); b.size() < needed || b.size() > max(2*needed, leastBatch) {
+			t.Errorf("changes that take %v have %d files, and need %d", took, b.size(), needed)
+		}
+	}
+	if b.saved(time.Minute); b.size() > leastBatch {
+		t.Errorf("after one stall a change has %d files", b.size())
+	}
+}

@@ -12,14 +12,18 @@ import (
 // page is one page of the listing.
 type page struct {
 	candidates []candidate
-	reading    sync.WaitGroup
+	// taken counts the candidates that nextBatch has passed.
+	taken int
+	// index is that of its last change, if it has had one.
+	index uint64
 }
 
 // candidate is a listed object. It is adopted unless it is given a verdict.
 type candidate struct {
 	bucket.Object
 	verdict
-	page *page
+	// reading ends once it has been read, or need not be.
+	reading sync.WaitGroup
 	// sample is set for the first of its page that is read.
 	sample bool
 	// again is as in model.Alias.
@@ -29,6 +33,8 @@ type candidate struct {
 	original  model.Original
 	versionID string
 	failure   error
+	// rank is as in model.Alias.
+	rank uint64
 }
 
 // verdict says why an object is not adopted.
@@ -53,27 +59,32 @@ func refusal(reason string) verdict { return verdict{refused, reason} }
 func newPage(objects []bucket.Object) *page {
 	p := &page{candidates: make([]candidate, len(objects))}
 	for i, o := range objects {
-		p.candidates[i] = candidate{Object: o, page: p}
+		p.candidates[i].Object = o
+		p.candidates[i].reading.Add(1)
 	}
 	return p
 }
 
-// adoptable returns the candidates that have no verdict.
-func (p *page) adoptable() (left []*candidate) {
-	for i := range p.candidates {
-		if c := &p.candidates[i]; c.outcome == adoptable {
-			left = append(left, c)
+// nextBatch waits for up to so many more adoptable objects. It returns none at the end of the page.
+func (p *page) nextBatch(size int) (batch []*candidate, _ error) {
+	for ; p.taken < len(p.candidates) && len(batch) < size; p.taken++ {
+		c := &p.candidates[p.taken]
+		if c.reading.Wait(); c.failure != nil {
+			return nil, c.failure
+		}
+		if c.outcome == adoptable {
+			batch = append(batch, c)
 		}
 	}
-	return left
+	return batch, nil
 }
 
 // maxRemarks bounds those of one run, whose objects may each have other columns.
 const maxRemarks = 2000
 
-func (r *run) summarise(p *page, index uint64) *api.AdoptResponse {
+func (r *run) summarise(p *page) *api.AdoptResponse {
 	text := func(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
-	res := &api.AdoptResponse{Cursor: text(p.candidates[len(p.candidates)-1].Key), Index: index}
+	res := &api.AdoptResponse{Cursor: text(p.candidates[len(p.candidates)-1].Key), Index: p.index}
 	for i := range p.candidates {
 		switch c := &p.candidates[i]; c.outcome {
 		case skipped:
