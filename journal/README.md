@@ -67,6 +67,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The local bucket and the S3 client](local-bucket.md): Why does Keelson have its own S3 server?
 - [Is the store fit?](store-check.md): How is a store with racy conditions caught?
 - [Whose object is it?](ownership.md): Why does the sweep keep to the cluster's folder?
+- [Which format gets an empty table](first-format.md): Who wins if points and a foreign file arrive at once?
 - [Adopting Parquet in place](adoption.md): How can another program's files be used and deleted safely?
 - [Checkpoints in the bucket](checkpoints.md): How is a large state written every 30 s?
 - [Holding a backup's objects](holds.md): Why does a backup copy nothing?

@@ -26,7 +26,8 @@ tombstones, and would have had to edit both queues.
 The catalog has no index by key. One for adopted files would be a fourth map in every snapshot. Instead the writer checks in one state, as the sweep does, and the log refuses the change if
 another adoption has been saved since. The writer holds 24 bytes for each object that was adopted under the prefix before, and a first run holds none.
 
-Every node carries both queues, readers too, which goes against the rule that a reader pays only for what it is asked. That is the largest cost left.
+Only writers judge by those queues, so a paged reader keeps stubs in their place, as for other tombstones. It first held about 108 bytes for each original in the test, and now holds under one.
+The first test of that could never have passed, since its queues did not fill one chunk.
 
 ## A key that is uploaded again
 
@@ -56,7 +57,10 @@ Rollups, queries and merges all rely on a file to hold each point once. Another 
 | **The reader drops the overwritten cells** | Chosen. It reads the times of the later row groups whose bounds overlap, then their tags if a time does, and their fields only if a row is repeated. |
 
 That is quadratic in the row groups of a file that is shuffled or has no statistics. We guessed that it would do, and it did not. Such a file is now first surveyed by the hashes of its rows, which leaves only the groups that do repeat one.
-One that is shuffled and also repeats rows is still quadratic, and holds a core while it fetches the later groups' fields.
+One that is shuffled and also repeats rows was still quadratic: with 40 row groups, a rollup read 12 times its size. The survey now goes on to walk such a file from its last group to its first,
+and marks the overwritten cells of the wanted fields. It compares exact keys, and holds only those whose hash came twice. The rollup reads 1.1 times the file with no repeats, 1.4 to 1.8 times with 50 or 2,000
+in 40,000 rows, and 2.4 times if every row comes twice. Exact keys for all rows would have doubled the survey's memory, and a list of the pairs has no bound.
+The random test missed a planted bug, in which a repeat with no value revived an earlier one, so that case has its own test.
 
 | A total of 12 million rows in one file, on three busy cores | First design | With the survey, and pages decoded as vectors |
 |---|---|---|
@@ -102,7 +106,7 @@ A model that had not written the code found these, all without a fault. Most com
 
 ## Speed
 
-One request gives the footer and the version id, and a page of the listing is one change. With 192 reads at once and no pace, on an idle machine:
+One request gives the footer and the version id, and at first a page of the listing was one change. With 192 reads at once and no pace, on an idle machine:
 
 | | Objects a second | p99 of saves, before and during | Elections |
 |---|---|---|---|
@@ -113,4 +117,32 @@ One request gives the footer and the version id, and a page of the listing is on
 That met the rate and slowed saves. Most of an object's 0.6 ms is in the S3 client, outside the budget of cores. Three changes followed together: a pace that yields when the run is woken late,
 no reserved index for files of different series, and fewer reads at once for the leader's digest of series, which had begun on the adopted files.
 [The result](figures.md#adoption) is a trade. On two cores the p99 of saves fell to between 22 and 41 ms, and the lead moved in one run of three. The rate fell to about 2,000 on large writers, and below it on small ones.
-Saves are still slower than with no adoption, and what each of the three changes gained alone was not measured on an idle machine.
+Saves were still slower than with no adoption, and what each of the three changes gained alone was not measured on an idle machine.
+
+## Why saves were slow
+
+We suspected the size of an entry and the garbage collector, and varied each alone. Each row is one run of 36,000 objects on ten cores of an idle machine, beside two others, with three writers,
+300 changes a second and a bucket of 40 ms. This trial build saved a page's changes one straight after another. Before the adoption, the p99 of saves was 4.1 to 6.8 ms.
+
+| Files in a change | Other setting | Objects a second | p99 of saves, ms | Elections |
+|---|---|---|---|---|
+| 1,000 | | 2,303 | 24.5 | 0 |
+| 64 | | 2,316 | 14.7 | 0 |
+| 16 | | 2,302 | 11.3 | 0 |
+| 1,000 | `GOGC=1000` | 2,289 | 33.4 | 0 |
+| 64 | `GOGC=1000` | 2,289 | 15.8 | 0 |
+| 64 | `GOGC=off` | 2,230 | 16.8 | 0 |
+| 64 | `--realistic`, where the p99 was 22.3 before | 2,259 | 27.5 | 0 |
+| 1,000 | Writers of two cores | 1,566 | 28.1 | 1 |
+| 64 | The same | 1,516 | 25.9 | 0 |
+| 16 | The same | 1,587 | 23.1 | 0 |
+| 64 | The same, and `GOGC=1000` | 1,897 | 29.1 | 0 |
+
+The entry was the main cause on large writers. A file took about 20 µs to apply on a busy machine, so a page held every writer's loop for about 20 ms, twice a second. The collector was a wrong guess.
+The rate rose from about 2,030 at every size, since the reads no longer wait for the next listing, nor the next page for the archive.
+
+A change now takes the objects that have been read, so changes are spread evenly. A fixed size would not do, since a run saves one change at a time: 16 files at 17 ms are under 1,000 a second.
+So the size follows the time that recent changes took, from 16 up. A page is reported once it is archived. What the even spread gains alone was not measured.
+
+Saves are still slower than with no adoption. The leader takes about 0.85 ms of CPU for each object, all its other work included, and the S3 client is the largest part. So 2,000 a second would fill
+1.7 of two cores, and saves there wait for a core whatever the size of an entry. What is left on large writers has not been traced.
