@@ -64,7 +64,6 @@ func (c cluster) mustHaveFitted(node *local.Node) {
 	c.check(err)
 	status, err := process.NewStatus()
 	c.check(err)
-	c.t.Logf("XX peak %d file %d", status.VmHWM>>20, status.RssFile>>20)
 	if status.VmHWM > smallMemory {
 		c.t.Errorf("%s peaked at %d MiB", node.Name, status.VmHWM>>20)
 	}
