@@ -89,21 +89,41 @@ A limiter that steps up like several nodes gets the share of several, and needs 
 | 8 nodes | up to 5,700; from 3,400 | 1.33 | 5 of 40 |
 | The same, with 10 s before a high share is called futile | | | 2 of 300, narrowly |
 | 16 nodes, with those 10 s | about 6,100; 3,000 | 1.42 | 0 of 1,000 |
-| The same, but as one node from a fifth of refusals on, in place of a third (chosen) | about 5,350; 3,800 | 1.35 | 0 of 600 |
+| The same, but as one node from a fifth of refusals on, in place of a third | about 5,350; 3,800 | 1.35 | 0 of 600 |
 | The same from a sixth on | about 5,200; 3,950 | 1.32 | 2 of 100 |
 | The same from a tenth on | about 4,600; 4,550 | 1.29 | 2 of 6 |
 
 The five failures were first blamed on the leader taking all that the others gave up. Holding it back above a third of refusals bounds the waste, but did not cure them. The cause was at the start: the node that had slowed down last made room for
 the next, saw the same share of refusals, and lifted its limit for a minute. The longer wait costs a store that refuses half of all requests by chance: it is used at 78% of the unhindered rate, from 85%.
 
-The target of 1.2 is missed. About 0.06 comes from the first two seconds. The rest is the steep rise of a low rate: a writer yields down to a tenth of this store only to a sixth of refusals or more.
+That missed the target of 1.2. About 0.06 came from the first two seconds. The rest was the steep rise of a low rate: a writer yielded down to a tenth of this store only to a sixth of refusals or more.
 Less than half as steep a rise gave 1.22 to 1.26, but nodes lifted their limits again in the first seconds, and one run in six lost 14 uploads.
+
+A trace of every sample showed why they lifted them. A node whose repeats waited for the budget had a sample of one answer, a success. It took that for the end of the throttling, and doubled its limit
+from 17 to 2,000 while half of its requests were refused. Doubt now takes ten answers. With that cured, a gentler rise could be tried again. Each row is 20 or 30 runs, and gives medians.
+The last column is for five writers alone on a store of 140: the lowest rate that any had for 3 s.
+
+| Change | Requests for each: in the minute; after its first 10 s | Files read for each uploaded, at worst | Lowest rate |
+|---|---|---|---|
+| Before | 1.34; 1.30 | 1.23 | |
+| Doubt takes ten answers, as in all rows below. The worst run falls from 1.41 to 1.36. | 1.33; 1.29 | 1.20 | 15 |
+| The leader counts as one node from an eighth of refusals on, as in all rows below | 1.29; 1.25 | 0.98 | 15 |
+| A rise that is half as steep | 1.23; 1.19 | 1.25 | 13 |
+| No steep rise, and cuts that are damped by six answers | 1.17; 1.13 | 0.42 | 17 |
+| A least step of one, damping by four, and five shares for each writer | 1.22; 1.19 | 1.03 in 200 runs | 14 |
+| The same with six shares (chosen) | 1.25; 1.20 | 1.20 in 300 runs | 14 |
+
+The half as steep rise looked best here, but lost on real processes. On a busy machine, five writers had 20 of 1,950 writes refused in one run of three. With a lower threshold for setting a limit as well, it was 15 in one of three.
+The chosen design had none refused in four runs, as the old one had none in three, and both sent 1.13 to 1.15 requests for each.
+
+So uploads alone meet the target, and uploads beside a leader's reads just reach it once the rates have settled. Refusals are the only signal between the nodes, so the leader can push the writers back only by causing some.
+The designs that cost less let the rollups fall behind.
 
 These figures are for 16 reads under way. Two reads of 30 ms make at most 66 a second, and leave 84 to the uploads. The other writers cannot tell that from a store which takes 84, and which they should fill.
 So no limiter alone lets such rollups keep up, and that case is a known issue. It would take refusing writes because rollups are late, which gives up points for figures that can be made later.
 
 Seven writers on a store of 1,000 requests a second had not quite caught up in a minute
-with 14 shares, and were not tried with the chosen 22. None of this was measured on real processes.
+with 14 shares, and were not tried with more. The leader's reads were not measured on real processes.
 
 ### The window: telling a queue from a hang
 

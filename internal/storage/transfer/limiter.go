@@ -10,17 +10,19 @@ const (
 	// The limiter judges the answers of shortestSample. With no limit it waits up to longestSample for manyRefusals.
 	shortestSample, longestSample = 500 * time.Millisecond, 2 * time.Second
 	manyRefusals                  = 10
+	// A few answers may all succeed by luck on a store that refuses most. It takes manyAnswers to cast doubt on a limit.
+	manyAnswers = 10
 	// It sets a limit once the store refuses more than the share bearable, beyond chance, and keeps it while that is not negligible.
 	bearable, negligible = 0.12, 0.02
-	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root. It is in
-	// doubt once the store has been calm for so long.
-	gain, step = 0.01, 0.22
-	calm       = 5 * time.Second
-	// A low rate rises by lowStep divided by itself, up to mostLowStep. So it yields only to a share that makes the other
-	// nodes set limits too. Otherwise the first to set one would give way to all that had not.
-	lowStep, mostLowStep = 45, 3
+	// Each sample cuts the limit by its share of refusals, and raises it by gain, and by step times its root or else by
+	// leastStep. It is in doubt once the store has been calm for so long.
+	gain, step, leastStep = 0.01, 0.22, 1
+	calm                  = 5 * time.Second
+	// A cut is made as if the sample had had damping more successes, so that bad luck does not halve a low rate. With leastStep,
+	// such a rate yields only to a share that makes the other nodes set limits too, and so does not give way to them all.
+	damping = 4
 	// From the share wasteful on, a node claims no others' shares, since pushing them back further costs too many repeats.
-	wasteful = 1.0 / 5
+	wasteful = 1.0 / 8
 	// From the share crowded on, several nodes have probably yet to slow down.
 	crowded = 1.0 / 3
 	// minRate is in requests a second. Those of one burst may go at once.
@@ -186,7 +188,7 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	case unchanged && !early && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
 		l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
 		return
-	case unchanged && tried >= futileTime, tried > settling && !l.refusing.After(l.since.began):
+	case unchanged && tried >= futileTime, l.since.answers >= manyAnswers && !l.refusing.After(l.since.began):
 		// The limit may have been set by chance, or for a short outage. That is too little for a background, since a
 		// node that wrongly ignores refusals crowds the others out.
 		l.doubted = true
@@ -200,7 +202,8 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	if sent < l.rate/2 { // A limit that is hardly used has not been tested.
 		raise = 0
 	}
-	l.rate = max(l.rate*(1-s.share())+raise, taken, minRate)
+	cut := float64(s.refused) / float64(s.answers+damping)
+	l.rate = max(l.rate*(1-cut)+raise, taken, minRate)
 	if l.since.answers > 0 && l.since.resembles(l.cause) { // A deeper cut would only delay the verdict.
 		l.rate = max(l.rate, l.causeRate/futileCut/2)
 	}
@@ -213,5 +216,5 @@ func (l *limiter) stepUp(s sample) float64 {
 		nodes += float64(l.others)
 	}
 	each := l.rate / nodes
-	return nodes * (gain*each + max(step*math.Sqrt(each), min(lowStep/each, mostLowStep)))
+	return nodes * (gain*each + max(step*math.Sqrt(each), leastStep))
 }

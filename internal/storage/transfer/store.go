@@ -122,7 +122,7 @@ func (s Store) UploadWait(uploads int) (wait time.Duration, throttled bool) {
 // ReadFor says that the node reads what so many writers upload, until it is called with zero. If the store has one limit for
 // all requests, the node's reads then get a larger share of it than those uploads together, and so keep up.
 func (s Store) ReadFor(writers int) {
-	const sharesPerWriter = 3 // With one, the reads would never make up for a slow start.
+	const sharesPerWriter = 6 // With one, the reads would never make up for a slow start.
 	s.view.update(func(q *queue, _ time.Time) { q.limiters[reads].others = sharesPerWriter * writers })
 }
 

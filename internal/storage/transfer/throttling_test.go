@@ -231,7 +231,7 @@ func rollUpBesideIngest(t *testing.T, reads int) (behind error) {
 		made, read := files.done.Load(), rolledUp.done.Load()
 		cost := float64(s.requests.Load()) / float64(made+read)
 		t.Logf("the leader has read %d of %d files, and %d uploads failed, at %.2f requests each", read, made, files.failed.Load(), cost)
-		if read < 60 || made < 60*limit/4 || files.failed.Load() > made/50 || cost > 1.5 {
+		if read < 60 || made < 60*limit/4 || files.failed.Load() > made/50 || cost > 1.35 {
 			t.Fail()
 		}
 		if read < made {
