@@ -2,15 +2,21 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func startOnALimitedStore(t *testing.T) (cluster, *fault.Rig) {
@@ -22,17 +28,46 @@ func startOnALimitedStore(t *testing.T) (cluster, *fault.Rig) {
 	return start(t, config), rig
 }
 
+// fillBucket has the store refuse every upload for as long as an object exists.
+func (c cluster) fillBucket(rig *fault.Rig, key string) {
+	store := c.objects()
+	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInsufficientStorage, Match: func(r fault.Request) bool {
+		_, err := store.GetRange(c.ctx(), key, 0, 1)
+		return r.Method == http.MethodPut && err == nil
+	}})
+	c.eventually("status names the cause", func(context.Context) error { return c.try("status").is(3, "The bucket is full.") })
+}
+
+// soon returns the last error of a check that has not passed in several times what a landing takes.
+func (c cluster) soon(check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.ctx(), 10*time.Second)
+	defer cancel()
+	return local.Poll(ctx, check)
+}
+
+func TestRetentionGoesOnInAFullBucket(t *testing.T) {
+	c, rig := startOnALimitedStore(t)
+	c.write("wind", readings(hoursAgo(20*24), 90))
+	old := c.files("wind")[0]
+	c.write("wind", readings(hoursAgo(2), 90))
+	c.fillBucket(rig, old.Key)
+	if o := c.try("policy", "retention", "wind", "10d", "--yes", "--timeout", "10s"); o.code != 0 { // It waits for the archive too.
+		c.check(o.is(1, "it is saved at index"))
+	}
+	known.Bug(t, c.soon(func(context.Context) error {
+		if slices.ContainsFunc(c.files("wind"), func(f model.File) bool { return f.ID == old.ID }) {
+			return errors.New("the old file has not expired")
+		}
+		return nil
+	}))
+}
+
 func TestTheRunbookLeadsOutOfAFullBucket(t *testing.T) {
 	c, rig := startOnALimitedStore(t)
 	c.write("wind", readings(hoursAgo(20*24), 90))
 	old, recent := c.files("wind"), readings(hoursAgo(2), 90)
 	c.write("wind", recent)
-	store := c.objects()
-	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInsufficientStorage, Match: func(r fault.Request) bool {
-		_, err := store.GetRange(c.ctx(), old[0].Key, 0, 1)
-		return r.Method == http.MethodPut && err == nil
-	}})
-	c.eventually("status names the cause", func(context.Context) error { return c.try("status").is(3, "The bucket is full.") })
+	c.fillBucket(rig, old[0].Key)
 
 	var keys []string
 	for line := range strings.Lines(c.keelson("files", "wind", "--to", hoursAgo(10*24).Format(time.RFC3339))) {
@@ -40,7 +75,7 @@ func TestTheRunbookLeadsOutOfAFullBucket(t *testing.T) {
 			keys = append(keys, key)
 		}
 	}
-	c.check(store.Delete(c.ctx(), keys))
+	c.check(c.objects().Delete(c.ctx(), keys))
 	c.eventually("writes are saved again", func(ctx context.Context) error { return c.postLines(ctx, c.leader(), lineProtocol("later", recent)) })
 	c.keelson("policy", "retention", "wind", "10d", "--yes")
 	c.eventually("the table is whole again", func(ctx context.Context) error {
@@ -49,14 +84,43 @@ func TestTheRunbookLeadsOutOfAFullBucket(t *testing.T) {
 	c.eventually("status is green", func(context.Context) error { return c.try("status").is(0) })
 }
 
-func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
-	c, rig := startOnALimitedStore(t)
+// capVersions has the store refuse every rewrite of a key.
+func capVersions(rig *fault.Rig) (deleteOldVersions func()) {
 	var full atomic.Bool
 	full.Store(true)
 	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInternalServerError, Match: func(r fault.Request) bool {
 		rewrites := r.Method == http.MethodPut && (r.IfMatch != "" || strings.HasSuffix(r.Key, "_keelson/head")) // Such a store still serves reads.
 		return full.Load() && rewrites && !strings.HasSuffix(r.Key, ".trial")
 	}})
+	return func() { full.Store(false) }
+}
+
+func TestRollupsGoOnAtACapOnVersions(t *testing.T) {
+	const mostVersions = 3
+	c, rig := startOnALimitedStore(t)
+	var versions sync.Map
+	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInternalServerError, Match: func(r fault.Request) bool {
+		count, _ := versions.LoadOrStore(r.Key, new(atomic.Int64))
+		return r.Method == http.MethodPut && count.(*atomic.Int64).Add(1) > mostVersions && !strings.HasSuffix(r.Key, ".trial")
+	}})
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	var stopped error
+	for hour := 0; hour <= mostVersions && stopped == nil; hour++ {
+		landed := len(c.files("wind_1m"))
+		c.write("wind", readings(hoursAgo(time.Duration(10-hour)), 90))
+		stopped = c.soon(func(context.Context) error {
+			if len(c.files("wind_1m")) == landed {
+				return fmt.Errorf("the rollup has stopped after %d landings", hour)
+			}
+			return nil
+		})
+	}
+	known.Bug(t, stopped)
+}
+
+func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
+	c, rig := startOnALimitedStore(t)
+	deleteOldVersions := capVersions(rig)
 	points := readings(hoursAgo(2), 90)
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	c.eventually("status names the cause", func(ctx context.Context) error {
@@ -66,7 +130,7 @@ func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
 		return c.try("status").is(3, "takes new objects, but no rewrite")
 	})
 
-	full.Store(false) // The old versions have been deleted.
+	deleteOldVersions()
 	c.awaitRollups(c.client(c.leader()), "wind_1m", points)
 	c.eventually("status is green", func(context.Context) error { return c.try("status").is(0) })
 }

@@ -1,6 +1,6 @@
 # A full bucket, and a store that caps versions
 
-A tester (a model) found two limits of real stores that stop a cluster for good. Neither is cured. `status` now names each, and the runbook's way out is tested on real processes.
+A tester (a model) found two limits of real stores that stop a cluster for good. Neither is cured, and each is a known issue with a test that is expected to fail. `status` now names each, and the runbook's way out is tested on real processes.
 
 ## A bucket at its quota
 
