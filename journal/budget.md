@@ -152,3 +152,21 @@ A saved write now takes about 0.9 s during an overload, since it has waited its 
 
 On separate machines, calm writes were refused as a window fell due. The likely cause is that long tasks held every core. Keeping a core for writes would cost a small writer half of its rollups' speed.
 So one write may run beyond the cores once none has been handed out for 50 ms. Going by the write's own wait instead overran the cores whenever writes queued. This was tested only in fake time.
+
+## Three ways past a limit, and one false alarm
+
+**Fields took the memory that was meant for series.** For 7 million series, a writer with no limit was given three eighths of its machine, which on 128 GiB lets one window take 3.6 GiB.
+A field that one series has takes about 5 KB, since its sums, ends and fronts are each a page of 32 slots. So 11 MB of points, with 900,000 fields, took each leader in turn past 3 GiB.
+The budget held, but it was the wrong one for that work. Fields past 512 MiB are now summed in passes, whatever the job may have. The folds' shared index was suspected too, and played no part.
+Pages of one slot would have cured the cost itself, but they put a branch into the innermost loop of every rollup, and were not built.
+
+**Garbage followed reservations.** In the same run the last collection found 235 MB alive, and no other had ended at 2.9 GB. The collector was allowed as much garbage as work had reserved. Past 640 MiB it now gets no more than is alive.
+With both changes that rollup landed, and the leader peaked at 2,328 MiB. One of 4,000 names of 60 KB peaked at 2,295 MiB. Each is one run on three busy cores, and the two changes were not measured apart.
+
+**The program outgrew its tenth.** A writer with a limit of 512 MiB once peaked at 526 on a crowded machine, and peaked at 496 and 500 on three cores. Go's runtime had 460 MiB, and the program's code had grown to 59, so nothing was left for a late collection.
+At least 80 MiB now stay outside the runtime. That costs a node of 512 MiB 7% of its room, and one of 256 MiB 28%.
+
+Three other tests of memory failed in that same run, and the crowded machine was blamed. Their writers died at a cap on mapped memory. That build mapped 16 GiB to ask for huge pages, which the next one no longer did.
+
+**One pause is no overload.** A writer sheds ingest when it has lost 18% of the last two seconds to pauses. A freeze counted in full, so a writer that woke with idle cores refused points for up to 3.4 s.
+Leaving out the worst recent pause was tried first. But a long pause also erases the memory of the one before, so a writer that ran for 0.2 s in every 10 never shed. Now each pause counts for 0.3 s at most.
