@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -40,7 +39,7 @@ type fence struct {
 	// head is of the class Control. A swap that loses to its own copy is recognised by the read that follows.
 	head bucket.Store
 	// passed is the index of the latest intent that the head has named.
-	passed atomic.Uint64
+	passed watermark
 
 	// turn guards the rest. Whoever has it swaps for all who wait, so one swap gates many jobs.
 	turn machine.Semaphore
@@ -66,6 +65,10 @@ func newFence(w *Runner, term Term, progress *progress) *fence {
 // inspect returns once it has found a head that this leader may swap. It precedes the first intent,
 // which could otherwise hide a rollback.
 func (f *fence) inspect(ctx context.Context) (head layout.Head, err error) {
+	if err := f.turn.Acquire(ctx); err != nil {
+		return head, err
+	}
+	defer f.turn.Release()
 	err = f.persist(ctx, func() bool {
 		head = f.found
 		return f.fresh
@@ -85,14 +88,25 @@ func (f *fence) swapInspected(ctx context.Context) error {
 // pass returns once the head has named the intent at index, or a later one of this term. It fails
 // only with errOvertaken, or when ctx ends.
 func (f *fence) pass(ctx context.Context, index uint64) error {
-	return f.persist(ctx, func() bool { return f.passed.Load() >= index })
-}
-
-func (f *fence) persist(ctx context.Context, done func() bool) error {
-	if err := f.turn.Acquire(ctx); err != nil {
+	passed := func() bool { return f.passed.reached(index) }
+	// A later job may get the turn first. One that has passed meanwhile must not wait for that swap too.
+	unpassed, stop := f.passed.until(ctx, index)
+	defer stop()
+	if passed() {
+		return nil
+	}
+	if err := f.turn.Acquire(unpassed); err != nil {
+		if passed() {
+			return nil
+		}
 		return err
 	}
 	defer f.turn.Release()
+	return f.persist(ctx, passed)
+}
+
+// persist is for the holder of the turn.
+func (f *fence) persist(ctx context.Context, done func() bool) error {
 	step := f.progress.begin(nil, "the gate", 0)
 	defer step.end()
 	for failures := 0; !done(); {
@@ -166,7 +180,7 @@ func (f *fence) read(ctx context.Context) error {
 	}
 	f.etag, f.found = etag, head
 	if head.Term == f.term.Term() && head.Nonce == f.nonce {
-		f.passed.Store(head.Index) // a swap whose reply was lost
+		f.passed.raise(head.Index) // a swap whose reply was lost
 	}
 	return nil
 }
@@ -186,6 +200,6 @@ func (f *fence) swap(ctx context.Context) error {
 		return err
 	}
 	f.etag, f.swapped = etag, f.Runtime.Now()
-	f.passed.Store(head.Index)
+	f.passed.raise(head.Index)
 	return nil
 }

@@ -364,3 +364,31 @@ func TestAStoreThatTakesOneWriteASecondToAKeyLeavesNoLeaderBehind(t *testing.T) 
 		})
 	})
 }
+
+func TestAJobThatHasPassedTheGateWaitsForNoLaterSwap(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		n := c.elect()
+		c.awaitHead(n.term)
+		n.stop()
+		<-n.done
+		n.set(latency(bucketTrip))
+		l := newLeader(n.runner, n)
+		_, err := l.fence.inspect(c.ctx)
+		c.check(err)
+		intend := func() uint64 {
+			view, err := l.intend(c.ctx)
+			c.check(err)
+			return view.Position().Index
+		}
+		began, first := time.Now(), intend()
+		l.tasks.Go(func() { c.check(l.fence.pass(c.ctx, first)) })
+		time.Sleep(bucketTrip / 2)
+		later := intend()
+		l.tasks.Go(func() { c.check(l.fence.pass(c.ctx, later)) })
+		time.Sleep(time.Millisecond)
+		c.check(l.fence.pass(c.ctx, first))
+		c.equal("its wait", time.Since(began), gatherWait+bucketTrip)
+		l.tasks.Wait()
+		c.equal("the later job's wait", time.Since(began), gatherWait+2*bucketTrip)
+	})
+}

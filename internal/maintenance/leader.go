@@ -137,9 +137,6 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 }
 
 func (l *leader) passGate(ctx context.Context, index uint64) error {
-	if l.fence.passed.Load() >= index {
-		return nil // without waiting for a swap that later jobs need
-	}
 	err := l.fence.pass(ctx, index)
 	if err != nil {
 		l.stop(err)
