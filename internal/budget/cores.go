@@ -84,16 +84,18 @@ func (q *queue) Backlog() time.Duration {
 	return time.Since(q.waiters[0].since)
 }
 
-type standbyKey struct{}
+type foldKey struct{}
 
-// Standby returns a context whose tasks get the least share of the cores, and half of them at most, for as long as idle
-// reports true. It is for work that only matters if this node comes to lead.
-func Standby(ctx context.Context, idle func() bool) context.Context {
-	return context.WithValue(ctx, standbyKey{}, idle)
+// Folding returns a context whose tasks sum a live window, and so have a queue of their own. While leads reports true
+// they wait behind no backlog. Otherwise nobody waits for them, and they get the least share of the cores, and half at most.
+func Folding(ctx context.Context, leads func() bool) context.Context {
+	return context.WithValue(ctx, foldKey{}, leads)
 }
 
 func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
-	if idle, marked := ctx.Value(standbyKey{}).(func() bool); marked && idle() {
+	if leads, folds := ctx.Value(foldKey{}).(func() bool); folds && leads() {
+		q = q.queueOf(fold)
+	} else if folds {
 		q = q.queueOf(standby)
 	}
 	granted := make(chan struct{})
@@ -104,12 +106,8 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 	q.waiters = append(q.waiters, task{granted, time.Now()})
 	q.dispatch()
 	q.mu.Unlock()
-	select {
-	case <-granted:
-	case <-ctx.Done():
-		if q.withdraw(granted) {
-			return nil, context.Cause(ctx)
-		}
+	if !q.await(ctx, granted) && q.withdraw(granted) {
+		return nil, context.Cause(ctx)
 	}
 	began := time.Now()
 	return func() { q.release(time.Since(began)) }, nil

@@ -85,14 +85,14 @@ var shares = map[model.Part]row{
 	Regulars:        {standing, share{0, 84}, share{0, 84}, share{0, 42}},
 }
 
-// weights says how the cores are shared among the kinds of work that wait for one. A flush comes first, since
-// its points were accepted, and a merge last, since nobody waits for it.
+// weights says how the cores are shared among the kinds of work that wait for one. Folds and flushes come first,
+// since their points were accepted, and a merge last, since nobody waits for it.
 var weights = map[model.Work]int64{
-	model.FlushWork: 8, model.IngestWork: 4, model.RollupWork: 4, model.QueryWork: 2, model.RewriteWork: 2, Listing: 2, standby: 1,
+	fold: 16, model.FlushWork: 8, model.IngestWork: 4, model.RollupWork: 4, model.QueryWork: 2, model.RewriteWork: 2, Listing: 2, standby: 1,
 }
 
-// standby is any work for which nobody waits yet. See Standby.
-const standby model.Work = "standby"
+// The folds of the leader and of the other writers. See Folding.
+const fold, standby model.Work = "fold", "standby"
 
 // Listing is the work of building a list for an RPC's reply.
 const Listing model.Work = "listing"

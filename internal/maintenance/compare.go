@@ -68,7 +68,7 @@ func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool)
 		return err
 	}
 	defer done()
-	_, _, err = c.execute(ctx, call{job: m.claim, limit: jobs.Lease}, func(ctx context.Context, objects model.Objects, _ model.Sink) (none model.Rewritten, _ error) {
+	_, _, err = c.execute(ctx, call{job: m.claim, limit: jobs.Lease}, func(ctx context.Context, objects *watchedObjects, _ model.Sink) (none model.Rewritten, _ error) {
 		if comparer, ok := guard.As[model.Comparer](c.Executor); ok {
 			return none, comparer.Compare(ctx, noting{objects, unread}, m.inputs, m.outputs)
 		}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -65,7 +66,7 @@ type call struct {
 	send func(object)
 }
 
-type executorCall func(context.Context, model.Objects, model.Sink) (model.Rewritten, error)
+type executorCall func(context.Context, *watchedObjects, model.Sink) (model.Rewritten, error)
 
 // execute calls the executor in a task of its own, and abandons the call when ctx or the time limit
 // ends. A call that ignores its context would otherwise keep this term's maintenance from returning,
@@ -92,7 +93,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	w.Runtime.NewGroup().Go(func() {
 		defer returned.Raise()
 		failure = guard.Call(func() (err error) {
-			account, err = do(ctx, objects, sink)
+			account, err = do(budget.Watch(ctx, objects.alive), objects, sink)
 			return err
 		})
 		if parted.Swap(true) {
@@ -114,7 +115,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 // rewrite copies the visible rows of files, and fails unless the executor's account of them adds up.
 func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (made, model.Rewritten, error) {
 	task.Budget.Files = len(c.keys)
-	outputs, account, err := w.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
+	outputs, account, err := w.execute(ctx, c, func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
 		return w.Executor.StreamRewrite(ctx, objects, task, sink)
 	})
 	switch {

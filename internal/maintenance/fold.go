@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,7 +38,7 @@ type fold struct {
 	broken, ended        atomic.Bool
 	// striped is set once the sums have proved to be.
 	striped atomic.Pointer[model.StripedFold]
-	// current is the last time at which the sums held every file that was listed.
+	// current is the last time at which the sums held every file that was ready to be read.
 	current atomic.Pointer[time.Time]
 	reads   foldReads
 
@@ -59,7 +61,7 @@ func (w *Runner) beginFold(ctx context.Context, folder model.Folder, task model.
 	f.limit.Store(task.Budget.Memory)
 	f.stripes.Store(model.StripeCount)
 	f.current.Store(new(f.Runtime.Now()))
-	f.Runtime.NewGroup().Go(func() { f.run(ctx) }) // As with any call to the executor, nobody waits for it.
+	f.Runtime.NewGroup().Go(func() { f.run(budget.Watch(ctx, f.reads.computing)) }) // As with any call to the executor, nobody waits for it.
 	return f
 }
 
@@ -113,6 +115,11 @@ func (f *fold) step(ctx context.Context) error {
 			return err
 		}
 		defer func() { f.stripes.Store(int64(sums.Stripes())) }()
+	}
+	if f.size.Load() > 0 && plan.Settling(view, f.task) { // One that is cold has nothing to lose.
+		f.size.Store(f.trail.fold.Size() + fresh)
+		f.current.Store(&began)
+		return nil
 	}
 	var err error
 	rested, outdated := !began.Before(f.rested), f.updatedFor != f.changed

@@ -25,9 +25,9 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 		f.passUp(o)
 		uploads.start(ctx, o)
 	}
-	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
-		f.reads.ofJob.Store(&objects)
-		defer f.reads.ofJob.CompareAndSwap(&objects, nil)
+	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
+		f.reads.ofJob.Store(objects)
+		defer f.reads.ofJob.CompareAndSwap(objects, nil)
 		if err := f.awaitTurn(ctx); err != nil {
 			return model.Rewritten{}, err
 		}
@@ -38,7 +38,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 			return model.Rewritten{}, err
 		}
 		task.StripeTag = f.task.StripeTag // The record of a job for every stripe names no tag.
-		return model.Rewritten{}, f.finish(ctx, view, task, sink)
+		return model.Rewritten{}, f.finish(f.runner.folding(ctx), view, task, sink)
 	})
 	uploads.tasks.Wait()
 	e := rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)

@@ -15,8 +15,8 @@ import (
 type foldReads struct {
 	runtime machine.Runtime
 	bucket  model.Objects
-	// ofJob is those of the job's call while there is one, which thus sees the life of the reads that it waits for.
-	ofJob atomic.Pointer[model.Objects]
+	// ofJob is those of the job's call while there is one, which thus sees the life of the fold's call that it waits for.
+	ofJob atomic.Pointer[watchedObjects]
 	fresh freshObjects
 
 	// awaited counts the reads under way. Bytes have been read since the call began, and life is its last sign of life.
@@ -38,7 +38,15 @@ func (r *foldReads) beginCall() {
 	r.life.Store(new(r.runtime.Now()))
 }
 
-// hangs reports whether the call has neither read nor returned for longer than a job's may, with sums of a size.
+// computing records a turn on a core as a sign of life.
+func (r *foldReads) computing() {
+	r.life.Store(new(r.runtime.Now()))
+	if job := r.ofJob.Load(); job != nil {
+		job.alive()
+	}
+}
+
+// hangs reports whether the call has neither read, computed nor returned for longer than a job's may, with sums of a size.
 func (r *foldReads) hangs(size int64) bool {
 	return r.awaited.Load() == 0 && r.runtime.Now().Sub(*r.life.Load()) > stallAfter+timeFor(size+r.bytes.Load())
 }
@@ -48,7 +56,7 @@ func (r *foldReads) get(ctx context.Context, key string, offset, length int64) (
 		return slices.Clone(body[offset : offset+length]), nil
 	}
 	if objects := r.ofJob.Load(); objects != nil {
-		return (*objects).GetRange(ctx, key, offset, length)
+		return objects.GetRange(ctx, key, offset, length)
 	}
 	return r.bucket.GetRange(ctx, key, offset, length)
 }

@@ -399,3 +399,21 @@ func TestAFoldIsClosedWhenItsTimeIsUpThoughACallOnItHangs(t *testing.T) {
 		c.equal("open folds", open.Load(), 0)
 	})
 }
+
+func TestAMinuteThatIsRevisedSoonCostsTheFoldAboveNoRecount(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const minutes = 20
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", minutes*time.Minute)
+		leader, follower := c.elect(using(foldingToy{})), c.writer("follower", using(foldingToy{}))
+		for minute := range time.Duration(minutes) {
+			c.write("raw", point(minute*time.Minute, "a", 1))
+			if sleepUntil((minute+1)*time.Minute + 10*time.Second); minute > 15 && minute < minutes-1 { // The fold begins at 16 files.
+				c.write("raw", point(minute*time.Minute, "late", 1))
+			}
+		}
+		c.awaitSum(minutes + 3)
+		c.equal("the leader's reads", len(leader.answers("range data/minutes")), minutes)
+		c.equal("the follower's, which has yet to read the last", len(follower.answers("range data/minutes")), minutes-1)
+	})
+}

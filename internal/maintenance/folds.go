@@ -21,7 +21,7 @@ type Warmth struct {
 
 // newFolds returns a set that stays empty unless the executor can fold.
 func (w *Runner) newFolds() *plan.Folds {
-	deps, ctx := w.deps, budget.Standby(context.Background(), func() bool { return w.terms.Load() == 0 })
+	deps, ctx := w.deps, w.folding(context.Background())
 	folder, folds := guard.As[model.Folder](deps.Executor)
 	if !folds {
 		return plan.NewFolds(plan.Folding{})
@@ -37,6 +37,10 @@ func (w *Runner) newFolds() *plan.Folds {
 			return w.beginFold(ctx, folder, task)
 		},
 	})
+}
+
+func (w *Runner) folding(ctx context.Context) context.Context {
+	return budget.Folding(ctx, func() bool { return w.terms.Load() > 0 })
 }
 
 // KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so

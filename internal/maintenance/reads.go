@@ -17,7 +17,11 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
 	data, err := o.worker.Bucket.For(o.step.job.GetTable()).Objects().GetRange(ctx, key, offset, length)
 	if err == nil {
-		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
+		o.read.Add(int64(len(data)))
+		o.alive()
 	}
 	return data, err
 }
+
+// alive records a sign of life: a read, or a turn on a core.
+func (o *watchedObjects) alive() { o.step.advance(timeFor(o.read.Load())) }

@@ -26,7 +26,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 		task.StripeTag = plan.StripeTagOf(view.Jobs(), task.Table)
 	}
 	outputs, _, err := w.execute(ctx, call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs},
-		func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
+		func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
 			return model.Rewritten{}, w.Executor.StreamRollup(ctx, objects, task, sink)
 		})
 	return rolledUp(task.StripeTag, result, outputs, err, budget)

@@ -18,6 +18,8 @@ const (
 	// A fold's job has an output for each partMemory of its sums, so that they are uploaded side by side.
 	partMemory = 16 << 20
 	maxParts   = 32
+	// mostSettling is far less than the grace, so a file that is merged while it waits can still be read.
+	mostSettling = 30 * time.Second
 )
 
 func (r *rollupTurn) isTaken(window model.Span) bool {
@@ -35,7 +37,7 @@ func (r *rollupTurn) offerFolds() {
 			r.dueAt(f.due - int64(gateLead))
 		default:
 			if dirty, due := DueSeries(r.view, r.rollup, f.span, soon); due {
-				r.offer(r.jobOf(f, dirty))
+				r.offerPaced(r.jobOf(f, dirty), f.Fold.Size() >= costlySums)
 			}
 		}
 	}
@@ -68,4 +70,20 @@ func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
 		}
 	}
 	return job
+}
+
+// Settling reports whether the fold of a window should leave its files unread for now, because its source is a rollup
+// that has only just made a window. Most late posts come within seconds. One that revised a minute which an
+// hour had already summed would make it count most stripes again, from all of its minutes.
+func Settling(view *state.View, task model.RollupTask) bool {
+	below, own, wall := view.Jobs().Table(task.Table).Rollup, view.Jobs().Table(task.Into).Rollup, view.Clock().Wall
+	if !below.Active() || !own.Active() {
+		return false
+	}
+	rest := min(below.Window/2, int64(mostSettling))
+	if spare := own.Delay - below.Delay; spare > 0 && wall > task.Span.Max { // Its last files can still be summed before it is due.
+		rest = min(rest, spare/2)
+	}
+	closed := spans.Plus(wall, -below.Delay)
+	return closed-spans.Window(closed, below.Window).Min < rest
 }

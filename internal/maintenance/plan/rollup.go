@@ -38,10 +38,12 @@ type rollupLane struct {
 	// cuts holds the instants at which a job must end, since one that went across was too large or failed.
 	cuts   []int64
 	lesson lesson
+	// revisions holds those that run, or whose windows rest.
+	revisions []*revision
 }
 
 func (r *rollupLane) blank() bool {
-	return !r.resumes && len(r.cuts) == 0 && r.lesson == lesson{}
+	return !r.resumes && len(r.cuts)+len(r.revisions) == 0 && r.lesson == lesson{}
 }
 
 func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
@@ -67,10 +69,11 @@ func planRollups(t *turn) {
 	if t.now >= r.lesson.until {
 		r.lesson = lesson{}
 	}
+	r.holdOutdated()
 	r.offerFolds()
 	folded := len(t.offered)
 	if !r.anyDue() {
-		*r.rollupLane = rollupLane{lesson: r.lesson}
+		*r.rollupLane = rollupLane{lesson: r.lesson, revisions: r.revisions}
 		return
 	}
 	r.countNamed()
@@ -150,7 +153,8 @@ func (r *rollupTurn) offerFirst(due run, dirty model.Striping) (done int64, room
 		if r.skips(s) {
 			return s.span.Max, true
 		}
-		if !r.offer(r.jobFor(s, r.seriesFor(s, series))) {
+		series = r.seriesFor(s, series)
+		if !r.offerPaced(r.jobFor(s, series), !s.unreadable && s.inputs.bytesOf(series) >= costlyInputs) {
 			return 0, false
 		}
 	}
