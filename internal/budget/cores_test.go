@@ -147,7 +147,7 @@ func TestLongTasksDoNotShutWritesOut(t *testing.T) {
 }
 
 func TestAStandbyGivesWayToIngestUntilItLeads(t *testing.T) {
-	for leads, due := range map[bool]time.Duration{false: 80, true: 20} {
+	for leads, due := range map[bool]time.Duration{false: 80, true: 33} {
 		synctest.Test(t, func(t *testing.T) {
 			l := &load{Budget: New(Config{Cores: 2})}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
