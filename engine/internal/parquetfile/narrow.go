@@ -1,10 +1,12 @@
 package parquetfile
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"unsafe"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // valueIndex says in which pages of a row group each value of a tag lies. The first read that asks for some values makes
-// it, and it stays with the footer. A value is known by its hash, so a collision only widens what is read.
+// it, and it stays with the footer. It is sorted by the hashes of the values, and a collision only widens what is read.
 type valueIndex []valuePages
 
 // valuePages has the rows from the start of a value's first page to the end of its last.
@@ -29,10 +31,9 @@ func hashOf(value string) uint32 { return uint32(maphash.String(valueSeed, value
 func (x valueIndex) rowsOf(values []string) points.Run {
 	rows := points.Run{From: math.MaxUint32}
 	for _, value := range values {
-		for i, hash := 0, hashOf(value); i < len(x); i++ {
-			if x[i].hash == hash {
-				rows = points.Run{From: min(rows.From, x[i].From), To: max(rows.To, x[i].To)}
-			}
+		hash := hashOf(value)
+		for i := sort.Search(len(x), func(i int) bool { return x[i].hash >= hash }); i < len(x) && x[i].hash == hash; i++ {
+			rows = points.Run{From: min(rows.From, x[i].From), To: max(rows.To, x[i].To)}
 		}
 	}
 	return rows
@@ -93,6 +94,7 @@ func (g *Group) Narrow(tags map[string][]string) (found bool, _ error) {
 				return false, fmt.Errorf("column %q: %w", g.file.columns[position].Name, err)
 			}
 			pages.Put(p)
+			slices.SortFunc(*index, func(a, b valuePages) int { return cmp.Compare(a.hash, b.hash) })
 			g.indexes[position].Store(index)
 		}
 		rows := index.rowsOf(values)

@@ -47,7 +47,11 @@ func footerKey(file *model.File) entryKey {
 	return entryKey{file.Key, part{file: file.ID, offset: footerOffset}}
 }
 
-func (a *Access) hasFooter(file *model.File) bool { return a.cache.get(footerKey(file)) != nil }
+// keptFooter returns nil unless the file is open already. The reader is given no means to fetch.
+func (a *Access) keptFooter(file *model.File) *parquetfile.Reader {
+	reader, _ := a.cache.get(footerKey(file)).(*parquetfile.Reader)
+	return reader
+}
 
 // open reads the end of a file, through the given objects, and keeps it with the parsed footer.
 func (a *Access) open(ctx context.Context, objects model.Objects, file *model.File, tailBytes int64) (*parquetfile.Reader, error) {

@@ -15,7 +15,7 @@ type Cache struct {
 	mu      sync.Mutex
 	account model.Cache
 	bytes   int64
-	byKey   map[string]map[part]*list.Element
+	byKey   map[entryKey]*list.Element
 	recent  list.List // of *cached, the latest first
 	// underWay has a channel for each entry that is being made, which is closed when that ends.
 	underWay map[entryKey]chan struct{}
@@ -49,7 +49,7 @@ func (c *cached) size() int64 {
 
 // NewCache keeps as much as no work needs.
 func NewCache(objects model.Objects, resources model.Resources) *Cache {
-	c := &Cache{objects: objects, byKey: map[string]map[part]*list.Element{}, underWay: map[entryKey]chan struct{}{}}
+	c := &Cache{objects: objects, byKey: map[entryKey]*list.Element{}, underWay: map[entryKey]chan struct{}{}}
 	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
 	return c
 }
@@ -81,7 +81,7 @@ func (c *Cache) get(key entryKey) any {
 
 // use needs the lock.
 func (c *Cache) use(key entryKey) any {
-	element := c.byKey[key.key][key.part]
+	element := c.byKey[key]
 	if element == nil {
 		return nil
 	}
@@ -92,13 +92,10 @@ func (c *Cache) use(key entryKey) any {
 func (c *Cache) put(entry *cached) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.byKey[entry.key] == nil {
-		c.byKey[entry.key] = map[part]*list.Element{}
-	}
-	if c.byKey[entry.key][entry.part] != nil {
+	if c.byKey[entry.entryKey] != nil {
 		return
 	}
-	c.byKey[entry.key][entry.part] = c.recent.PushFront(entry)
+	c.byKey[entry.entryKey] = c.recent.PushFront(entry)
 	c.bytes += entry.size()
 	c.trim()
 }
@@ -124,8 +121,10 @@ func (c *Cache) trim() (allowed int64) {
 func (c *Cache) Forget(key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, element := range c.byKey[key] {
-		c.remove(element)
+	for entry, element := range c.byKey {
+		if entry.key == key {
+			c.remove(element)
+		}
 	}
 	c.trim()
 }
@@ -133,7 +132,5 @@ func (c *Cache) Forget(key string) {
 func (c *Cache) remove(element *list.Element) {
 	entry := c.recent.Remove(element).(*cached)
 	c.bytes -= entry.size()
-	if delete(c.byKey[entry.key], entry.part); len(c.byKey[entry.key]) == 0 {
-		delete(c.byKey, entry.key)
-	}
+	delete(c.byKey, entry.entryKey)
 }

@@ -157,7 +157,7 @@ func (g *Group) findRuns(selection *Selection) {
 	}
 	g.cut()
 	for _, t := range tests {
-		g.Runs = slices.DeleteFunc(g.Runs, func(r Run) bool { return !t.passes[t.of[r.From]] })
+		g.Runs = slices.DeleteFunc(g.Runs, func(r Run) bool { return !t.passes(r.From) })
 	}
 	if selection.Match != nil {
 		g.keepMatches(selection.Match)
@@ -246,10 +246,19 @@ func (d *Decoded) appendVisible(r Run, within model.Span) {
 	}
 }
 
-// test judges rows by one tag, having judged each entry of its dictionary once.
+// test judges rows by one tag. It judges an entry of the dictionary once, and only if a row has it.
 type test struct {
-	of     []int32
-	passes []bool
+	points.Tag
+	accepts          func(value string) bool
+	judged, accepted []bool
+}
+
+func (t *test) passes(row uint32) bool {
+	entry := t.Of[row]
+	if !t.judged[entry] {
+		t.judged[entry], t.accepted[entry] = true, t.accepts(t.Values[entry])
+	}
+	return t.accepted[entry]
 }
 
 func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
@@ -258,12 +267,8 @@ func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
 		if !present {
 			return passes("")
 		}
-		t := test{tag.Of, make([]bool, len(tag.Values))}
-		for i, value := range tag.Values {
-			t.passes[i] = passes(value)
-		}
-		tests = append(tests, t)
-		return slices.Contains(t.passes, true)
+		tests = append(tests, test{tag, passes, make([]bool, len(tag.Values)), make([]bool, len(tag.Values))})
+		return slices.ContainsFunc(tag.Values, passes)
 	}
 	for name, wanted := range s.Tags {
 		if !add(name, func(value string) bool { return slices.Contains(wanted, value) }) {

@@ -185,8 +185,16 @@ func (p *pipeline) run(task func() error) {
 
 func (p *pipeline) open(ctx context.Context) (err error) {
 	defer close(p.files)
+	access, cached := p.objects.(*Access)
 	for position, file := range p.Files {
 		if !p.MayPick(file) {
+			continue
+		}
+		var kept *parquetfile.Reader
+		if cached {
+			kept = access.keptFooter(file)
+		}
+		if kept != nil && p.Opened == nil && !kept.MayCarryAny(p.Tags) { // Most flushes lack any one series.
 			continue
 		}
 		f := &openFile{position: position, opened: make(chan struct{})}
@@ -196,11 +204,12 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 		if err := send(ctx, p.files, f); err != nil {
 			return err
 		}
-		if access, cached := p.objects.(*Access); !cached || !access.hasFooter(file) {
+		if kept == nil {
 			p.run(func() error { return p.openAhead(ctx, f) })
-		} else if err := p.openAhead(ctx, f); err != nil {
-			return err
+			continue
 		}
+		f.reader = kept.Through(access.fetchOf(file))
+		close(f.opened)
 	}
 	return nil
 }
