@@ -39,7 +39,7 @@ type dashboards struct {
 	written int
 }
 
-// dashboards loads a fleet's history, and times each kind of panel on new readers. Given a rate of queries, it instead
+// dashboards loads a fleet's history, and times each kind of panel on new readers. Given a rate of queries, it then
 // mixes the panels while the fleet reports at its full rate.
 func (r *run) dashboards(ctx context.Context) error {
 	cluster, ok := r.cluster.(*localCluster)
@@ -54,8 +54,8 @@ func (r *run) dashboards(ctx context.Context) error {
 		return err
 	}
 	panels := d.model.panels(history)
-	if r.Queries == 0 {
-		return d.timePanels(ctx, panels)
+	if err := d.timePanels(ctx, panels); err != nil || r.Queries == 0 {
+		return err
 	}
 	return d.mix(ctx, panels)
 }
