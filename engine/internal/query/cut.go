@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
-	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -65,7 +64,7 @@ func (e *execution) timelineBytes() int64 { return e.service.memory.Size() / tim
 func (e *execution) resultOfCut(ctx context.Context, part slice) (*partial, error) {
 	whole := part
 	whole.Span = part.window
-	t, err := reading.Result(ctx, e.cache, part.key, (*timeline).size, func() (t *timeline, err error) {
+	t, err := shared(ctx, e.Snapshot, part, (*timeline).size, func() (t *timeline, err error) {
 		err = e.scan(ctx, whole, func(a *aggregate) { t = a.timeline() })
 		if errors.Is(err, errNoTimeline) || errors.Is(err, errNoRoom) {
 			return &timeline{missing: true}, nil

@@ -147,7 +147,7 @@ func (e *execution) include(result *partial) error {
 }
 
 func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) {
-	return reading.Result(ctx, e.cache, part.key, (*partial).size, func() (result *partial, err error) {
+	return shared(ctx, e.Snapshot, part, (*partial).size, func() (result *partial, err error) {
 		err = e.scan(ctx, part, func(a *aggregate) { result = a.partial() })
 		return result, err
 	})

@@ -40,7 +40,7 @@ func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Se
 		return found.files, func() {}, s.Grow(found.memory)
 	}
 	// Very long lists take turns, or they could fill the memory that is needed to read their files.
-	if err := s.takeTurn(waiting, found.memory*maxQueries); err != nil {
+	if err := s.takeTurn(waiting, found.memory*maxQueries, queryPatience); err != nil {
 		return nil, nil, err
 	}
 	held, err := s.service.memory.Reserve(waiting, "", found.memory)

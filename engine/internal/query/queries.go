@@ -156,16 +156,15 @@ func (s *Snapshot) readTable(ctx context.Context, table string, selection readin
 		return err
 	}
 	defer release()
-	return s.read(ctx, listed{files: files, selection: selection, memory: s.service.small}, answer)
+	l := listed{files: files, selection: selection, memory: s.service.small}
+	if err := s.takeTurn(ctx, l.stored(), queryPatience); err != nil {
+		return err
+	}
+	return s.read(ctx, l, answer)
 }
 
 // read gives files to an answerer. It begins with the listed memory, and takes more if the answerer needs it.
 func (s *Snapshot) read(ctx context.Context, l listed, answer answerer) error {
-	waiting, cancel := cores.Patience(ctx, queryPatience)
-	defer cancel()
-	if err := s.takeTurn(waiting, l.stored()); err != nil {
-		return err
-	}
 	err := s.reserveAndAnswer(ctx, l, answer)
 	if errors.Is(err, model.ErrTooLarge) {
 		size := s.service.memory.Size()

@@ -2,10 +2,14 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,7 +61,9 @@ func (w *widening) release() {
 // takeTurn admits the queries that have more to read than the cache holds, in order, for as long as the node has
 // connections for them. If any number shared the connections, each could run out of time, again and again.
 // A query keeps its turn until it ends.
-func (s *Snapshot) takeTurn(ctx context.Context, stored int64) error {
+func (s *Snapshot) takeTurn(ctx context.Context, stored int64, patience time.Duration) error {
+	ctx, cancel := cores.Patience(ctx, patience)
+	defer cancel()
 	unlock, err := s.turn.take(ctx, 1)
 	if err != nil {
 		return err
@@ -67,4 +73,26 @@ func (s *Snapshot) takeTurn(ctx context.Context, stored int64) error {
 		s.endTurn, err = s.service.connections.take(ctx, readsPerQuery)
 	}
 	return err
+}
+
+var errNoTurn = errors.New("the query must wait for its turn")
+
+// shared returns what is cached for a slice, or else reads that in the query's turn. Others wait for whoever has begun
+// a slice, and they may hold all the turns. So a query that must wait for its turn first lets go of the slice.
+func shared[T any](ctx context.Context, s *Snapshot, part slice, size func(T) int64, read func() (T, error)) (T, error) {
+	const moment = 10 * time.Millisecond
+	l := listed{files: part.files}
+	value, err := reading.Result(ctx, s.cache, part.key, size, func() (none T, _ error) {
+		if s.takeTurn(ctx, l.stored(), moment) != nil {
+			return none, errNoTurn
+		}
+		return read()
+	})
+	if !errors.Is(err, errNoTurn) {
+		return value, err
+	}
+	if err := s.takeTurn(ctx, l.stored(), queryPatience); err != nil {
+		return value, err
+	}
+	return reading.Result(ctx, s.cache, part.key, size, read)
 }

@@ -53,3 +53,33 @@ func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) 
 		time.Sleep(time.Second) // The write's pause must end within the bubble.
 	})
 }
+
+// The second viewer begins with the hours that the first will read last, while the first has the node's only turn.
+func TestAQueryThatWaitsForItsTurnHoldsUpNoOther(t *testing.T) {
+	const files, latency = 400, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		for hour := range files {
+			n.MustLoad(t, fmt.Sprintf("m f=1 %d", time.Duration(hour)*time.Hour))
+		}
+		slow := enginetest.ObjectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+			time.Sleep(latency)
+			return n.GetRange(ctx, key, offset, length)
+		})
+		n.Budget = budget.New(budget.Config{Heap: 256 << 20}) // A query then reads one slice at a time.
+		n.Queries = New(n, slow)
+		n.Queries.cache = reading.NewCache(slow, budget.New(budget.Config{Heap: 1}))
+		n.Queries.connections = newShare(1)
+		var all sync.WaitGroup
+		for _, from := range []time.Duration{0, 8 * 24 * time.Hour} {
+			all.Go(func() {
+				request := &api.QueryRequest{Table: "m", Field: "f", MinTime: api.TimeOf(int64(from)), MaxTime: api.TimeOf(int64(files * time.Hour))}
+				if _, err := n.Query(request); err != nil {
+					t.Errorf("the query from %v: %v", from, err)
+				}
+			})
+			synctest.Wait()
+		}
+		all.Wait()
+	})
+}

@@ -80,27 +80,33 @@ func Result[T any](ctx context.Context, a *Access, key string, size func(T) int6
 	return load(ctx, a.cache, &a.results, entryKey{key, part{offset: resultOffset}}, size, compute)
 }
 
-// load returns an entry of the cache, which it makes if it must. Queries that need one at the same time wait for the first.
-// They share it through the cache alone, so one that fails or is cancelled passes nothing on. None waits twice, since
-// the entry may be too large to keep.
+// mostWaits keeps queries from failing one after another, each as slowly as the last, while the bucket is down.
+const mostWaits = 2
+
+// load returns an entry of the cache, which it makes if it must. Queries that need one at the same time wait for the first,
+// and get its value even if that is not kept. If the first fails or is cancelled, one of them takes its place.
 func load[T any](ctx context.Context, c *Cache, allowance *atomic.Int64, key entryKey, size func(T) int64, build func() (T, error)) (value T, err error) {
 	kept, underWay := c.begin(key)
-	switch {
-	case underWay != nil:
-		if await(ctx, underWay) != nil {
+	for waits := 0; underWay != nil; waits++ {
+		if waits == mostWaits {
+			return build()
+		}
+		if await(ctx, underWay.done) != nil {
 			return value, context.Cause(ctx)
 		}
-		kept = c.get(key)
-	case kept == nil:
-		defer c.end(key)
+		if kept, underWay = underWay.value, nil; kept == nil {
+			kept, underWay = c.begin(key)
+		}
 	}
 	if kept != nil {
 		return kept.(T), nil
 	}
+	defer func() { c.end(key, kept) }()
 	if value, err = build(); err != nil {
 		return value, err
 	}
-	if entry := (&cached{key, value, size(value)}); allowance.Add(-entry.size()) >= 0 {
+	kept = value
+	if entry := (&cached{key, kept, size(value)}); allowance.Add(-entry.size()) >= 0 {
 		c.put(entry)
 	}
 	return value, nil

@@ -12,13 +12,18 @@ import (
 type Cache struct {
 	objects model.Objects
 
-	mu      sync.Mutex
-	account model.Cache
-	bytes   int64
-	byKey   map[entryKey]*list.Element
-	recent  list.List // of *cached, the latest first
-	// underWay has a channel for each entry that is being made, which is closed when that ends.
-	underWay map[entryKey]chan struct{}
+	mu       sync.Mutex
+	account  model.Cache
+	bytes    int64
+	byKey    map[entryKey]*list.Element
+	recent   list.List // of *cached, the latest first
+	underWay map[entryKey]*making
+}
+
+// making is an entry that is being made. Once done is closed, its value is nil only if that failed.
+type making struct {
+	done  chan struct{}
+	value any
 }
 
 // entryKey names an entry by the key of its object, or of its result.
@@ -49,27 +54,28 @@ func (c *cached) size() int64 {
 
 // NewCache keeps as much as no work needs.
 func NewCache(objects model.Objects, resources model.Resources) *Cache {
-	c := &Cache{objects: objects, byKey: map[entryKey]*list.Element{}, underWay: map[entryKey]chan struct{}{}}
+	c := &Cache{objects: objects, byKey: map[entryKey]*list.Element{}, underWay: map[entryKey]*making{}}
 	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
 	return c
 }
 
-// begin returns an entry's value, or else the end of another's making of it. If there is neither, the caller must call end.
-func (c *Cache) begin(key entryKey) (value any, underWay <-chan struct{}) {
+// begin returns an entry's value, or else another's making of it. If there is neither, the caller must call end.
+func (c *Cache) begin(key entryKey) (value any, underWay *making) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if value = c.use(key); value == nil {
 		if underWay = c.underWay[key]; underWay == nil {
-			c.underWay[key] = make(chan struct{})
+			c.underWay[key] = &making{done: make(chan struct{})}
 		}
 	}
 	return value, underWay
 }
 
-func (c *Cache) end(key entryKey) {
+func (c *Cache) end(key entryKey, value any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	close(c.underWay[key])
+	c.underWay[key].value = value
+	close(c.underWay[key].done)
 	delete(c.underWay, key)
 }
 

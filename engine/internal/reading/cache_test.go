@@ -2,7 +2,11 @@ package reading
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
@@ -77,4 +81,26 @@ func TestTheCacheGivesWayToWork(t *testing.T) {
 	if !query.Grow(room*55/100) || idle < room*45/100 || cache.bytes+query.Bytes() > room || cache.bytes == 0 {
 		t.Errorf("it held %d bytes, and then %d beside a query of %d", idle, cache.bytes, query.Bytes())
 	}
+}
+
+func TestThoseWhoWaitForAResultShareItThoughItIsNotKeptAndItsFirstMakerFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCache(nil, budget.New(budget.Config{Heap: 1}))
+		var attempts, answered atomic.Int64
+		var all sync.WaitGroup
+		for range 10 {
+			all.Go(func() {
+				value, _ := Result(t.Context(), cache.Access(), "key", func(int64) int64 { return 8 }, func() (int64, error) {
+					if time.Sleep(time.Second); attempts.Add(1) == 1 {
+						return 0, context.Canceled
+					}
+					return 1, nil
+				})
+				answered.Add(value)
+			})
+		}
+		if all.Wait(); attempts.Load() != 2 || answered.Load() != 9 {
+			t.Errorf("%d attempts answered %d", attempts.Load(), answered.Load())
+		}
+	})
 }
