@@ -33,6 +33,9 @@ type liveFleet struct {
 // mix offers the panels to the run's readers, each on two cores, on a schedule from which they are timed.
 func (d *dashboards) mix(ctx context.Context, panels []panel) error {
 	const leastStretch, setUp = 20 * time.Second, 5 * time.Second
+	if d.Queries == 0 {
+		return nil
+	}
 	length, start := max(d.Duration, leastStretch), time.Now().Add(setUp).Truncate(time.Second)
 	d.model.extend(time.Unix(0, d.model.ticks[len(d.model.ticks)-1].span.Max+1), start.Truncate(time.Minute), time.Minute)
 	if err := d.write(ctx, len(d.model.ticks)-d.written); err != nil {

@@ -42,6 +42,18 @@ type dashboards struct {
 // dashboards loads a fleet's history, and times each kind of panel on new readers. Given a rate of queries, it then
 // mixes the panels while the fleet reports at its full rate.
 func (r *run) dashboards(ctx context.Context) error {
+	return r.showPanels(ctx, (*dashboards).timePanels, (*dashboards).mix)
+}
+
+// dashboardMix leaves out the single panels.
+func (r *run) dashboardMix(ctx context.Context) error {
+	if r.Queries == 0 {
+		return fmt.Errorf("%w: it needs --queries", ErrUnsupported)
+	}
+	return r.showPanels(ctx, (*dashboards).mix)
+}
+
+func (r *run) showPanels(ctx context.Context, stages ...func(*dashboards, context.Context, []panel) error) error {
 	cluster, ok := r.cluster.(*localCluster)
 	if !ok || r.Feed != "A" {
 		return fmt.Errorf("%w: it needs feed A, and a cluster that the benchmark has started", ErrUnsupported)
@@ -53,11 +65,12 @@ func (r *run) dashboards(ctx context.Context) error {
 	if err := d.load(ctx); err != nil {
 		return err
 	}
-	panels := d.model.panels(history)
-	if err := d.timePanels(ctx, panels); err != nil || r.Queries == 0 {
-		return err
+	for _, stage := range stages {
+		if err := stage(d, ctx, d.model.panels(history)); err != nil {
+			return err
+		}
 	}
-	return d.mix(ctx, panels)
+	return nil
 }
 
 // load writes all of the history but the refreshes, and leaves its files as a fleet that had reported all along would.

@@ -64,6 +64,7 @@ var allScenarios = []scenario{
 	{name: "feeds", run: (*run).feeds, alone: true},
 	{name: "crowd", run: (*run).crowd, fault: slowBucket, alone: true},
 	{name: "dashboards", run: (*run).dashboards, alone: true},
+	{name: "dashboard-mix", run: (*run).dashboardMix, alone: true},
 	{name: "adopt", run: (*run).adopt, alone: true},
 	{name: "soak", run: (*run).soak, alone: true},
 }
