@@ -196,7 +196,8 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 
 // aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
-	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}, nil)
+	config := tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}
+	t := tally.New(config, nil)
 	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
 		result, sources := newAggregate(s, l.held), make([]*tally.Source, len(l.files))
 		result.seriesOf = t.Series
@@ -213,6 +214,9 @@ func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (
 		}
 		if len(t.Spoiled()) == spoiled {
 			return result, t.Repair(ctx, l.reader, sources)
+		}
+		if config.Window = t.SparingWindow(l.files); config.Window != 0 {
+			t = tally.New(config, nil)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
@@ -40,6 +41,31 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 		}
 	}
 	return nil
+}
+
+// SparingWindow returns a Window with which a new tally of the files would be done sooner than this one's repair, or zero.
+// A repair sorts all cells of a spoiled slot, which takes fifty times as long as counting them.
+func (t *Tally) SparingWindow(files []*model.File) time.Duration {
+	const spoiledFraction, rowsPerSlot, fewestWindows = 8, 32, 4
+	var slots, rows, longest uint64
+	for p := range t.partitions() {
+		slots += uint64(p.index.len())
+	}
+	if t.Window != 0 || uint64(len(t.Spoiled())) <= slots/spoiledFraction {
+		return 0
+	}
+	first := files[0].Span.Min
+	for _, file := range files {
+		first = min(first, file.Span.Min)
+	}
+	for _, file := range files {
+		rows, longest = rows+file.Rows, max(longest, uint64(file.Span.Max-first))
+	}
+	windows := min(rows/slots/rowsPerSlot, uint64(t.Memory/t.Size()/2))
+	if windows < fewestWindows {
+		return 0
+	}
+	return time.Duration(longest / windows)
 }
 
 func (t *Tally) forget(slots []uint32) {
