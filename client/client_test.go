@@ -264,6 +264,15 @@ func TestCommitsLeaveANodeThatHangs(t *testing.T) {
 	}
 }
 
+func TestACommitGetsPastAFrozenZoneOfThree(t *testing.T) {
+	c := connectTo(t, node(t, hangs), node(t, hangs), node(t, hangs), node(t, saves))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // less than a batch's own timeout
+	defer cancel()
+	if _, err := c.Commit(ctx, model.Change{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestCommitsGoToTheLeaderUnlessItFailsThem(t *testing.T) {
 	for name, c := range map[string]struct {
 		leader reply

@@ -46,9 +46,9 @@ func checkText(change model.Change) error {
 	return nil
 }
 
-// maxRacing reaches past any minority of five writers. More copies, or copies in quicker succession,
-// would only swell the backlog that a new leader finds.
-const maxRacing = 3
+// maxRacing reaches past any minority of seven writers, such as a zone with three of them. More copies, or copies in
+// quicker succession, would only swell the backlog that a new leader finds.
+const maxRacing = 4
 
 // race is the attempts of one Commit, of which at most one waits on each node.
 type race struct {

@@ -16,9 +16,12 @@ import (
 )
 
 const (
-	// A change leaves at once while fewer than maxInFlight batches are out, and otherwise waits
-	// for one to return. So batches cost a lone change nothing, and grow with the load.
-	maxInFlight     = 4
+	// A change leaves at once while fewer than promptBatches are out. So batches cost a lone change nothing, and grow with
+	// the load. Each further batch follows the last by one more batchSpacing. To wait for an answer instead would double
+	// the time of a save in a bare majority, which answers all batches together after each write to the bucket.
+	promptBatches   = 4
+	batchSpacing    = time.Millisecond
+	maxInFlight     = 48
 	maxBatchChanges = 1024
 	maxBatchBytes   = 1 << 20
 	maxQueued       = 1 << 16
@@ -77,6 +80,9 @@ type lane struct {
 	queue    []attempt
 	inFlight int
 	latency  time.Duration // moving average over answered batches
+	// sent is when the last batch left, and timer runs until the next may.
+	sent  time.Time
+	timer *time.Timer
 }
 
 func (n *node) laneOf(a attempt) *lane {
@@ -98,29 +104,55 @@ func (n *node) enqueue(a attempt) (patience time.Duration) {
 	if a.hasTerms() {
 		n.alone++
 		go n.sendAlone(a)
-	} else if l.queue = append(l.queue, a); l.inFlight < maxInFlight {
-		l.inFlight++
-		go n.drain(l)
+	} else if l.queue = append(l.queue, a); len(l.queue) == 1 {
+		n.dispatch(l)
 	}
 	return min(max(patienceFactor*l.latency, minPatience), maxPatience) + time.Duration(a.size)*patiencePerByte
 }
 
-func (n *node) drain(l *lane) {
-	for batch := n.take(l); batch != nil; batch = n.take(l) {
-		res, err := n.send(batch)
-		for i, a := range batch {
-			reply := answer{node: n, err: err}
-			if err == nil {
-				reply.at, reply.err = res.Msg.Results[i].Model()
-				reply.waits, reply.leader = res.Msg.Results[i].Waits, res.Header().Get(rpc.LeaderHeader)
-			}
-			a.answers <- reply
+// dispatch sends the next batch as soon as it may leave. The caller holds the lock.
+func (n *node) dispatch(l *lane) {
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+	if len(l.queue) == 0 || l.inFlight >= maxInFlight {
+		return
+	}
+	if wait := time.Until(l.sent.Add(time.Duration(l.inFlight+1-promptBatches) * batchSpacing)); wait > 0 {
+		l.timer = time.AfterFunc(wait, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.dispatch(l)
+		})
+		return
+	}
+	l.inFlight, l.sent = l.inFlight+1, time.Now()
+	go func() {
+		n.deliver(n.take(l))
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		l.inFlight--
+		n.dispatch(l)
+	}()
+}
+
+// deliver sends a batch, unless that is empty, and answers its attempts.
+func (n *node) deliver(batch []attempt) {
+	if len(batch) == 0 {
+		return
+	}
+	res, err := n.send(batch)
+	for i, a := range batch {
+		reply := answer{node: n, err: err}
+		if err == nil {
+			reply.at, reply.err = res.Msg.Results[i].Model()
+			reply.waits, reply.leader = res.Msg.Results[i].Waits, res.Header().Get(rpc.LeaderHeader)
 		}
+		a.answers <- reply
 	}
 }
 
-// take returns the next batch, or nil after giving up the caller's place among those in flight.
-// A change too large to share a batch travels alone.
+// take returns the next batch. A change too large to share a batch travels alone.
 func (n *node) take(l *lane) []attempt {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -135,9 +167,7 @@ func (n *node) take(l *lane) []attempt {
 		l.queue[0] = attempt{}
 		l.queue = l.queue[1:]
 	}
-	if batch == nil {
-		l.inFlight--
-	}
+	n.dispatch(l)
 	return batch
 }
 

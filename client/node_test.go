@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -84,4 +88,68 @@ func TestChangesThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
 			waiting.Wait()
 		})
 	}
+}
+
+// bareMajority saves changes in rounds. A batch waits for the round that is under way, and then for its own.
+type bareMajority struct{ api.CatalogServiceClient }
+
+const round = 60 * time.Millisecond
+
+func (bareMajority) CommitBatch(_ context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
+	time.Sleep(time.Until(time.Now().Truncate(round).Add(2 * round)))
+	return connect.NewResponse(&api.CommitBatchResponse{Results: slices.Repeat([]*api.CommitResult{{Index: 1}}, len(req.Msg.Changes))}), nil
+}
+
+func TestAChangeDoesNotWaitForTheAnswersToEarlierBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{given: &route{nodes: []*node{{catalog: bareMajority{}}}}}
+		client.changes.Store(client.given)
+		var commits sync.WaitGroup
+		took := make([]time.Duration, 1000)
+		for i := range took {
+			commits.Go(func() {
+				began := time.Now()
+				if _, err := client.Commit(t.Context(), model.Change{}); err != nil {
+					t.Error(err)
+				}
+				took[i] = time.Since(began)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if commits.Wait(); slices.Max(took) > 2*round+round/3 {
+			t.Errorf("a change took %v, where a round takes %v", slices.Max(took), round)
+		}
+	})
+}
+
+// writer names the node "leader" as such, and answers after a delay.
+type writer struct {
+	api.CatalogServiceClient
+	delay, batches atomic.Int64
+}
+
+func (w *writer) CommitBatch(context.Context, *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
+	w.batches.Add(1)
+	time.Sleep(time.Duration(w.delay.Load()))
+	res := connect.NewResponse(&api.CommitBatchResponse{Results: []*api.CommitResult{{Index: 1, Term: 1}}})
+	res.Header().Set(rpc.LeaderHeader, "leader")
+	return res, nil
+}
+
+func TestCommitsReturnToALeaderThatWasSlowOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var leader, follower writer
+		client := &Client{given: &route{nodes: []*node{{url: &url.URL{Host: "leader"}, catalog: &leader}, {url: &url.URL{Host: "follower"}, catalog: &follower}}}}
+		client.changes.Store(client.given)
+		for _, delay := range []time.Duration{0, time.Second, 0, 0, 0} {
+			leader.delay.Store(int64(delay))
+			if _, err := client.Commit(t.Context(), model.Change{}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(followEvery / 2)
+		}
+		if got := follower.batches.Load(); got != 2 {
+			t.Errorf("the follower got %d changes, and not the slow one and the next", got)
+		}
+	})
 }

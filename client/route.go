@@ -4,12 +4,17 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/retry"
 )
 
-// maxNamedWriters bounds what one answer can add to a route. No cluster has more.
-const maxNamedWriters = 15
+const (
+	// maxNamedWriters bounds what one answer can add to a route. No cluster has more.
+	maxNamedWriters = 15
+	// followEvery is how often a leader that this program cannot reach costs it one delay.
+	followEvery = 15 * time.Second
+)
 
 // route is the nodes that a call may go to.
 type route struct {
@@ -18,16 +23,24 @@ type route struct {
 	writers string
 	// preferred is the index of the node at which a call starts.
 	preferred atomic.Int32
-	// followed is the last term whose leader has been preferred.
-	followed atomic.Uint64
+	followed  atomic.Pointer[following]
 }
 
-// follow makes later calls start at a term's leader, if it is on the route. It does so once in a term, so
-// a leader that this program cannot reach costs one delay.
+// following says when the leader of a term was last preferred.
+type following struct {
+	term uint64
+	at   time.Time
+}
+
+// follow makes later calls start at a term's leader, if it is on the route. It does so again after followEvery,
+// since one slow save is enough to move them to another node.
 func (r *route) follow(leader string, term uint64) {
-	if last := r.followed.Load(); term > last {
+	if leader == "" {
+		return
+	}
+	if last := r.followed.Load(); last == nil || term > last.term || term == last.term && time.Since(last.at) >= followEvery {
 		i := slices.IndexFunc(r.nodes, func(n *node) bool { return strings.EqualFold(n.url.Host, leader) })
-		if i >= 0 && r.followed.CompareAndSwap(last, term) {
+		if i >= 0 && r.followed.CompareAndSwap(last, &following{term, time.Now()}) {
 			r.preferred.Store(int32(i))
 		}
 	}

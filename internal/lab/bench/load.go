@@ -131,7 +131,11 @@ func (l *load) submit(ctx context.Context, change model.Change, due time.Time, t
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	// A cluster that is slow for everyone is not sent everything twice.
-	at, retries, err := l.commit(ctx, change, turn, max(eagerPatience, 2*time.Duration(l.usualWait.Load())))
+	patience := max(eagerPatience, 2*time.Duration(l.usualWait.Load()))
+	if l.GoClient { // It leaves a silent writer by itself, and its users do not withdraw a change in order to send it again.
+		patience = giveUpAfter
+	}
+	at, retries, err := l.commit(ctx, change, turn, patience)
 	waited := time.Since(due)
 	t.save.add(waited)
 	l.usualWait.Add((int64(waited) - l.usualWait.Load()) / 64)
