@@ -46,7 +46,7 @@ func (r *run) crowd(ctx context.Context) error {
 		return err
 	}
 	return r.underLoad(ctx, r.Pace, func(l *load) error {
-		if err := r.lightReader(ctx, c); err != nil {
+		if err := l.lightReader(ctx, c); err != nil {
 			return err
 		}
 		return l.joinAtOnce(ctx, c)
@@ -89,7 +89,8 @@ func (r *run) replant(ctx context.Context, c *localCluster) error {
 }
 
 // joining is how long cold readers took until they were ready, and until they had listed an hour of the largest table.
-type joining struct{ ready, listed samples }
+// cpu is the processor time that each had used by then.
+type joining struct{ ready, listed, cpu samples }
 
 func (r *run) joinLight(ctx context.Context, c *localCluster, turn int, took *joining) (*keelsonNode, error) {
 	began := time.Now()
@@ -115,6 +116,9 @@ func (r *run) joinLight(ctx context.Context, c *localCluster, turn int, took *jo
 	took.ready.add(time.Since(began))
 	_, err = r.list(ctx, reader, r.hourOf(r.plantedTable(0), 1+(historyHours/2+turn)%historyHours), r.ledger.newestIndex())
 	took.listed.add(time.Since(began))
+	if used := usageOf(reader.Process()); used != nil {
+		took.cpu.add(used.cpu)
+	}
 	return reader, err
 }
 
@@ -132,32 +136,35 @@ func pinToPair(pid, turn int) error {
 	return exec.Command("taskset", "-a", "-p", "-c", coreList([]uint64{all[2*turn%len(all)], all[(2*turn+1)%len(all)]}), strconv.Itoa(pid)).Run()
 }
 
-func (r *run) lightReader(ctx context.Context, c *localCluster) error {
+func (l *load) lightReader(ctx context.Context, c *localCluster) error {
 	var took joining
-	reader, err := r.joinLight(ctx, c, 0, &took)
+	reader, err := l.joinLight(ctx, c, 0, &took)
 	if err != nil {
 		return err
 	}
-	row := Row{"light", []Figure{{"files", float64(r.Planted)}}}
+	row := Row{"light", []Figure{{"files", float64(l.Planted)}}}
 	row.ms("ready", took.ready.worst())
 	row.ms("listed", took.listed.worst())
-	leader, _, err := r.leader(ctx)
+	leader, _, err := l.leader(ctx)
 	if err != nil {
 		return err
 	}
 	var listings samples
 	joined, before := usageOf(reader.Process()), usageOf(leader.Process())
-	if err := r.dashboard(ctx, reader, &listings); err != nil {
+	changes, err := l.during(func() error { return l.dashboard(ctx, reader, &listings) })
+	if err != nil {
 		return err
 	}
 	row.latency("dashboard", &listings)
+	row.latency("save", &changes.save)
 	if served, led := usageOf(reader.Process()), usageOf(leader.Process()).since(before); joined != nil && served != nil && led != nil {
 		row.mib("read_until_listed", joined.read)
+		row.ms("cpu_until_listed", took.cpu.worst())
 		row.mib("peak_memory", served.peakMemory)
 		row.mib("leader_memory", led.memory)
 		row.mib("leader_peak_memory", led.peakMemory)
 	}
-	r.publish(row)
+	l.publish(row)
 	return c.RemoveReader(ctx, reader)
 }
 
@@ -216,6 +223,7 @@ func (l *load) joinAtOnce(ctx context.Context, c *localCluster) error {
 	row := Row{"crowd", []Figure{{"readers", float64(l.Crowd)}}}
 	row.spread("ready", &took.ready)
 	row.spread("listed", &took.listed)
+	row.spread("cpu_until_listed", &took.cpu)
 	l.publish(s.row(row))
 	for _, reader := range crowd {
 		err = errors.Join(err, c.RemoveReader(ctx, reader))
