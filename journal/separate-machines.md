@@ -173,3 +173,10 @@ So the cheaper folds about halved both tiers. The freeze is slow because the fol
 
 The release, which has no flag for memory, refused a sixth or more of all attempts from the first window on. That window was 130 s late, and no other was whole within six minutes. It went through 11 terms for the three faults.
 We ran each build once, and not three times.
+
+## Questions for the last run
+
+The logs of those runs put most of the slow saves down to the generator and to the Go client, and both have been changed. The second tier's folds have been changed too. One machine cannot hold either load, so one more cluster asks:
+
+1. How late are both tiers now at 7 million series, in calm and through each fault?
+2. With 400 readers and 100 million files, what is the save p99 in calm and with a zone cut off, and how soon is the zone current again?
