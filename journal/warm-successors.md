@@ -34,3 +34,23 @@ then mostly took 40 to 80 ms to put them together.
 ## What came next
 
 [The number of standbys](standbys.md) was measured later. [The work on seven million series](seven-million-series.md) shared the series among folds, and took the encoding ahead out again.
+
+## Where feed A's milliseconds go
+
+Feed A still missed its 300 ms through a fault, so each step of nine takeovers was traced, on a busy machine with 30 gateways.
+
+| Step, in order | Range, ms | Why it cannot begin sooner |
+|---|---|---|
+| The election, after a handover or a crash | 35 to 107 | |
+| Sealing the key of the old leader's job | 21 to 118 | A candidate that sealed and then lost would fail the job of a healthy leader. |
+| Closing that job | 17 to 54 | If it were closed first and this leader died, nobody would seal it. |
+| Opening the new job | 19 to 32 | One job at a time holds a window. |
+| Swapping the head, while the rows are encoded | 32 to 251 | The head must name the new job. |
+| The upload | 40 to 136 | It must follow the gate. |
+| Landing | 16 to 32 | |
+
+One wait was needless. An upload stood in line for the fence behind a later job's swap, although its own had ended. That added 60 and 203 ms to two of the nine, and is fixed.
+On an idle machine, with the full feed and windows of 4 s, the median of 18 crashes went from 435 to 374 ms, and the worst from 698 to 584. The ranges overlap, and the new build also had [the changes for overload](rollups-under-overload.md).
+
+The rest is the floor of this fence. A call to the bucket has a median of 40 ms but a mean of 58. Three of those, 43 ms for the bytes, three commits of 17 ms and an election of 50 come to about 320 ms before any reader has heard.
+If a new job could open beside one of an earlier term, two commits would overlap the bucket's calls and save about 35 ms. That changes a rule of the log, and was not built.
