@@ -102,7 +102,7 @@ func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err er
 		err = w.node.maintainer.runner.Confirm(ctx, compactorLog{w.node}, e.Landing)
 		r.Confirmed = err == nil
 	case e.Write != nil:
-		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
+		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.node.records.Eager(), w.cluster, *e.Write)
 	case e.Look && e.Epoch && !w.tenured.Load():
 		err = errNotWitnessed
 	default:

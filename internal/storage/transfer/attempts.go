@@ -18,6 +18,8 @@ const (
 type attempts struct {
 	policy
 	underWay, copied, failed int
+	// sentEarly is set once the early copy has gone, which copied does not count.
+	sentEarly bool
 	// sent is when the last request was sent. The first failed at failing, and the last at failedAt.
 	sent, failing, failedAt time.Time
 	// moved is how many bytes had been carried at the last look. No copy is due before still.
@@ -32,6 +34,8 @@ type attempts struct {
 // due returns when the next request is wanted, which is a copy if one is under way. It reports false if none is.
 func (a *attempts) due(usual time.Duration) (time.Time, bool) {
 	switch {
+	case a.copiesEarly():
+		return a.sent.Add(a.early), true
 	case a.underWay > 0:
 		first := max(a.delay, 2*usual) + a.bytesTime
 		at := a.sent.Add(min(first<<min(a.copied, 10), max(first, a.maxDelay)))
@@ -54,6 +58,9 @@ func (a *attempts) due(usual time.Duration) (time.Time, bool) {
 	}
 	return a.failedAt.Add(pause), a.failed < tries
 }
+
+// copiesEarly reports whether the next request is the early copy.
+func (a *attempts) copiesEarly() bool { return a.early > 0 && a.underWay > 0 && !a.sentEarly }
 
 func (a *attempts) endurance() time.Duration {
 	if errors.Is(a.failure, bucket.ErrThrottled) {
@@ -85,7 +92,9 @@ func (a *attempts) look(now time.Time, moved int64) (moving bool) {
 }
 
 func (a *attempts) send(now time.Time) {
-	if a.underWay > 0 {
+	if a.copiesEarly() {
+		a.sentEarly = true
+	} else if a.underWay > 0 {
 		a.copied++
 	}
 	a.underWay, a.sent, a.looked = a.underWay+1, now, now

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -65,10 +66,14 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 		if err := c.ended.WaitUntil(ctx, wake); err != nil {
 			return bucket.Reply{}, errors.Join(err, c.attempts.failure)
 		}
-		for _, a := range c.ended.Take() {
+		ended := c.ended.Take()
+		for _, a := range ended {
 			i := slices.Index(c.underWay, a)
 			if i >= 0 {
 				c.underWay = slices.Delete(c.underWay, i, i+1)
+			}
+			if c.attempts.sentEarly && len(c.underWay) > 0 && errors.Is(a.err, bucket.ErrPrecondition) {
+				a = cmp.Or(c.awaitWinner(ctx, ended), a)
 			}
 			if a.err == nil || c.settles(a.err) {
 				return a.reply, a.err
@@ -79,6 +84,18 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 			}
 		}
 	}
+}
+
+// awaitWinner returns the request that has landed, if its answer has come or soon does. One that fails its
+// condition has usually lost to the other, and that answer spares the caller a read.
+func (c *call) awaitWinner(ctx context.Context, ended []*attempt) *attempt {
+	if len(ended) == 1 && c.ended.WaitUntil(ctx, c.runtime.Now().Add(c.attempts.early)) == nil {
+		ended = c.ended.Take()
+	}
+	if i := slices.IndexFunc(ended, func(a *attempt) bool { return a.err == nil }); i >= 0 {
+		return ended[i]
+	}
+	return nil
 }
 
 // settles also takes two refusals for answers, where they are what the request is sent to find.
@@ -101,7 +118,7 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 		case now.Before(due):
 			c.withdraw()
 			return due, true
-		case len(c.underWay) > 0 && c.attempts.look(now, c.moved.Load()):
+		case len(c.underWay) > 0 && !c.attempts.copiesEarly() && c.attempts.look(now, c.moved.Load()):
 			continue
 		}
 		if wake, goesOn = c.queueUp(now); !wake.IsZero() || !goesOn {
@@ -156,6 +173,7 @@ func (c *call) queueUp(now time.Time) (wake time.Time, goesOn bool) {
 func (c *call) newTicket() *ticket {
 	t := &ticket{flow: c.flow, call: c.number, isCopy: len(c.underWay) > 0, wake: c.ended.Raise}
 	switch {
+	case c.attempts.copiesEarly(): // A store that works gets these too, so they would keep the budget empty.
 	case t.isCopy && c.request.Op.Writes():
 		t.cost = uploadCopyCost
 	case t.isCopy || c.attempts.failed > 0:

@@ -80,6 +80,8 @@ type policy struct {
 	// A request that has no answer after the delay gets a copy. The delay doubles each time, up to maxDelay. It is
 	// at least twice the usual time, so a store that is slow for every request gets no copies.
 	delay, maxDelay time.Duration
+	// early, if set, is the delay of the first copy instead.
+	early time.Duration
 	// bytesTime is added to the delay, for the request's size.
 	bytesTime time.Duration
 	copies    int

@@ -102,3 +102,40 @@ func TestOnlyAStoreThatStaysSlowDelaysASteadyCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEagerWriteIsCopiedOnceItIsSlowerThanMost(t *testing.T) {
+	const usual, early, slow = 40 * time.Millisecond, 45 * time.Millisecond, 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		first, took  time.Duration
+		ofCopy, want error
+		requests     int64
+	}{
+		"the usual time":          {first: usual, took: usual, requests: 1},
+		"the copy lands":          {first: lost, took: early + usual, requests: 2},
+		"the first lands":         {first: slow, ofCopy: bucket.ErrPrecondition, took: slow, requests: 2},
+		"the first's reply fails": {first: lost, ofCopy: bucket.ErrPrecondition, took: 2*early + usual, want: bucket.ErrPrecondition, requests: 2},
+		"they may not overlap":    {first: slow, ofCopy: bucket.ErrConflict, took: slow, requests: 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const earlier = 3
+			s := answering(func(n int64) (time.Duration, error) {
+				switch {
+				case n <= earlier:
+					return usual, nil
+				case n == earlier+1:
+					return c.first, nil
+				}
+				return usual, c.ofCopy
+			})
+			eager := s.behind(few).Eager()
+			for range earlier {
+				_ = upload(t.Context(), eager, "key")
+			}
+			began := time.Now()
+			err := upload(t.Context(), eager, "key")
+			if took, requests := time.Since(began), s.requests.Load()-earlier; !errors.Is(err, c.want) || took != c.took || requests != c.requests {
+				t.Errorf("%s: got %v after %v and %d requests", name, err, took, requests)
+			}
+		})
+	}
+}

@@ -43,3 +43,14 @@ func (g *gauge) controlLimit(op bucket.Op) time.Duration {
 	}
 	return min(max(least, 4*g.usual.Time(), 2*time.Duration(g.expired.Load())), most)
 }
+
+// earlyCopy returns when a request is slower than most, or zero if an ordinary copy would come about as soon. A store that
+// always takes the same time gets no such copy, and one that is nearby gets none for its jitter.
+func (g *gauge) earlyCopy() time.Duration {
+	const least = 20 * time.Millisecond
+	usual := g.lasting.Time()
+	if usual == 0 || usual >= timers.Hedge {
+		return 0
+	}
+	return max(least, usual+usual/8)
+}

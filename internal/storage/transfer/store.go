@@ -34,6 +34,7 @@ type view struct {
 	class  Class
 	table  string
 	once   bool
+	eager  bool
 	tries  int
 	steady time.Duration
 	limit  time.Duration
@@ -54,6 +55,13 @@ func (s Store) For(table string) Store {
 // Once returns a Store that sends each write once, for a caller that is there to see how the store answers.
 func (s Store) Once() Store {
 	s.view.once = true
+	return s.view.store()
+}
+
+// Eager returns a Store of Control that copies a request once as soon as it is slower than most. That cuts the tail
+// of a chain of writes on which every save waits, for up to twice the requests.
+func (s Store) Eager() Store {
+	s.view.eager = true
 	return s.view.store()
 }
 
@@ -225,6 +233,9 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 		p.copies, p.tries, p.throttledTries = 0, 1, 1
 	case v.class == Control && r.Op != bucket.Delete:
 		limit = cmp.Or(limit, c.gauge.controlLimit(r.Op))
+		if v.eager {
+			p.early = c.gauge.earlyCopy()
+		}
 		if v.steady > 0 && c.gauge.expired.Load() == 0 {
 			p.maxDelay = max(2*c.gauge.lasting.Time(), v.steady)
 			p.delay, c.isSteady = min(max(p.delay, 2*c.gauge.usual.Time()), p.maxDelay), true
