@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -157,5 +159,24 @@ func TestAReaderServesACatalogThatItHasNoRoomFor(t *testing.T) {
 	_, err = catalog.ListFiles(c.ctx(), connect.NewRequest(&api.ListFilesRequest{PageToken: first.Msg.NextPageToken, PageSize: 10_000}))
 	if connect.CodeOf(err) != connect.CodeOutOfRange {
 		t.Errorf("a later page that cannot be had gave %v", err)
+	}
+}
+
+func TestASlowFetchDoesNotMakeAListingStalerThanWasAsked(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const limit = 900 * time.Millisecond // The reader gives the bucket a second before it asks the writer.
+	c := start(t, local.Config{Writers: 1})
+	reader := c.pagedReader(hoursAgo(1))
+	c.Bucket.Freeze()
+	defer c.Bucket.Thaw()
+	request := &api.ListFilesRequest{Table: "logs3", PageSize: 5000, MaxStaleness: durationpb.New(limit)}
+	page, err := api.NewCatalogServiceClient(c.HTTP, reader.URL()).ListFiles(c.ctx(), connect.NewRequest(request))
+	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Stale {
+		return
+	}
+	c.check(err)
+	if read := page.Msg.Read.Model(); !read.Linearizable && read.Staleness > limit {
+		t.Errorf("the listing is %v stale", read.Staleness)
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,17 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	if holder, elsewhere := c.s.holderElsewhere(req); elsewhere {
 		return c.s.fetchPage(ctx, holder, req.Msg)
 	}
+	page, err := c.listPage(ctx, req)
+	if errors.Is(err, errAged) { // Its blocks are cached now, so a newer view can be listed at once.
+		admit.ReplyTo(ctx).Release()
+		page, err = c.listPage(ctx, req)
+	}
+	return page, err
+}
+
+var errAged = model.Refuse(model.Stale, "by the time that this reader had fetched the files, their listing was staler than maxStaleness")
+
+func (c catalogService) listPage(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
 	l, after, err := c.s.findListing(ctx, req.Msg)
 	if err != nil {
 		return nil, err
@@ -49,14 +61,17 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	if more && files.count == 0 {
 		return nil, admit.ErrNoRoomToReply
 	}
-	page := files.message()
-	page.Read, page.WholeUntil = api.ReadOf(l.read), api.OptionalTimeOf(l.read.WholeUntil)
+	read := l.read
 	if req.Msg.PageToken != "" || view != l.view { // Time has passed since the label was true.
-		page.Read = api.ReadOf(replica.Aged(l.read, l.readAt, time.Now()))
+		read = replica.Aged(read, l.readAt, time.Now())
 	}
 	if req.Msg.PageToken != "" {
-		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.
+		read.Linearizable = false // It lacks what was saved between the first page and this request.
+	} else if !read.Linearizable && l.maxStaleness != nil && read.Staleness > *l.maxStaleness {
+		return nil, errAged
 	}
+	page := files.message()
+	page.Read, page.WholeUntil = api.ReadOf(read), api.OptionalTimeOf(read.WholeUntil)
 	if more {
 		page.NextPageToken = c.s.listings.keep(l, c.s.node.Status().Self.ID) + "." + base64.RawURLEncoding.EncodeToString(files.last[:])
 	} else {
@@ -106,7 +121,7 @@ func (s *Server) findListing(ctx context.Context, req *api.ListFilesRequest) (l 
 		if err != nil {
 			return l, after, err
 		}
-		l.selection, l.readAt = selection, time.Now()
+		l.selection, l.readAt, l.maxStaleness = selection, time.Now(), fresh.MaxStaleness
 		if l.view, l.read, err = s.node.Select(ctx, selection, fresh); err == nil && l.view.Catalog().Paged() {
 			l.base = l.view.Catalog().Since()
 		}

@@ -31,6 +31,8 @@ type listing struct {
 	read      model.Read
 	readAt    time.Time // no later than when read was true
 	base      uint64    // the index of a paged catalog's base, or zero
+	// maxStaleness is what the first page was asked for, or nil.
+	maxStaleness *time.Duration
 }
 
 // listings holds the listings that have further pages. When it is full, a finished one goes first,
