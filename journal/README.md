@@ -117,5 +117,6 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The independent promise check](promise-check.md): What did a checker that shares no code find?
 - [Figures of earlier commits](figures.md): What was measured before the present figures?
 - [On separate machines](separate-machines.md): What did one machine hide?
+- [The fleet's slow saves](fleet-tails.md): Why did saves slow down beside 400 readers, and with a zone lost?
 - [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
 - [The review of the code](code-review.md): What was written twice, or left over?

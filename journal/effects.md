@@ -39,7 +39,7 @@ With 100 feeds at that rate, an entry took 51.5 bytes.
 - A difference of two views does not fit a state between them, since a table may have come and gone. The lists of the directory now note when they lose a name.
 - I took the queues to only grow, and the sweep amends one. A queue now counts its amendments.
 - Learners cannot drop all ids. A restore from a learner's backup needs those that are ahead of the clock, so a patch carries them. The floor now allows for 1.5 s of
-  lag in destructive time, which had made learners keep every id in about half of all clusters. After a long outage they still do, until that time has caught up.
+  lag in destructive time, which had made learners keep every id in about half of all clusters. It [later](id-memory.md#after-an-outage) came to follow the wall clock.
 
 ## The checks
 

@@ -37,3 +37,15 @@ at once the slowest tick takes 8 ms, because one tick drops at most 3,000 blocks
 
 That is 15 MB at 300 changes/s, 510 MB at 10,000, and 5 GB at 100,000, for which the horizon must be shortened. It grows while
 destructive time lags, as after an outage, until that has caught up or an operator confirms the clock.
+
+## After an outage
+
+Once every writer's machine has been down, destructive time trails the wall clock by the gap until an operator confirms the clock. Writers and readers both forgot ids by that time.
+
+A reader keeps ids only so that a restore from its backup applies nothing twice. Its floor now follows the wall clock, so it keeps no ordinary id whatever the lag. That had two traps.
+
+- If the clocks were wrong, the floor is in the future, and a restore would refuse every id before it. So a restore takes those ids back from the writers' latest state. If the reader's state is the newest that there is, the restore says what will be refused.
+- The sweep's landing asks whether an id ahead of destructive time was spent. A learner that had dropped it would have refused an entry that the writers had applied. It now takes their word.
+
+We looked for the same fix for writers, and [the proof](no-fix.md#ids-after-a-gap-that-nobody-lived-through) still holds. A reader may forget because a writer remembers, and nobody remembers for a writer.
+To forget by the wall clock would trade memory, which `status` names and one command frees, for refusals that nothing could end.

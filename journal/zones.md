@@ -43,3 +43,7 @@ It then leapt to a new term, as it must. A writer now abandons an overdue dial a
 
 A frozen zone's return also cost an election in two of three runs with 7 writers, 30 readers and 10,000 changes a second, all on 20 shared cores. The simulator does not show that.
 The likely cause is that the catching up took the leader's cores, but that is not proved.
+
+## Later
+
+[The fleet's slow saves](fleet-tails.md) has what took a bare majority's save below 100 ms without overlapping its writes.
