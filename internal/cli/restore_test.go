@@ -35,10 +35,11 @@ func TestOnlyTheOperatorConfirmsTheTime(t *testing.T) {
 		"--yes":          {command: restoreCommand{Yes: true}, typed: "yes\n"},
 		"Enter":          {typed: "\n"},
 		"the prompt":     {typed: "Yes\r\n", confirmed: true},
-		"--confirm-time": {command: restoreCommand{Yes: true, ConfirmTime: new(time.Now())}, confirmed: true},
+		"--confirm-time": {command: restoreCommand{Yes: true, ConfirmTime: "now"}, confirmed: true},
 	} {
 		console := &Console{In: strings.NewReader(c.typed), Err: new(strings.Builder), Interactive: true}
-		if got := c.command.confirmedTime(t.Context(), console); got.IsZero() == c.confirmed {
+		watched := time.Now()
+		if got := c.command.confirmedTime(t.Context(), console); got.IsZero() == c.confirmed || c.confirmed && got.Before(watched) {
 			t.Errorf("%s gives %v", name, got)
 		}
 	}
