@@ -169,4 +169,5 @@ At least 80 MiB now stay outside the runtime. That costs a node of 512 MiB 7% of
 Three other tests of memory failed in that same run, and the crowded machine was blamed. Their writers died at a cap on mapped memory. That build mapped 16 GiB to ask for huge pages, which the next one no longer did.
 
 **One pause is no overload.** A writer sheds ingest when it has lost 18% of the last two seconds to pauses. A freeze counted in full, so a writer that woke with idle cores refused points for up to 3.4 s.
-Leaving out the worst recent pause was tried first. But a long pause also erases the memory of the one before, so a writer that ran for 0.2 s in every 10 never shed. Now each pause counts for 0.3 s at most.
+Leaving out the worst recent pause was tried first. But a long pause also erases the memory of the one before, so a writer that ran for 0.2 s in every 10 never shed. Counting 0.3 s of each pause at most failed too: the fault test of 2 s pauses in every 5 saw nothing shed.
+Now a pause of over 0.3 s is left out if there was none in the 10 s before it, and all others count in full.

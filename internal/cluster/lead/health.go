@@ -15,10 +15,10 @@ const (
 	// average been at its present write for this share of timers.SlowDisk.
 	sickLostTime = 0.3
 	sickWait     = 0.2
-	// A writer is starved, well before it is sick, once pauses have cost it this share. Only the first countedPause
-	// of each counts, which alone is too little.
-	starvedLostTime = 0.18
-	countedPause    = 300 * time.Millisecond
+	// A writer is starved, well before it is sick, once pauses have cost it this share. A pause of over
+	// freeze counts towards that only if the writer has run for less than freezeGap since the last such pause.
+	starvedLostTime   = 0.18
+	freeze, freezeGap = 300 * time.Millisecond, 10 * time.Second
 	// recent is the time constant of those means.
 	recent = 2 * time.Second
 
@@ -42,8 +42,9 @@ type Meter struct {
 	peak    roster.Health
 
 	lostTime, diskWait float64
-	// starvation is what lostTime would be if no pause were longer than countedPause.
+	// starvation is lostTime without the freezes that came alone. wary is what is left of the last one's freezeGap.
 	starvation float64
+	wary       time.Duration
 	// lastWrite is the strain of the disk's last write, and slowWrite that of the slower of its recent ones.
 	// stalled is set while the present one is far slower than that.
 	lastWrite, slowWrite float64
@@ -78,26 +79,19 @@ type Sample struct {
 	Load float64
 }
 
-// lostOf returns the share of a tick of that length which was lost to a pause.
-func (s Sample) lostOf(tick time.Duration) float64 {
-	if s.Computing {
-		return 0
-	}
-	return ratio(max(0, tick-timers.Hiccup), tick)
-}
-
-// weightOf returns the weight of a tick of that length in a mean of recent time.
-func weightOf(tick time.Duration) float64 { return 1 - math.Exp(-ratio(tick, recent)) }
-
 // Tick takes a sample. The waits have no cap, so in time any writer that works is clearly better.
 func (m *Meter) Tick(s Sample) {
 	if s.Elapsed <= 0 {
 		return
 	}
-	counted, wait := min(s.Elapsed, countedPause), ratio(s.DiskWait, timers.SlowDisk)
-	m.lostTime += weightOf(s.Elapsed) * (s.lostOf(s.Elapsed) - m.lostTime)
-	m.starvation += weightOf(counted) * (s.lostOf(counted) - m.starvation)
-	m.diskWait += weightOf(s.Elapsed) * (min(wait/sickWait, maxPeak) - m.diskWait)
+	weight, wait := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
+	lost := max(0, s.Elapsed-timers.Hiccup)
+	if s.Computing {
+		lost = 0
+	}
+	m.lostTime += weight * (ratio(lost, s.Elapsed) - m.lostTime)
+	m.starvation += weight * (ratio(m.unlessAlone(lost, s.Awake), s.Elapsed) - m.starvation)
+	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
 	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= m.DeadDisk()
 	if m.calling {
 		m.bucketWait, m.call = m.bucketWait+s.Awake, m.call+s.Awake
@@ -108,6 +102,18 @@ func (m *Meter) Tick(s Sample) {
 	}
 	decay := math.Exp2(-ratio(timers.Tick, halfLife))
 	m.peak = combine(m.peak, m.Present, func(peak, present float64) float64 { return max(peak*decay, min(present, maxPeak)) })
+}
+
+// unlessAlone notes a pause, and returns its length, or zero for a freeze that has come alone.
+func (m *Meter) unlessAlone(pause, awake time.Duration) time.Duration {
+	alone := m.wary == 0
+	if m.wary = max(m.wary-awake, 0); pause <= freeze {
+		return pause
+	}
+	if m.wary = freezeGap; alone {
+		return 0
+	}
+	return pause
 }
 
 // Peak returns each strain as the other writers should see it. An idle disk is taken to be as slow as it last was.

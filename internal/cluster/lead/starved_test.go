@@ -21,16 +21,16 @@ func (m *Meter) starvedFor(pause, awake time.Duration) (starved time.Duration) {
 
 func TestAWriterThatWakesFromAFreezeIsNotStarved(t *testing.T) {
 	var m Meter
-	for freeze := 100 * time.Millisecond; freeze < time.Hour; freeze *= 2 {
-		if starved := m.starvedFor(freeze, 10*time.Second); starved > 0 {
-			t.Errorf("after a freeze of %v it was starved for %v", freeze, starved)
+	for pause := 100 * time.Millisecond; pause < time.Hour; pause *= 2 {
+		if starved := m.starvedFor(pause, 10*time.Second); starved > 0 {
+			t.Errorf("after a freeze of %v it was starved for %v", pause, starved)
 		}
 	}
 }
 
 func TestAWriterThatKeepsBeingPausedIsStarved(t *testing.T) {
 	for pause, awake := range map[time.Duration]time.Duration{
-		80 * time.Millisecond: 20 * time.Millisecond, 300 * time.Millisecond: 300 * time.Millisecond, 2 * time.Second: 200 * time.Millisecond, 10 * time.Second: 200 * time.Millisecond,
+		80 * time.Millisecond: 20 * time.Millisecond, 300 * time.Millisecond: 300 * time.Millisecond, 2 * time.Second: 2 * time.Second, 10 * time.Second: 200 * time.Millisecond,
 	} {
 		var m Meter
 		for range 20 {
