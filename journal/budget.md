@@ -130,6 +130,8 @@ A tester (a model) overloaded small nodes, and found no loss. It did find four f
 - As the flood began, over 700 goroutines were runnable. A connection must run to find that it has something to read, so no turn can come before that. Only polling the sockets outside of Go's scheduler would end this.
 - The rest fell in collections.
 
+The flood was tried again later, on a busy machine, with the followers and the sender on a third core. The leader lost its term in 2 runs of 4, and each run had one or two ticks that were 120 to 250 ms late. It is still a known issue.
+
 A first version let a connection skip the scheduler's queue when a turn was free. On one core a turn was then always free, and the turns bounded nothing.
 
 ## Back to normal after an overload of memory
