@@ -36,7 +36,7 @@ The guess had been that rollups would dominate. At peak ingest the open minute d
 |---|---|
 | Narrower slices | Built. Flushes overlap by over a second, so the last slice still cost 26 ms. |
 | A running tally for each panel | Not built. Queries would wait for each other's requests, and one with an older snapshot could not use it. |
-| **A cached result for each file, joined if no series overlaps in two** | 3.5 ms. It needs no lock, and a retried post only sends its slice back to the tally. A first read of the open minute costs more than before, by half or so. |
+| **A cached result for each file, joined if no series overlaps in two** (since replaced by [batches](#the-mix-at-peak-ingest)) | 3.5 ms. It needs no lock, and a retried post only sends its slice back to the tally. A first read of the open minute costs more than before, by half or so. |
 
 ## What each change gained
 
@@ -54,12 +54,63 @@ The last of those first took any new file of up to 2 MiB, and so fetched 113 MB 
 
 The path around the evaluator is held to it by 400 random statements. They caught an ignored `OFFSET`. They missed that InfluxDB shows no count for a field which a series lacks, and the test against `influxd` caught that.
 
+## The mix at peak ingest
+
+The first run at full size had a p99 of 15 s and refused half of the queries, but only its cold first 20 s were measured. The guess was a collapse of cold readers.
+Three runs with an hour of history (a20e3d86, idle machine) showed that calm was bad too: a p99 of 1.4 to 23 s cold, 0.6 to 7.7 s calm, and 0.5 to 0.8 s through a failover.
+A query took 18 to 32 ms of the 40 that a reader has for it, so a backlog took most of a minute to drain. Two of those runs reported wrong answers. An edit had made the benchmark's model count eight minutes twice, and none was reported once that was mended.
+
+The feed does not fit a small machine. So its files were recorded once, with one field, and replayed to one reader in a single process. That gave the same cost of 24 ms a query, and showed four causes:
+
+- A cut end decoded a merged file of 10 or 60 minutes for each query, to use a few seconds of it.
+- Flushes overlap by a second, so each was decoded for two slices, and again when those stopped being the newest.
+- A merge moved the edges of all later slices. Each panel then recomputed half a minute at once, which took up to 0.7 s of processor time.
+- A row was hashed, copied twice and boxed on its way out.
+
+The figures in this table are from single runs of that replay on a busy machine, in milliseconds of processor time. Each change was measured on top of those above it.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Merging sorted results, with no copies or boxes | Latest values; a day by site; 15 minutes | 53; 58; 19 | 36; 52; 22 |
+| Caching the points around a cut | The same three, with no ingest | 36; 52; 22 | 25; 16; 3.3 |
+| Both of those, and batches of whole files for the open end | The mix: mean; the dearest query | 24; 666 | 17; 263 |
+| One look-up for each file, and a sorted index of tag values | A turbine in the mix; with no ingest | 14; 12.2 | 12.4; 12.6 |
+
+The batches were not measured alone. The first two rows account for about as much as the whole fall in the mean, so the batches' gain is in the bursts.
+The last row gained nothing without ingest, where it had been expected to.
+
+| Option that lost | Why |
+|---|---|
+| Scanning a cut end with no tally | Not built. Decoding was two thirds of the cost, and would have stayed. |
+| Keeping a cut as rows of one nanosecond | Not built. It needs no new type, but a second at the full rate nearly fills the limit on rows. |
+| Always caching the whole minute around a cut | Built first. A test showed that a query of an instant then fetched 40% of a large file. The window is now no wider than the range. |
+| A result for each file of the whole open end | Not built. The latest values would join 270,000 rows for each query. |
+
+Cold readers had two faults besides, each found by reading and then shown by a test. A query that waited for its turn at the bucket kept the slices that it had begun, so the query that had the turn waited 5 s for it.
+And if a result was too large to keep, or its first reader hung up, every waiting viewer computed it again.
+
+## Corrections
+
+A kept original is never merged with its corrections. One correction spoils its whole series, and the repair sorts all points of that. Over a million points in 1,000 series, a query took 18 ms with no correction, 56 ms with 10 series corrected, and 851 ms with all (busy machine).
+
+| Option | All series corrected | Verdict |
+|---|---|---|
+| Ordering the cells by their runs before the sort | 441 ms | Copying them is then most of the cost. |
+| Always dividing a series into windows | 106 ms | It doubles the cost with no correction. |
+| **Counting again in windows, once an eighth of the series is spoiled** | 199 ms | It costs other queries nothing. |
+
+That is still about ten times a clean read, since the files are read six times: to count and to compare the copies, both again in windows, to count without the spoiled windows, and to repair. Only the first query pays, because its results are cached.
+Getting near one read would need the corrections to be read first, and masked in the original.
+
 ## What stops the targets
 
-**A range that begins within a minute needs that minute's raw points,** and its start differs at every refresh, so no result can be kept. The benchmark's history has one point a minute from each turbine.
-Even so, the two cut ends are most of the 35 ms that a panel of 15 minutes takes, where `Query` on whole minutes takes 5. At the full rate that minute has 12 million rows, which would take about 0.3 s at the measured 25 ns each.
-Dropping the cut step would differ from InfluxDB, so the manual tells users to round the start.
+**A cold reader's first seconds.** A day by site needs 2,700 requests and about 2 s of both cores, and the latest values another 0.7 s. Those panels are a tenth of the mix, so the p99 of the first 20 s cannot be under 2 s.
+It is several times that, since the other queries go on taking over half of the cores, and all wait in one line. Only warming a reader before it gets queries would meet 0.5 s there.
 
-**A refresh that meets a new file waits for the bucket,** whose slowest of a few requests takes 100 to 200 ms. Only fetching new files before anyone asks would hide that.
+**A refresh that meets a new file waits for the bucket.** The new minute's rollup takes two requests in turn, for its footer and then its columns, and the slowest of a few takes 60 to 100 ms.
+The computing is now 12 ms of it. Only fetching new files before anyone asks would hide the rest.
 
-**The mix is bound by the processor.** Its panels add up to about three quarters of eight cores, before any request to the bucket. In the one run at full size the readers began cold, fell behind, and had not caught up when the run was cut off.
+**A random turbine** is bound by requests while the reader's cache fills, which takes the whole of the benchmark's few seconds: 9 requests a query, at about half a millisecond each.
+With every byte cached it took 12 ms in 26 files in the replay. No one cause is left: Snappy takes 14%, the tags' dictionaries 12%, checksums 8% and page headers 7%.
+
+**A cut start at the full rate was not measured.** The benchmark's history has one point a minute from each turbine, and its feed runs for only a minute. At the full rate a cut should cost one decoding for each 10 s and panel, where it cost one for each query.
