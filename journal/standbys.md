@@ -34,3 +34,17 @@ Two standbys gave the best times here. That was because all writers shared the c
 
 So the most that could safely be saved is one fold of five, or two of seven: about one core of 56 at seven million points a second. That is not worth a new rule in elections.
 Instead a standby was made cheap, and gives way to ingest when the cores are short.
+
+## The cost since then
+
+At `b386b235` and a few commits on, the build ran in turn with one in which only the leader folds, three times each on three cores of a busy machine. It had five writers, `--realistic`, windows of 10 s, and a part of the feed.
+
+| All writers' CPU, ns a point | No standby | Four | Each |
+|---|---|---|---|
+| A, 0.7 million points a second | 2,000; 2,008; 2,082 | 2,200; 2,223; 2,226 | 54 |
+| C, 0.35 million | 4,157; 4,220; 4,336 | 4,720; 4,931; 5,112 | 178 |
+
+All four together are a tenth of the writers' time on A, and a seventh on C, so the choice stands.
+
+**No number of standbys meets the targets of 200 and 500 ns.** With one gateway, which sends next to nothing, the five writers still used 1.1 cores in one such run.
+That is consensus with its heartbeats of 10 ms, and the benchmark's own changes and deletes. Spread over the customer's peak it is 560 ns a point.
