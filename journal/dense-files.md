@@ -67,3 +67,8 @@ A plain `read_parquet` of several files rounded all to the first one's scale, in
 Large flushes are now [dense too](ingest-cost.md), which spares most merges the search for digits. The denominator adds about 0.01 bytes a point.
 The price is that a query which expects a double now fails even on one dense file, and so does the release's `points.sql`.
 The test of erasure read files as an outside tool, and had skipped every decimal without a word. It now reads fractions.
+
+## Beside the release
+
+Shortly before `d74177fe`, `keelson bench stored --gateways 28` ran once with each build, on a minute of smooth values. After compaction, feed A took 0.525 bytes a point, where the release took 1.93 and the target is 0.55.
+Feed C took 1.52, where the release took 3.27, and so just missed its 1.5.

@@ -59,3 +59,8 @@ Ten minutes of backlog did not fit in a run of 71 s, so each target is cut in pr
 
 - **Feed C misses its target,** and was not run on eight cores. Its sums take an estimated 7 s of a core for each minute, and the same two cores ingest, begin the live fold and check merges. The profile is flat.
 - **A repair takes about a microsecond a point,** on one core. A backlog in which most series are overwritten with other values is still slow.
+
+## Feed C, once more
+
+At `d74177fe` a minute of C took 12.3, 13.2 and 15.1 s on two cores. The target of 7 s allows 119 ns a point for all that those cores do, the live feed included.
+In a profile of a smaller backlog on a busy machine, decoding took 22% of the writer's time, summing 17%, and finding the series 7%. No function of either took more than about 3% by itself, so nothing was changed.
