@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,4 +20,21 @@ func TestARollupWhoseWindowsCutAnothersCausesNoRefusal(t *testing.T) {
 	if legs, err := Plan(Query{Span: span}, tiers); err != nil || !slices.Equal(legs, []Leg{{"2m", 2 * time.Minute, span}}) {
 		t.Errorf("the plan is %v, %v", legs, err)
 	}
+}
+
+func TestARollupThatLacksSomeWindowsCausesNoRefusal(t *testing.T) {
+	minutes := func(from, to time.Duration) []model.Span {
+		return []model.Span{{Min: int64(from * time.Minute), Max: int64(to*time.Minute) - 1}}
+	}
+	tiers := []Tier{
+		{Table: "raw", Grain: 1},
+		{Table: "5m", Grain: 5 * time.Minute, Whole: minutes(0, 20), Sole: minutes(0, 20)},
+		{Table: "4m", Grain: 4 * time.Minute, Whole: minutes(0, 8), Sole: minutes(0, 8)},
+	}
+	q := Query{Span: minutes(6, 20)[0]}
+	if _, err := Plan(q, tiers[:2]); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Plan(q, tiers)
+	known.Bug(t, err)
 }
