@@ -102,6 +102,23 @@ A kept original is never merged with its corrections. One correction spoils its 
 That is still about ten times a clean read, since the files are read six times: to count and to compare the copies, both again in windows, to count without the spoiled windows, and to repair. Only the first query pays, because its results are cached.
 Getting near one read would need the corrections to be read first, and masked in the original.
 
+## Two runs of a day
+
+A run takes six minutes, and there was time for two. The first had an idle machine of 32 cores, and busy phases of 4 s. The second had 24 of the cores, with another benchmark on the rest, and phases of 6 s.
+
+| Through InfluxQL | Target | `e5821551` | `d74177fe` |
+|---|---|---|---|
+| The rollup's files when the timing began | | 622 | 685 |
+| A day by site: cold; after a new minute, ms | 3,000; 140 | 1,776; 145 | 1,886; 186 |
+| 15 minutes by site, a second for a core | 50 | 238 | 266 |
+| A turbine: cold requests; MiB; a second for a core | 50; 3 MB; 100 | 40; 3.3; 52 | 118; 7.5; 76 |
+| Latest values, warm: ms; requests | 50 | 20; 0 | 205; 5.7 |
+| The mix's p99: cold; calm; failover, ms | 500 | 7,426; 375; 346 | 6,677; 827; 355 |
+| Failed queries of the mix, all while cold | 0 | 0 | 15 |
+
+The benchmark begins once the files have been still for 33 s, but a slot's merge waits for minutes of the clock. So the layout depends on when a run starts. The second run's requests suggest that it met unmerged files and then their merge. That was not confirmed,
+and neither was the cause of its slower calm stretch. Both runs answer fewer turbines a second than the 91 of an earlier one, in which a turbine lay in only 7 files. The builds were not compared on one layout.
+
 ## What stops the targets
 
 **A cold reader's first seconds.** A day by site needs 2,700 requests and about 2 s of both cores, and the latest values another 0.7 s. Those panels are a tenth of the mix, so the p99 of the first 20 s cannot be under 2 s.
@@ -110,7 +127,7 @@ It is several times that, since the other queries go on taking over half of the 
 **A refresh that meets a new file waits for the bucket.** The new minute's rollup takes two requests in turn, for its footer and then its columns, and the slowest of a few takes 60 to 100 ms.
 The computing is now 12 ms of it. Only fetching new files before anyone asks would hide the rest.
 
-**A random turbine** is bound by requests while the reader's cache fills, which takes the whole of the benchmark's few seconds: 9 requests a query, at about half a millisecond each.
+**A random turbine** is bound by requests while the reader's cache fills, which takes the whole of the benchmark's few seconds: 6 to 9 requests a query, at about half a millisecond each.
 With every byte cached it took 12 ms in 26 files in the replay. No one cause is left: Snappy takes 14%, the tags' dictionaries 12%, checksums 8% and page headers 7%.
 
 **A cut start at the full rate was not measured.** The benchmark's history has one point a minute from each turbine, and its feed runs for only a minute. At the full rate a cut should cost one decoding for each 10 s and panel, where it cost one for each query.
