@@ -34,3 +34,6 @@ With it, no writer ran on the copy in 30 runs. A process whose log has not chang
 The stop now gives the bucket 5 s, and says so if that was not enough. After a crash there is no last write, and a copy of the last 11 s can pass, as before.
 
 **Test.** `TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied`, which always failed before.
+
+**Left open.** The fourth release begins the count anew in each process. If a writer goes back to it, crashes within 10 s, and is then started on this build in a new place, it refuses a good bucket.
+To run it once in the old place ends that. A fix is [on the branch of the last stalls](../last-stalls.md).

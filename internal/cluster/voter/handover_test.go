@@ -38,13 +38,18 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 }
 
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
-	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, _ time.Duration) {
-		leader, followers := s.Writers()
-		leader.Terminate()
-		commitThroughout(s, followers, 40*ms, promptly)
-		equal(t, "it is up", leader.Up(), false)
-		equal(t, "the reason", s.LastTerm().Reason, "shutdown")
-	})
+	for seed := range need.Seeds(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withEachBucket(t, sim.Config{Writers: 3, Seed: seed}, func(t *testing.T, s *sim.Script, _ time.Duration) {
+				leader, followers := s.Writers()
+				s.Manners.Even = true
+				leader.Terminate()
+				commitThroughout(s, followers, 40*ms, promptly)
+				equal(t, "it is up", leader.Up(), false)
+				equal(t, "the reason", s.LastTerm().Reason, "shutdown")
+			})
+		})
+	}
 }
 
 // The handover itself delays no change by more than a few round trips. After it the rest are soon

@@ -80,6 +80,9 @@ func (b bucketClient) request(ctx context.Context, serve serving) error {
 			c.note(n.Name, "bucket: "+m.name)
 		}
 		there, back := c.around(n.BucketLatency/2), c.around(n.BucketLatency/2)
+		if c.Manners.Even {
+			there, back = n.BucketLatency/2, n.BucketLatency/2
+		}
 		if m != (mishap{}) || there+back >= learner.TestTimeout {
 			n.mishapAt = c.now
 		}

@@ -25,6 +25,8 @@ type Manners struct {
 	Listing time.Duration
 	// QuickErrors turns a request away at once, however long a good one takes.
 	QuickErrors bool
+	// Even makes each round trip take just the node's BucketLatency, so that a tight limit does not depend on luck.
+	Even bool
 }
 
 // keyWrites is what the bucket knows of the writes of one key.

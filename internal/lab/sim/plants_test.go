@@ -161,7 +161,7 @@ var releasedBugs = []plant{
 		{"maintenance/takeover.go", "awaitProbe(ctx, l.progress)", "awaitProbe(ctx, newProgress(l.Runtime))"},
 	}},
 	{"a leader whose executor hangs looks healthy", Lead, nil, []edit{
-		{"maintenance/progress.go", "case now.After(s.deadline):", "case !s.executes && now.After(s.deadline):"},
+		{"maintenance/progress.go", "case now.After(s.deadline):", "case s.what != anExecutorCall && now.After(s.deadline):"},
 	}},
 	{"a leader that cannot read a window rolls it up as empty", Once, nil, []edit{
 		{"maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint(); continue"},
