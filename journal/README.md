@@ -61,7 +61,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Warm successors](warm-successors.md): How does a new leader already have those sums?
 - [How many writers keep the running sums](standbys.md): Must every writer pay for them?
 - [Seven million series on time](seven-million-series.md): Why did the design scale collapse at first?
-- [Rollups while ingest is overloaded](rollups-under-overload.md)
+- [Rollups while ingest is overloaded](rollups-under-overload.md): Why did windows fall behind?
 - [What the commands ask, and what they claim](guard-rails.md): When does a command ask before it destroys data?
 
 ## The bucket and recovery
