@@ -180,3 +180,11 @@ The logs of those runs put most of the slow saves down to the generator and to t
 
 1. How late are both tiers now at 7 million series, in calm and through each fault?
 2. With 400 readers and 100 million files, what is the save p99 in calm and with a zone cut off, and how soon is the zone current again?
+
+At 12ab31f the minute was whole after 1.0 to 1.6 s in calm, and after 1.9, 1.9 and 1.4 s through a crash, a freeze and a handover. The second tier took 2.7 s in calm and 3.7 after a fault, and its first window 5.1.
+
+Our first try of the last two faults was spoiled by our own script, which took every former leader for the leader. It handed over twice, and then froze four of the seven writers for 12 s.
+Both tiers were 16 to 18 s late, and no value was wrong. We repeated those two faults with the script corrected.
+
+With 397 readers, save p99 was 29 to 138 ms in calm. With the leader's zone cut off it was 1.3 s in the 10 s of the failover, and then 202 to 304 ms. The return cost no election, and rows of 10 s cannot tell whether it took under 5 s.
+One term was lost to silence a second after the writers started. None of 4,171,596 answers was wrong. [fleet-tails.md](fleet-tails.md) explains the earlier figures.
