@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -25,8 +26,8 @@ var errUnwanted = errors.New("a write is no longer to be saved")
 
 // CommitAll saves writes of one node, in one change if it can, and returns once each has its outcome for [Write.Wait].
 // A write that fails by itself costs the others only time. If a client leaves, it builds again without that
-// one. If the writes are refused as Invalid or for a Precondition, it halves them until those at fault stand alone.
-// So build may be called concurrently, for different writes.
+// one. If the writes are refused as Invalid or for a Precondition, or build panics, it halves them until those at
+// fault stand alone. So build may be called concurrently, for different writes.
 func CommitAll(writes []*Write, build Build) {
 	if len(writes) == 0 {
 		return
@@ -37,7 +38,18 @@ func CommitAll(writes []*Write, build Build) {
 	for i, w := range writes {
 		members[i] = member{w, i}
 	}
-	batch{writes[0].log, build}.save(ctx, members)
+	batch{writes[0].log, guarded(build)}.save(ctx, members)
+}
+
+// guarded turns a panic into an error, since a Build runs on goroutines where its caller cannot recover.
+func guarded(build Build) Build {
+	return func(ctx context.Context, draft Draft) (change model.Change, err error) {
+		err = guard.CallOf("nothing was written: the write's Build", func() (err error) {
+			change, err = build(ctx, draft)
+			return err
+		})
+		return change, err
+	}
 }
 
 // batch is one call of CommitAll.
@@ -75,7 +87,7 @@ func (b batch) save(ctx context.Context, members []member) {
 			err = errUnwanted
 		}
 	}
-	if reason := model.ReasonOf(err); len(members) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, ErrNotTogether)) {
+	if len(members) > 1 && mayPassApart(err) {
 		others.Go(func() { b.save(ctx, members[:len(members)/2]) })
 		b.save(ctx, members[len(members)/2:])
 		return
@@ -83,6 +95,12 @@ func (b batch) save(ctx context.Context, members []member) {
 	for _, m := range members {
 		m.outcome <- err
 	}
+}
+
+// mayPassApart reports whether only some of the writes that failed together may be at fault.
+func mayPassApart(err error) bool {
+	reason := model.ReasonOf(err)
+	return reason == model.Invalid || reason == model.Precondition || errors.Is(err, ErrNotTogether) || errors.Is(err, guard.ErrPanicked)
 }
 
 func dropUnwanted(members []member, now time.Time) (wanted []member) {

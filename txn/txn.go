@@ -49,6 +49,7 @@ func (l LeftOut) Error() string { return fmt.Sprintf("%d writes were left out", 
 //
 // Build is called again if a client leaves or a delete overtakes the write. It must then use new files, unless
 // they would hold the same rows with the same Version. The sweep removes those that are never committed.
+// A panic fails only the writes that cause it.
 type Build func(context.Context, Draft) (model.Change, error)
 
 // Draft says what a change is to hold.

@@ -127,3 +127,23 @@ func TestADraftNamesOnlyDeletesThatStandBeforeARefusalOfItsWrite(t *testing.T) {
 		t.Errorf("the last draft has %v of %v, and the write ended with %v", last.Deletes, log.deletes, err)
 	}
 }
+
+func TestAPanicOfBuildFailsOnlyTheWriteThatCausesIt(t *testing.T) {
+	const faulty = 3
+	log := &register{before: func(string) {}}
+	var writes []*txn.Write
+	for range 5 {
+		writes = append(writes, txn.Begin(log, txn.Client{Context: t.Context(), Arrived: time.Now()}))
+	}
+	go txn.CommitAll(writes, func(ctx context.Context, draft txn.Draft) (model.Change, error) {
+		if slices.Contains(draft.Writes, faulty) {
+			panic("an empty row")
+		}
+		return setting("value")(ctx, draft)
+	})
+	for i, w := range writes {
+		if err := w.Wait(); (err != nil) != (i == faulty) || errors.Is(err, txn.ErrInDoubt) {
+			t.Errorf("write %d ended with %v", i, err)
+		}
+	}
+}

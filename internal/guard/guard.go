@@ -5,6 +5,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/bits"
@@ -15,11 +16,17 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Call returns a panic of do as its error.
-func Call(do func() error) (err error) {
+// ErrPanicked marks the error of a call that panicked.
+var ErrPanicked = errors.New("panicked")
+
+// Call returns a panic of do, which calls the executor, as its error.
+func Call(do func() error) error { return CallOf("the executor", do) }
+
+// CallOf is Call for any other function of the database's. The error begins with its name.
+func CallOf(name string, do func() error) (err error) {
 	defer func() {
 		if problem := recover(); problem != nil {
-			err = fmt.Errorf("the executor panicked: %v", problem)
+			err = fmt.Errorf("%s %w: %v", name, ErrPanicked, problem)
 		}
 	}()
 	return do()

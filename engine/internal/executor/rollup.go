@@ -7,13 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -111,16 +110,16 @@ func (e *Executor) resultsOf(ctx context.Context, t *tally.Tally, stripes tally.
 
 // onCores maps the items side by side, each on a core.
 func onCores[T, R any](ctx context.Context, c model.Cores, items []T, do func(T) (R, error)) ([]R, error) {
-	var tasks errgroup.Group
+	var group tasks.Group
 	results := make([]R, len(items))
-	tasks.SetLimit(c.Size()) // Other rollups get their turn in between.
+	group.SetLimit(c.Size()) // Other rollups get their turn in between.
 	for i, item := range items {
-		tasks.Go(func() (err error) {
+		group.Go(func() (err error) {
 			results[i], err = cores.Do(ctx, c, func() (R, error) { return do(item) })
 			return err
 		})
 	}
-	return results, tasks.Wait()
+	return results, group.Wait()
 }
 
 func stripesOfTask(task model.RollupTask) tally.StripeSet {

@@ -6,12 +6,11 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -68,13 +67,14 @@ func (o *rollupOutput) finish(ctx context.Context, results []*tally.Result) erro
 
 // writeParts encodes only as many at once as there are cores, so that the first are uploaded while the others wait.
 func (o *rollupOutput) writeParts(ctx context.Context, results []*tally.Result, then func(*output) error) error {
-	writes, ctx := errgroup.WithContext(ctx)
+	writes, ctx := tasks.WithContext(ctx)
 	encoding := make(chan struct{}, o.executor.resources.Cores(model.RollupWork).Size())
 	for i, rows := range o.shareOut(results) {
 		encoding <- struct{}{}
 		writes.Go(func() error {
-			err := o.writePart(ctx, o.parts[i], o.rowGroups(rows))
-			if <-encoding; err != nil {
+			err := tasks.Call(func() error { return o.writePart(ctx, o.parts[i], o.rowGroups(rows)) })
+			<-encoding
+			if err != nil {
 				return err
 			}
 			return then(o.parts[i])

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,7 +48,7 @@ func openAccount(r *http.Request, memory model.Memory) *account {
 		held = memory.Empty() // It may fit all the same, unless others are waiting.
 	}
 	a := &account{held: held}
-	a.expiry = time.AfterFunc(depositTime, a.endDeposit)
+	a.expiry = tasks.After(depositTime, a.endDeposit)
 	return a
 }
 

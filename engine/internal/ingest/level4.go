@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -41,7 +40,7 @@ func (own *uploads) markRefused(keepCurrent bool) (marked bool) {
 
 // each returns the first error, once it has done all.
 func each[T any](items []T, do func(T) error) error {
-	var group errgroup.Group
+	var group tasks.Group
 	group.SetLimit(parallelUploads)
 	for _, item := range items {
 		group.Go(func() error { return do(item) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -108,7 +109,7 @@ func (q *flushQueue) startAndPause() {
 	if wait, throttled := q.uploader.objects.UploadWait(len(q.tables)); throttled {
 		pause = max(pause, min(wait, throttledPause))
 	}
-	time.AfterFunc(pause, func() {
+	tasks.After(pause, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.startAndPause()
@@ -119,7 +120,8 @@ func (q *flushQueue) startAndPause() {
 // start needs the lock.
 func (q *flushQueue) start() {
 	q.flushesBefore = q.uploader.flushes.Load()
-	go q.flush(q.writes)
+	writes := q.writes
+	tasks.Go(func() { q.flush(writes) })
 	q.writes, q.bytes, q.started, q.startedTables = nil, 0, time.Now(), len(q.tables)
 	clear(q.tables)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
@@ -74,6 +75,8 @@ type uploader struct {
 	flushes atomic.Int64
 }
 
+var errUploadPanicked = errors.New("the upload panicked")
+
 // sent is the end of one file's upload.
 type sent struct {
 	object tableObject
@@ -95,7 +98,11 @@ func (u *uploader) sendAll(ctx context.Context, objects []tableObject, uploads m
 			object := objects[0]
 			if u.unsent.Add(-1); p.wants(uploads[object.table]) {
 				underWay++
-				go func() { ended <- u.send(ctx, object) }()
+				tasks.Go(func() {
+					s := sent{object: object, err: errUploadPanicked}
+					defer func() { ended <- s }()
+					s = u.send(ctx, object)
+				})
 			}
 		}
 		var straggling <-chan time.Time

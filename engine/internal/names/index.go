@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -43,7 +44,7 @@ type cache struct {
 func NewIndex(resources model.Resources) *Index {
 	x := &Index{}
 	x.clear()
-	x.account = resources.Cache(model.CacheMemory, func() { go x.settle() })
+	x.account = resources.Cache(model.CacheMemory, func() { tasks.Go(x.settle) })
 	return x
 }
 

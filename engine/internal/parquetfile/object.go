@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 )
 
 const (
@@ -96,7 +96,7 @@ func (o *object) get(ctx context.Context, r byteRange) (extent, error) {
 // getAll returns an extent for each of the ranges. It joins those that follow each other.
 func (o *object) getAll(ctx context.Context, ranges []byteRange) ([]extent, error) {
 	extents := make([]extent, len(ranges))
-	fetches, ctx := errgroup.WithContext(ctx)
+	fetches, ctx := tasks.WithContext(ctx)
 	fetches.SetLimit(parallelFetches)
 	for i := 0; i < len(ranges); {
 		if ranges[i].start >= o.tail.offset {

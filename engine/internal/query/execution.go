@@ -4,10 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 )
 
 const (
@@ -80,7 +79,7 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 
 // each reads slices side by side, and gives their results in order, so that a sum rounds alike whichever of them were cached.
 func (e *execution) each(ctx context.Context, parts []slice, take func(*partial) error) error {
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := tasks.WithContext(ctx)
 	reads.SetLimit(int(min(1+e.service.memory.Size()/memoryPerSlice, mostSlicesAtOnce)))
 	previous := make(chan struct{})
 	close(previous)

@@ -8,11 +8,11 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -131,10 +131,10 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 		tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
 	}
-	p.tasks, ctx = errgroup.WithContext(ctx)
-	p.run(func() error { return p.open(ctx) })
-	p.run(func() error { return p.fetch(ctx) })
-	p.run(func() error { return p.decode(ctx, visit) })
+	p.tasks, ctx = tasks.WithContext(ctx)
+	p.tasks.Go(func() error { return p.open(ctx) })
+	p.tasks.Go(func() error { return p.fetch(ctx) })
+	p.tasks.Go(func() error { return p.decode(ctx, visit) })
 	defer func() {
 		for _, footer := range p.longFooters {
 			footer.Release()
@@ -151,7 +151,7 @@ type pipeline struct {
 	cores              model.Cores
 	footers, rowGroups model.Memory
 	tails, chunks      window
-	tasks              *errgroup.Group
+	tasks              *tasks.Group
 	// longFooters is all that it has reserved for them. An error leaves some files open.
 	longFooters []model.Reservation
 
@@ -169,18 +169,6 @@ type openFile struct {
 	// held is of the pipeline's tails. A long footer needs footerBytes, which footer holds once the file is open.
 	held, footerBytes int64
 	footer            model.Reservation
-}
-
-// run keeps a panic on one file from ending the process.
-func (p *pipeline) run(task func() error) {
-	p.tasks.Go(func() (err error) {
-		defer func() {
-			if problem := recover(); problem != nil {
-				err = fmt.Errorf("the engine panicked: %v", problem)
-			}
-		}()
-		return task()
-	})
 }
 
 func (p *pipeline) open(ctx context.Context) (err error) {
@@ -205,7 +193,7 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 			return err
 		}
 		if kept == nil {
-			p.run(func() error { return p.openAhead(ctx, f) })
+			p.tasks.Go(func() error { return p.openAhead(ctx, f) })
 			continue
 		}
 		f.reader = kept.Through(access.fetchOf(file))
@@ -289,7 +277,7 @@ func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
 		return nil
 	}
 	if g.held > 0 {
-		p.run(fetch)
+		p.tasks.Go(fetch)
 	} else if err := fetch(); err != nil {
 		return err
 	}
@@ -308,7 +296,7 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 			return err
 		}
 		g.ctx, g.turn, previous = ctx, previous, g.done
-		p.run(func() error {
+		p.tasks.Go(func() error {
 			defer leave()
 			if err := g.visit(&p.Selection, p.Files[g.File], visit); err != nil {
 				return err // and no later group has its turn

@@ -1,8 +1,9 @@
 package tally
 
 import (
-	"fmt"
 	"sync"
+
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 )
 
 // sectionQueue holds the sections that await counting in one partition, in the order of their row groups. The first visit
@@ -50,13 +51,8 @@ func (t *Tally) countQueued(g *group) {
 // countFor turns a panic into the section's error, since other groups wait for the rest of the queue.
 func (t *Tally) countFor(server *group, s *section) {
 	defer s.group.uncounted.Done()
-	defer func() {
-		if problem := recover(); problem != nil {
-			s.err = fmt.Errorf("the engine panicked: %v", problem)
-		}
-	}()
 	server.Group, server.window, server.stamp, server.doubted = s.group.Group, t.Window, s.group.stamp, 0
-	s.err = t.countSection(server, s)
+	s.err = tasks.Call(func() error { return t.countSection(server, s) })
 	if server.doubted > 0 {
 		t.doubted.Add(server.doubted)
 	}
