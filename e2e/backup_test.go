@@ -214,7 +214,7 @@ func TestADeleteThatIsCalledRemovedIsInTheArchive(t *testing.T) {
 
 func TestAtLevelFourADeleteThatIsCalledRemovedIsInACheckpoint(t *testing.T) {
 	t.Parallel()
-	b := fromTheLastRelease(t)
+	b := fromLevelFour(t)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	c.switchTo(b.current, c.Nodes()...)
 	c.checkRemovedDeletes("the newest checkpoint", func() uint64 {

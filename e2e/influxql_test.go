@@ -178,9 +178,9 @@ func TestEachQueryOfTheDashboardShowsTheSampleData(t *testing.T) {
 }
 
 // The release kept no schema, so the names of its rows must come from the files, both before and after the upgrade is finished.
-func TestInfluxQLReadsWhatTheLastReleaseWrote(t *testing.T) {
+func TestInfluxQLReadsWhatTheFourthReleaseWrote(t *testing.T) {
 	t.Parallel()
-	b := fromTheLastRelease(t)
+	b := fromLevelFour(t)
 	c := start(t, local.Config{Binary: b.released, Writers: 1})
 	writer := c.leader()
 	c.check(c.postLines(c.ctx(), writer, "wind,retired=yes once=true,count=7i 0"))

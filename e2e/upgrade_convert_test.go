@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -25,12 +24,7 @@ import (
 
 func fromEachOlderRelease(t *testing.T, test func(*testing.T, builds)) {
 	t.Helper()
-	for _, release := range localtest.Releases() {
-		if release.Level.NeedsConversion() {
-			b := buildsFrom(t, release)
-			t.Run(fmt.Sprint("from level ", b.level), func(t *testing.T) { test(t, b) })
-		}
-	}
+	fromEachRelease(t, level.Level.NeedsConversion, test)
 }
 
 // toConvert has nodes start on this build, and writers with the flag.

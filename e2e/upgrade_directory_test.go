@@ -17,7 +17,10 @@ import (
 
 // The writer is alone and is always killed, so each saved file can only have come from its log.
 func TestTheLogCrossesBuildsUntilItIsUpgraded(t *testing.T) {
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, theLogCrossesBuildsUntilItIsUpgraded)
+}
+
+func theLogCrossesBuildsUntilItIsUpgraded(t *testing.T, b builds) {
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer, saved := c.leader(), 0
 	saveAndRestartOn := func(binary string) {

@@ -13,7 +13,7 @@ import (
 // Until the finish there is no archive, so only the release's own restore and take-back bring the last points back. This
 // build must have left them what they need, and must apply their entries as the release does.
 func TestADisasterInMidUpgradeLosesNoMoreThanTheReleaseWould(t *testing.T) {
-	b := fromTheLastRelease(t)
+	b := fromLevelFour(t)
 	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Flags: shortGrace})
 	writers, sold := c.Nodes(model.Writer), turbineNames[0]

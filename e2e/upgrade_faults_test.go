@@ -51,7 +51,10 @@ func (c cluster) cutPower(rig *fault.Rig) {
 
 // Each step gives one node the other build, by a restart that a fault may replace or accompany.
 func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, aRollForwardAndBackSurvivesFaults)
+}
+
+func aRollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
 	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
 	other := map[string]string{b.released: b.current, b.current: b.released}
@@ -109,7 +112,10 @@ func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
 
 // The open jobs' uploads arrive late, when the other build has taken over.
 func TestTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T) {
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, theOtherBuildResumesAfterAPowerCutWithJobsOpen)
+}
+
+func theOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T, b builds) {
 	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
 	for _, next := range []string{b.current, b.released} {

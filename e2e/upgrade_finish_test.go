@@ -71,7 +71,11 @@ func TestANewClusterIsAtTheNewestLevel(t *testing.T) {
 
 func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 	t.Parallel()
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, theFinishNamesWhoIsInItsWay)
+}
+
+func theFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
+	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writers, readers := c.Nodes(model.Writer), c.Nodes(model.Reader)
 	refused := func(names ...string) {
@@ -109,7 +113,11 @@ func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 
 func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, afterTheFinishTheReleaseIsRefusedAndLosesNothing)
+}
+
+func afterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds) {
+	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writer, reader, forgotten := c.Node("writer-1"), c.Node("reader-1"), c.Node("reader-2")
 	points := readings(hoursAgo(1), 20)
@@ -146,7 +154,11 @@ func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 // A backup from before the finish is the way back, whichever build wrote it or restores it.
 func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	t.Parallel()
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, aRestoreKeepsTheLevelOfItsSource)
+}
+
+func aRestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
+	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer, points := c.leader(), readings(hoursAgo(1), 20)
 	c.write("wind", points)

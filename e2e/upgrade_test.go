@@ -43,11 +43,27 @@ func fromTheLastRelease(t *testing.T) builds {
 	return buildsFrom(t, releases[len(releases)-1])
 }
 
-func fromEachRelease(t *testing.T, test func(*testing.T, builds)) {
+// fromLevelFour returns the last release that has no archive, and this build.
+func fromLevelFour(t *testing.T) builds {
+	t.Helper()
+	return buildsFrom(t, localtest.Releases()[level.Four-level.One])
+}
+
+// fromEachServedRelease runs a test beside each release that can share a cluster with this build.
+func fromEachServedRelease(t *testing.T, test func(*testing.T, builds)) {
+	t.Helper()
+	fromEachRelease(t, func(l level.Level) bool { return !l.NeedsConversion() }, test)
+}
+
+func anyLevel(level.Level) bool { return true }
+
+func fromEachRelease(t *testing.T, wanted func(level.Level) bool, test func(*testing.T, builds)) {
 	t.Helper()
 	for _, release := range localtest.Releases() {
-		b := buildsFrom(t, release)
-		t.Run(fmt.Sprint("from level ", b.level), func(t *testing.T) { test(t, b) })
+		if wanted(release.Level) {
+			b := buildsFrom(t, release)
+			t.Run(fmt.Sprint("from level ", b.level), func(t *testing.T) { test(t, b) })
+		}
 	}
 }
 
@@ -127,7 +143,10 @@ func (c cluster) leadWith(writer *local.Node) {
 }
 
 func TestRunbookUpgradeAndRollBack(t *testing.T) {
-	b := fromTheLastRelease(t)
+	fromEachServedRelease(t, runbookUpgradeAndRollBack)
+}
+
+func runbookUpgradeAndRollBack(t *testing.T, b builds) {
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2, Compactors: 1, TLS: true})
 	w := c.startWork(false)
 	writers, learners := c.Nodes(model.Writer), c.Nodes(model.Reader, model.Compactor)

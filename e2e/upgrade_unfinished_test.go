@@ -144,7 +144,11 @@ func (u *unfinished) restore(b builds, args ...string) {
 }
 
 func TestUnfinishedMaintenanceSurvivesARoll(t *testing.T) {
-	b := fromTheLastRelease(t)
+	t.Parallel()
+	fromEachServedRelease(t, unfinishedMaintenanceSurvivesARoll)
+}
+
+func unfinishedMaintenanceSurvivesARoll(t *testing.T, b builds) {
 	t.Parallel()
 	u := leaveUnfinished(t, b)
 	u.switchTo(b.current, u.Nodes()...)
@@ -152,7 +156,7 @@ func TestUnfinishedMaintenanceSurvivesARoll(t *testing.T) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, b builds) {
+	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u := leaveUnfinished(t, b)
 		for _, n := range u.Nodes() {
@@ -165,7 +169,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesBackup(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, b builds) {
+	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u, backup := leaveUnfinished(t, b), filepath.Join(t.TempDir(), "backup")
 		u.releasedCommand(b, "backup", backup)
@@ -175,7 +179,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesBackup(t *testing.T) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint(t *testing.T) {
-	fromEachRelease(t, func(t *testing.T, b builds) {
+	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u := leaveUnfinished(t, b)
 		u.eventually("a checkpoint holds the delete", func(ctx context.Context) error {

@@ -5,7 +5,7 @@
 // newer build decides and writes exactly as the older one does, so the two can run side by side and
 // either can replace the other.
 //
-// A build serves at two levels only: its own, and that of the release before it. Older data is converted once,
+// This build serves at the levels from Served to Newest. Older data is converted once,
 // by "keelson serve --convert" or as a restore loads it.
 //
 // # Gating a change
@@ -15,7 +15,7 @@
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
 //  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
-//     the build's. Write "if l < level.Five", and keep old code of any length in a file named for its level.
+//     the build's. Write "if l < level.Six", and keep old code of any length in a file named for its level.
 //  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
 //     level on. Package state sees that the released levels lack it, writes a command that uses it in
 //     the newer format, and refuses that until the cluster is there. Before adding a level, record
@@ -41,6 +41,8 @@ const (
 	Four Level = 4
 	// Five archives the log in the bucket, so that a restore is a replay.
 	Five Level = 5
+	// Six holds the fixes to level 5 that change what an entry does, or what is stored.
+	Six Level = 6
 
 	// Oldest is the lowest level whose stored data this build reads.
 	Oldest = One
@@ -48,7 +50,7 @@ const (
 	// knows the rules below it.
 	Served = Four
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Five
+	Newest = Six
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

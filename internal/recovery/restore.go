@@ -105,16 +105,19 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	return r, nil
 }
 
-// chooseLevel raises the source, but does not finish an upgrade that is under way, since some nodes may be unable to follow.
+// chooseLevel raises the source to the level that the cluster had reached. It finishes no upgrade that is under way,
+// since some nodes may be unable to follow.
 func (r *Restore) chooseLevel(keep bool) error {
 	stored := r.past.source.Level()
 	switch {
 	case keep && stored.NeedsConversion():
 		return fmt.Errorf("the state is of level %d, which this build must raise; only its own release can restore it at that level", stored)
-	case keep, stored == level.Four && max(r.watcher.traces.claim.Level, r.EndedLevel) == level.Four:
+	case keep:
 		r.Level = stored
-	default:
+	case stored.NeedsConversion():
 		r.Level = level.Newest
+	default:
+		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func Standings(view *state.View) iter.Seq2[*logpb.Order, Standing] {
 			// A longer grace brings back nothing that the earlier one let go.
 			grace := min(order.Grace, int64(view.Settings().Grace))
 			until := spans.Plus(min(order.At, cmp.Or(since[order.Table], order.At)), grace)
-			if standing.UndoneAt == 0 && order.Index > max(view.Roster().Raised, view.Jobs().Forked()) && isUndoable(order) && view.Clock().Wall < until {
+			if standing.UndoneAt == 0 && order.Index > max(view.Roster().ArchivedAfter(), view.Jobs().Forked()) && isUndoable(order) && view.Clock().Wall < until {
 				standing.Until = until
 			}
 			if !yield(order, standing) {
@@ -82,7 +82,7 @@ func checkUndoable(view *state.View, indexes []uint64) error {
 			return errNoOrder(order.Index)
 		case order.Index < view.Jobs().Forked():
 			return errForked
-		case order.Index < view.Roster().Raised:
+		case order.Index < view.Roster().ArchivedAfter():
 			return model.Refuse(model.Precondition, "the order at index %d was given before the cluster had an archive; %s", order.Index, useBackup)
 		case order.Index == first:
 			return nil

@@ -26,9 +26,7 @@ func (s *State) raise(to level.Level) {
 	if s.Level() < level.Three {
 		reachedThree = s.position.Index
 	}
-	if to > s.roster.Level {
-		s.roster.Level, s.roster.Raised = to, s.position.Index
-	}
+	s.roster = s.roster.RaisedTo(to, s.position.Index)
 	s.jobs.SetLevel(s.Level())
 	if s.Level() >= level.Three {
 		s.jobs.Raise(s.env())

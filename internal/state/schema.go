@@ -46,6 +46,19 @@ var level4Schema = schema{
 	"Command": {10}, "Order": {50, 51, 55, 60, 61}, "Job": {120}, "JobEnd": {70}, "JobResult": {50, 70}, "Checkpoint": {50},
 }
 
+// level5Schema is what level 5 added.
+var level5Schema = schema{
+	"Settings": {3}, "JobsCommand": {70, 130}, "Order": {90, 130, 131}, "Job": {130}, "JobResult": {85}, "Checkpoint": {60},
+	"Windows": upTo(2), "Note": {1, 2, 140, 141}, "OriginalsCheck": upTo(2),
+
+	"Undone": upTo(6), "Table": upTo(6), "Files": upTo(3), "Write": upTo(4),
+	"UndoStep": upTo(8), "Freeze": {1}, "Stage": upTo(2), "Switch": upTo(7),
+	"TableRecord":  append(upTo(8), 30, 50, 51, 55, 56, 57, 58, 90, 91, 110, 130, 141),
+	"RollupRecord": append(upTo(7), 50, 51, 52, 53),
+	"Stretch":      upTo(6), "Reservation": upTo(3), "TableSchema": upTo(4),
+	"Erasure": append(upTo(8), 130), "Part": upTo(6), "StandingDelete": upTo(4),
+}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -64,6 +77,8 @@ func introduced(parent protoreflect.Descriptor, number int32) level.Level {
 		return level.Three
 	case slices.Contains(level4Schema[name], number):
 		return level.Four
+	case slices.Contains(level5Schema[name], number):
+		return level.Five
 	}
-	return level.Five
+	return level.Six
 }

@@ -164,7 +164,7 @@ func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
 	}
 	// An undo may reach back across a restore, and then needs the entries before the epoch's first checkpoint too.
 	// The chain must still never end before that checkpoint, or no replay could begin.
-	if end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.Raised {
+	if end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.ArchivedAfter() {
 		if e := c.extensionFrom(end, base); base+uint64(len(e.Entries)) >= checkpoint.Index {
 			e.Unformed = base <= c.archive.unformed
 			return e, true

@@ -76,7 +76,7 @@ var basicPlants = []plant{
 		{"cluster/voter/history.go", ", c.archive.End().Last, c.archive.shown", ""},
 	}},
 	{"resuming the archive without a checkpoint", "", []string{"TheArchiveResumesFromACheckpointAfterAnOutageThatTheLogDoesNotOutlast"}, []edit{
-		{"cluster/voter/archive.go", "end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.Raised", "end.Number > 0"},
+		{"cluster/voter/archive.go", "end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.ArchivedAfter()", "end.Number > 0"},
 	}},
 	{"trimming the archive past its oldest checkpoint", "", []string{"TheArchiveIsTrimmedToItsOldestCheckpointAndKeepsItsOrders"}, []edit{
 		{"maintenance/trim.go", "Trim(ctx, oldest)", "Trim(ctx, max(oldest, view.Jobs().Checkpoint().GetIndex()))"},

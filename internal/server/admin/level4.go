@@ -37,7 +37,7 @@ func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
 	replica := s.node.Replica()
 	archived := func() bool {
 		members := replica.Roster()
-		return members.Level >= level.Five && members.Raised < index
+		return members.Level >= level.Five && members.ArchivedAfter() < index
 	}
 	if archived() {
 		return nil

@@ -104,7 +104,9 @@ type Roster struct {
 	// Level says which behaviour and formats every member keeps to. It never falls within an epoch.
 	Level level.Level
 	// Raised is the log index at which the level last rose, or zero.
-	Raised        uint64
+	Raised uint64
+	// reachedFive is ArchivedAfter, from level 6. Up to level 5 Raised says that.
+	reachedFive   uint64
 	ExpectWriters int
 	// Formed turns true, for good, once ExpectWriters vote. No client's change is accepted before.
 	Formed bool
@@ -130,6 +132,30 @@ func Found(cluster string, epoch uint64, founder Member, expectWriters int) Rost
 		Cluster: cluster, Epoch: epoch, Level: level.Newest, ExpectWriters: expectWriters,
 		Formed: expectWriters <= 1, Members: []Member{founder},
 	}
+}
+
+// RaisedTo returns the roster at a level that the entry at an index has asked for. A level never falls.
+func (r Roster) RaisedTo(to level.Level, index uint64) Roster {
+	if to <= r.Level {
+		return r
+	}
+	switch {
+	case r.Level >= level.Five:
+		r.reachedFive = r.ArchivedAfter()
+	case to >= level.Six:
+		r.reachedFive = index
+	}
+	r.Level, r.Raised = to, index
+	return r
+}
+
+// ArchivedAfter returns the index of the raise that gave a cluster of level 5 or above its archive, or zero if its epoch
+// began with one. A later raise leaves the archive as it is.
+func (r Roster) ArchivedAfter() uint64 {
+	if r.Level < level.Six {
+		return r.Raised
+	}
+	return r.reachedFive
 }
 
 func (r Roster) find(id uint64) (int, bool) {

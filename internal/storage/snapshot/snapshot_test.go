@@ -242,7 +242,7 @@ func FuzzLoad(f *testing.F) {
 }
 
 func TestTheHeaderGivesTheLevel(t *testing.T) {
-	for at, want := range map[level.Level]byte{level.One: 4, level.Two: 5, level.Three: 6, level.Four: 7, level.Five: 8} {
+	for at, want := range map[level.Level]byte{level.One: 4, level.Two: 5, level.Three: 6, level.Four: 7, level.Five: 8, level.Six: 9} {
 		stream := streamOf(t, statetest.GenesisAt(at).View())
 		if format := stream[len(magic)]; format != want {
 			t.Errorf("level %d has format %d, want %d", at, format, want)

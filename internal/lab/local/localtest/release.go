@@ -25,7 +25,10 @@ type Release struct {
 
 // Releases returns them all, oldest first.
 func Releases() []Release {
-	return []Release{{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}, {"e50b777a8800", level.Three}, {"79c5c2f55a50", level.Four}}
+	return []Release{
+		{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}, {"e50b777a8800", level.Three},
+		{"79c5c2f55a50", level.Four}, {"13e2537c5dba", level.Five},
+	}
 }
 
 // building keeps parallel tests from building one release twice.
