@@ -55,6 +55,9 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	case f.scheme == "https" && r.Header.Get("Authorization") == "":
 		return nil, errors.New("a certificate proves nothing beyond its own connection: use a token, or call a writer")
 	}
+	if r.Body == nil { // The frames carry the request's age, so an empty body is framed too.
+		r.Body = http.NoBody
+	}
 	over, end := context.WithCancel(r.Context())
 	defer end()
 	began, questions, failure := time.Now(), questionsTo(r), errors.New("it knows of no writer yet")
@@ -63,12 +66,10 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		if r.Body != nil {
-			body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
-			attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
-			attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
-			holdBack(attempt, body.begun)
-		}
+		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
+		attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
+		attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
+		holdBack(attempt, body.begun)
 		response, err := f.transport.RoundTrip(attempt)
 		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable || hopeless(f.node, began, err) {
 			return response, err

@@ -106,10 +106,19 @@ func (b *answeringBody) Close() error {
 // Receive makes a framed request look like any other, and lets Recheck ask about it.
 func Receive(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if length, err := strconv.ParseInt(r.Header.Get(framedHeader), 10, 64); err == nil && r.ProtoMajor == 2 {
-			body := &askingBody{ReadCloser: r.Body, reply: w, trailer: http.Header{}, over: r.Context()}
-			r = r.WithContext(context.WithValue(r.Context(), askingKey{}, body))
-			r.Body, r.Trailer, r.ContentLength = body, body.trailer, max(length, -1)
+		length, err := strconv.ParseInt(r.Header.Get(framedHeader), 10, 64)
+		if err != nil || r.ProtoMajor != 2 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		body := &askingBody{ReadCloser: r.Body, reply: w, trailer: http.Header{}, over: r.Context()}
+		r = r.WithContext(context.WithValue(r.Context(), askingKey{}, body))
+		r.Body, r.Trailer, r.ContentLength = body, body.trailer, max(length, -1)
+		if length == 0 { // No handler need read an empty body, and the request's age comes at its end.
+			if _, err := body.Read(nil); !errors.Is(err, io.EOF) {
+				http.Error(w, "the node that passed the request on has given it up", http.StatusServiceUnavailable)
+				return
+			}
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -68,3 +68,25 @@ func TestALateAnswerDoesNotServeTheNextQuestion(t *testing.T) {
 		t.Error("one answer served two questions")
 	}
 }
+
+// Its handler has no reason to read a body, and must learn its age and of its client all the same.
+func TestARequestWithNoBodyIsVouchedForLikeAnyOther(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	clock := func() time.Time { return now }
+	age := func(w http.ResponseWriter, r *http.Request) {
+		if recheck := Recheck(r); recheck != nil && recheck(r.Context()) == nil {
+			_, _ = io.WriteString(w, now.Sub((&Arrivals{Now: clock}).Arrived(r)).String())
+		}
+	}
+	for paused, want := range map[time.Duration]string{3 * time.Second: "3s", time.Minute: "out of touch"} {
+		for _, method := range []string{http.MethodPost, http.MethodDelete, http.MethodGet} {
+			arrivals, reply := &Arrivals{Now: clock}, httptest.NewRecorder()
+			arrivals.note(time.Now().Add(-paused), now.Add(-paused))
+			forward := Forward(readerOf(t, age, time.Now().Add(time.Hour), level.Newest), arrivals, nil)
+			forward.ServeHTTP(reply, httptest.NewRequest(method, "/key", nil))
+			if !strings.Contains(reply.Body.String(), want) {
+				t.Errorf("%s after a pause of %v: %d %q", method, paused, reply.Code, reply.Body)
+			}
+		}
+	}
+}
