@@ -27,6 +27,14 @@ func (s Selection) OrAllTime() Selection {
 	return s
 }
 
+// Validate refuses a selection that can be of no file.
+func (s Selection) Validate() error {
+	if s.Span.Min > s.Span.Max {
+		return Refuse(Invalid, "the selection's span ends before it starts")
+	}
+	return ValidateTable(s.Table)
+}
+
 // DeleteLists lets the files of one listing share their lists of pending deletes. A thousand deletes on
 // ten thousand files would otherwise be held ten million times. The zero value is ready.
 type DeleteLists struct {

@@ -11,13 +11,13 @@ import (
 type State interface {
 	// Read labels the state as of the time when it was taken.
 	Read() Read
-	// Files lists a selection. Whatever can fail does so before it returns.
+	// Files lists a selection. One with no span is of all time. Whatever can fail does so before it returns.
 	Files(context.Context, Selection) (iter.Seq[File], error)
 	// Tables names, in order, the tables that have a file.
 	Tables(context.Context) ([]string, error)
 	// Lineage places a table among its rollups.
 	Lineage(table string) Lineage
-	// Coverage says how much a table holds of the points that were saved for a span.
+	// Coverage says how much a table holds of the points that were saved for a span. The zero span is all time.
 	Coverage(table string, span Span) Coverage
 }
 

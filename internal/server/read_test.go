@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -256,4 +257,24 @@ func TestASelectionWithNoSpanIsOfAllTime(t *testing.T) {
 	}
 	_, _, err = r.node.Select(t.Context(), model.Selection{Table: "wind", Span: model.Span{Min: 1}}, model.Freshness{})
 	r.expectRefusal(err, model.Invalid)
+}
+
+func TestAHeldStateReadsASelectionAsAListingDoes(t *testing.T) {
+	r := start(t)
+	r.add("wind", 3)
+	held, err := r.node.State(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := held.Files(t.Context(), model.Selection{Table: "wind"})
+	if err != nil || len(slices.Collect(files)) != 3 {
+		t.Errorf("with no span it does not list all 3 files: %v", err)
+	}
+	if whole := held.Coverage("wind", model.Span{}).Whole; !slices.Equal(whole, []model.Span{model.AllTime()}) {
+		t.Errorf("with no span it is whole in %v", whole)
+	}
+	for _, invalid := range []model.Selection{{Table: "wind", Span: model.Span{Min: 1}}, {}} {
+		_, err = held.Files(t.Context(), invalid)
+		r.expectRefusal(err, model.Invalid)
+	}
 }

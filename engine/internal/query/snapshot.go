@@ -58,7 +58,7 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 		return nil, err
 	}
 	return &Snapshot{
-		service: s, state: state, freshness: freshness, taken: time.Now(),
+		service: s, state: literalState{state}, freshness: freshness, taken: time.Now(),
 		cache: s.cache.Access(), turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
 	}, nil
 }

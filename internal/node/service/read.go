@@ -80,11 +80,8 @@ func (s *Service) ReadCatalog(ctx context.Context, fresh model.Freshness) (*stat
 
 // Select is ReadCatalog for a selection, which it checks first. The label of a rollup's table says how whole it is.
 func (s *Service) Select(ctx context.Context, selection model.Selection, fresh model.Freshness) (*state.View, model.Read, error) {
-	if err := model.ValidateTable(selection.Table); err != nil {
+	if err := selection.Validate(); err != nil {
 		return nil, model.Read{}, err
-	}
-	if selection.Span.Min > selection.Span.Max {
-		return nil, model.Read{}, model.Refuse(model.Invalid, "the selection's span ends before it starts")
 	}
 	view, read, err := s.ReadCatalog(ctx, fresh)
 	if err != nil {

@@ -27,7 +27,14 @@ type heldState struct {
 func (h heldState) Read() model.Read { return h.read }
 
 func (h heldState) Files(ctx context.Context, selection model.Selection) (iter.Seq[model.File], error) {
-	return h.service.Files(ctx, h.View, selection)
+	if err := selection.Validate(); err != nil {
+		return nil, err
+	}
+	return h.service.Files(ctx, h.View, selection.OrAllTime())
+}
+
+func (h heldState) Coverage(table string, span model.Span) model.Coverage {
+	return h.View.Coverage(table, model.Selection{Span: span}.OrAllTime().Span)
 }
 
 func (h heldState) Tables(ctx context.Context) ([]string, error) {
