@@ -3,7 +3,7 @@ package service
 import (
 	"context"
 
-	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -14,12 +14,30 @@ import (
 // those could be neither queried nor rolled up. So a table belongs to whichever of the two comes first, as it does
 // to its first origin. An administrator, who can take a file back, may still mix them.
 
+// beginTables announces and proposes a change, in its turn. If that is refused first, or another change has begun the
+// tables meanwhile, it proposes nothing.
+func (s *Service) beginTables(ctx context.Context, change model.Change, encoded requests.Change, begun []string) (_ requests.Change, proposed bool) {
+	release, err := s.announcing.take(ctx, begun)
+	if err != nil {
+		encoded.Err = model.Refuse(model.Overloaded, "too many changes are beginning table %q at once: %v", begun[0], err)
+		return encoded, false
+	}
+	defer release()
+	_, begun, encoded.Err = s.screenNow(ctx, change)
+	if encoded.Err != nil || len(begun) == 0 {
+		return encoded, false
+	}
+	s.yieldToUndo(ctx, []model.Change{change})
+	encoded.Err = s.noteForeign(ctx, change.ID, begun)
+	if encoded.Err != nil {
+		return encoded, false
+	}
+	return s.proposeChanges(ctx, []requests.Change{encoded})[0], true
+}
+
 // noteForeign records that the ingest right is about to begin some tables. The change has not been proposed yet,
 // so every error is a refusal.
-func (s *Service) noteForeign(ctx context.Context, view *state.View, change model.ID, begun []string) error {
-	if len(begun) == 0 || view.Level() < level.Five {
-		return nil
-	}
+func (s *Service) noteForeign(ctx context.Context, change model.ID, begun []string) error {
 	note := &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Foreign: begun, Change: change[:]}}}
 	command, err := state.EncodeJobs(model.NewIDAt(s.Now()), note)
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -51,40 +52,66 @@ func (s *Service) Format() (model.Executor, model.Objects) { return s.executor, 
 // Ingest is CommitEach for a caller that has only the ingest right. Such a caller cannot take a file back,
 // so it may add none that would fail the table's queries or hold up its maintenance.
 func (s *Service) Ingest(ctx context.Context, changes ...model.Change) []requests.Change {
-	encoded := encodeChanges(changes)
+	outcomes, proposed := encodeChanges(changes), make([]bool, len(changes))
 	var vetting sync.WaitGroup
 	for i, change := range changes {
-		if encoded[i].Err == nil {
-			vetting.Go(func() { encoded[i].Err = s.vet(ctx, change) })
+		if outcomes[i].Err != nil {
+			continue
 		}
+		vetting.Go(func() {
+			var begun []string
+			begun, outcomes[i].Err = s.vet(ctx, change)
+			if outcomes[i].Err == nil && len(begun) > 0 {
+				outcomes[i], proposed[i] = s.beginTables(ctx, change, outcomes[i], begun)
+			}
+		})
 	}
 	vetting.Wait()
+
+	rest := make([]requests.Change, 0, len(changes))
+	for i, outcome := range outcomes {
+		if !proposed[i] {
+			rest = append(rest, outcome)
+		}
+	}
 	s.yieldToUndo(ctx, changes)
-	return s.proposeChanges(ctx, encoded)
+	s.proposeChanges(ctx, rest)
+	for i := range outcomes {
+		if !proposed[i] {
+			outcomes[i], rest = rest[0], rest[1:]
+		}
+	}
+	return outcomes
 }
 
-// vet refuses a change that the ingest right may not make.
-func (s *Service) vet(ctx context.Context, change model.Change) error {
+// vet refuses a change that the ingest right may not make. It returns the tables that the change must be announced for.
+func (s *Service) vet(ctx context.Context, change model.Change) (begun []string, _ error) {
 	view := s.replica.View()
 	switch {
 	case len(change.Remove) > 0:
-		return model.Refuse(model.Denied, "removing files needs the admin right")
+		return nil, model.Refuse(model.Denied, "removing files needs the admin right")
 	case len(change.Add) == 0:
-		return model.Refuse(model.Denied, "completing a schema needs the admin right")
+		return nil, model.Refuse(model.Denied, "completing a schema needs the admin right")
 	case view == nil:
-		return model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
+		return nil, model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
 	case view.Answered(change.ID): // A retry gets its first answer, although its objects may have been merged away since.
-		return nil
+		return nil, nil
 	}
-	view, failure := s.Fetching(ctx, view, sampledFiles)
+	owned, begun, err := s.screenNow(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	return begun, s.inspectAll(ctx, owned)
+}
+
+// screenNow is screen for the node's present state. Below level 5 no table is announced.
+func (s *Service) screenNow(ctx context.Context, change model.Change) (owned []model.File, begun []string, _ error) {
+	view, failure := s.Fetching(ctx, s.replica.View(), sampledFiles)
 	owned, begun, err := screen(view, s.executor, change)
-	if err := cmp.Or(failure(), err); err != nil {
-		return err
+	if view.Level() < level.Five {
+		begun = nil
 	}
-	if err := s.inspectAll(ctx, owned); err != nil {
-		return err
-	}
-	return s.noteForeign(ctx, view, change.ID, begun)
+	return owned, begun, cmp.Or(failure(), err)
 }
 
 // screen refuses the files that have no place in their tables. It returns those that the executor

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,6 +156,61 @@ func TestAForeignFileThatOvertakesATablesFirstWriteIsNotSavedBesideIt(t *testing
 	}
 	if _, err := s.Commit(t.Context(), adding(".own", arrived.Index)); model.ReasonOf(err) != model.Precondition {
 		t.Errorf("points that cannot be queried got %v", err)
+	}
+}
+
+// inTurn is a solo that several goroutines may call.
+type inTurn struct {
+	solo
+	mu sync.Mutex
+}
+
+func (c *inTurn) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.solo.Propose(ctx, command)
+}
+
+func (c *inTurn) ProposeChanges(ctx context.Context, changes []requests.Change) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.solo.ProposeChanges(ctx, changes)
+}
+
+func TestATableThatManyForeignChangesBeginAtOnceTakesThemAllAndNoPoint(t *testing.T) {
+	for _, variant := range []string{"plain", "with schemas", "with asOf"} {
+		log := &inTurn{solo: solo{replica: replica.New()}}
+		log.replica.Restore(statetest.GenesisAt(level.Five))
+		s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: sizes{}})
+		s.SetExecutor(guard.Executor(bySuffix{}, slog.New(slog.DiscardHandler)))
+		arrived, err := s.Propose(t.Context(), statetest.Tick(level.Five, time.Now(), 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		adding := func(table, suffix string) model.Change {
+			id := model.NewID()
+			return model.Change{ID: model.NewID(), Add: []model.File{{ID: id, Key: id.String() + suffix, Table: table}}}
+		}
+		changes := make([]model.Change, 400)
+		for i := range changes {
+			changes[i] = adding("theirs", ".csv")
+			switch variant {
+			case "with schemas":
+				changes[i].Schemas = map[string]model.SchemaChange{"theirs": {}}
+			case "with asOf":
+				changes[i].AsOf = arrived.Index
+			}
+		}
+		for i, outcome := range s.Ingest(t.Context(), changes...) {
+			if outcome.Err != nil || outcome.Saved.Index == 0 {
+				t.Fatalf("%s: change %d got %v, %v", variant, i, outcome.Saved, outcome.Err)
+			}
+		}
+		points := adding("theirs", ".own")
+		points.AsOf = arrived.Index
+		if _, err := s.Commit(t.Context(), points); model.ReasonOf(err) != model.Precondition {
+			t.Errorf("%s: points that cannot be queried got %v", variant, err)
+		}
 	}
 }
 

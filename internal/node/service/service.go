@@ -68,6 +68,7 @@ type Service struct {
 	objects     Objects
 	executor    model.Streamer
 	inspections *semaphore.Weighted
+	announcing  tableTurns
 	budget      *budget.Budget
 
 	// stopping ends when the node begins to stop.
