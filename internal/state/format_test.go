@@ -182,3 +182,25 @@ func BenchmarkCheckProposal(b *testing.B) {
 		b.Fatal(err)
 	}
 }
+
+// An undo and the archive's first segment go by this, and a raise from level 5 interrupts neither.
+func TestOnlyTheRaiseThatBringsTheArchiveMarksItsStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		levels []level.Level
+		raise  uint64
+	}{
+		"founded at 5": {[]level.Level{level.Five, level.Six}, 0},
+		"step by step": {[]level.Level{level.Four, level.Five, level.Six}, 1},
+		"at once":      {[]level.Level{level.Four, level.Six, level.Six}, 1},
+	} {
+		s, indexes := statetest.GenesisAt(c.levels[0]), []uint64{0}
+		for _, to := range c.levels[1:] {
+			entry := state.Entry{Index: s.Position().Index + 1, Term: 1, Data: state.EncodeRaise(to)}
+			s.Apply(entry)
+			s, indexes = throughSnapshot(t, s), append(indexes, entry.Index)
+			if got := s.View().Roster().ArchivedAfter(); got != indexes[c.raise] {
+				t.Errorf("%s: at level %d the archive begins after %d, want %d", name, to, got, indexes[c.raise])
+			}
+		}
+	}
+}
