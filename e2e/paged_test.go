@@ -180,3 +180,22 @@ func TestASlowFetchDoesNotMakeAListingStalerThanWasAsked(t *testing.T) {
 		t.Errorf("the listing is %v stale", read.Staleness)
 	}
 }
+
+func TestASlowFetchDoesNotMakeTheTablesStalerThanWasAsked(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const limit = 900 * time.Millisecond
+	c := start(t, local.Config{Writers: 1})
+	reader := c.pagedReader(hoursAgo(1))
+	c.Bucket.Freeze()
+	defer c.Bucket.Thaw()
+	request := &api.ListTablesRequest{MaxStaleness: durationpb.New(limit)}
+	tables, err := api.NewCatalogServiceClient(c.HTTP, reader.URL()).ListTables(c.ctx(), connect.NewRequest(request))
+	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Stale {
+		return
+	}
+	c.check(err)
+	if read := tables.Msg.Read.Model(); !read.Linearizable && read.Staleness > limit {
+		t.Errorf("the names are %v stale", read.Staleness)
+	}
+}

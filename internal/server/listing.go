@@ -41,6 +41,10 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 
 var errAged = model.Refuse(model.Stale, "by the time that this reader had fetched the files, their listing was staler than maxStaleness")
 
+func hasAged(read model.Read, maxStaleness *time.Duration) bool {
+	return !read.Linearizable && maxStaleness != nil && read.Staleness > *maxStaleness
+}
+
 func (c catalogService) listPage(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
 	l, after, err := c.s.findListing(ctx, req.Msg)
 	if err != nil {
@@ -67,7 +71,7 @@ func (c catalogService) listPage(ctx context.Context, req *connect.Request[api.L
 	}
 	if req.Msg.PageToken != "" {
 		read.Linearizable = false // It lacks what was saved between the first page and this request.
-	} else if !read.Linearizable && l.maxStaleness != nil && read.Staleness > *l.maxStaleness {
+	} else if hasAged(read, l.maxStaleness) {
 		return nil, errAged
 	}
 	page := files.message()
@@ -154,11 +158,26 @@ func (c catalogService) ListTables(ctx context.Context, req *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
+	answer, err := c.listTables(ctx, fresh)
+	if errors.Is(err, errAged) { // As in ListFiles.
+		answer, err = c.listTables(ctx, fresh)
+	}
+	return connect.NewResponse(answer), err
+}
+
+func (c catalogService) listTables(ctx context.Context, fresh model.Freshness) (*api.ListTablesResponse, error) {
 	asked := time.Now()
 	view, read, err := c.s.node.ReadCatalog(ctx, fresh)
 	if err != nil {
 		return nil, err
 	}
 	tables, err := c.s.node.Tables(ctx, view)
-	return connect.NewResponse(&api.ListTablesResponse{Tables: tables, Read: api.ReadOf(replica.Aged(read, asked, time.Now()))}), err
+	if err != nil {
+		return nil, err
+	}
+	read = replica.Aged(read, asked, time.Now())
+	if hasAged(read, fresh.MaxStaleness) {
+		return nil, errAged
+	}
+	return &api.ListTablesResponse{Tables: tables, Read: api.ReadOf(read)}, nil
 }
