@@ -20,6 +20,8 @@ func minIndexOf(request any) uint64 {
 		return r.GetMinIndex()
 	case *api.ListDeletesRequest:
 		return r.Index
+	case *api.ListOrdersRequest:
+		return r.Index
 	}
 	return 0
 }

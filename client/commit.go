@@ -30,7 +30,7 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 		turns:   c.beginTurns(true),
 		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), waits: c.waiting.expects(change), answers: make(chan answer, maxRacing)},
 	}
-	r.waits = func() { c.waiting.note(change) }
+	r.attempt.learn = func() { c.waiting.note(change) }
 	return r.run(ctx)
 }
 
@@ -55,8 +55,6 @@ type race struct {
 	*turns
 	attempt attempt
 	waiting []*node
-	// waits is called when a node says that the change waits for the archive, and that was not expected.
-	waits func()
 }
 
 func (r *race) run(ctx context.Context) (model.Position, error) {
@@ -67,9 +65,10 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 		case <-again.C:
 			again.Reset(r.launch())
 		case a := <-r.attempt.answers:
-			if a.waits && !r.attempt.waits {
-				r.attempt.waits = true
-				r.waits()
+			r.attempt.waits = r.attempt.waits || a.waits
+			if a.apart {
+				again.Reset(r.sendTo(a.node))
+				continue
 			}
 			if a.err == nil {
 				r.answered(a.node)
@@ -106,5 +105,10 @@ func (r *race) launch() time.Duration {
 		n = r.take()
 	}
 	r.waiting = append(r.waiting, n)
+	return r.sendTo(n)
+}
+
+// sendTo sends the change to one of the waiting nodes, and returns how long to wait before another.
+func (r *race) sendTo(n *node) time.Duration {
 	return n.enqueue(r.attempt) * time.Duration(len(r.waiting)*len(r.waiting))
 }

@@ -43,7 +43,9 @@ type attempt struct {
 	request *api.CommitRequest
 	size    int
 	// waits is set if the change is expected to wait for the archive.
-	waits   bool
+	waits bool
+	// learn is called if a node says that it waits against expectation, even if its caller has left.
+	learn   func()
 	answers chan answer // has room for every answer
 }
 
@@ -58,6 +60,8 @@ type answer struct {
 	err  error
 	// waits is set if the node has said that the change is one that waits for the archive.
 	waits bool
+	// apart is set if the node has refused it only for being in a batch of plain changes.
+	apart bool
 	// leader is the address of the leader, if the node has named it.
 	leader string
 }
@@ -148,6 +152,11 @@ func (n *node) deliver(batch []attempt) {
 			reply.at, reply.err = res.Msg.Results[i].Model()
 			reply.waits, reply.leader = res.Msg.Results[i].Waits, res.Header().Get(rpc.LeaderHeader)
 		}
+		if reply.waits && !a.waits {
+			a.learn()
+			refusal := api.RefusalIn(reply.err)
+			reply.apart = refusal != nil && refusal.Reason == model.Overloaded
+		}
 		a.answers <- reply
 	}
 }
@@ -178,8 +187,12 @@ func (n *node) send(batch []attempt) (*connect.Response[api.CommitBatchResponse]
 	for i, a := range batch {
 		request.Changes[i] = a.request
 	}
+	call := connect.NewRequest(request)
+	if !batch[0].waits {
+		call.Header().Set(rpc.PlainHeader, "1")
+	}
 	began := time.Now()
-	res, err := n.catalog.CommitBatch(ctx, connect.NewRequest(request))
+	res, err := n.catalog.CommitBatch(ctx, call)
 	if err != nil {
 		return nil, err
 	}

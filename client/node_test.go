@@ -90,6 +90,63 @@ func TestChangesThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+// sorting is a noBucket that knows rpc.PlainHeader.
+type sorting struct{ noBucket }
+
+func (s sorting) CommitBatch(ctx context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
+	if req.Header().Get(rpc.PlainHeader) == "" {
+		return s.noBucket.CommitBatch(ctx, req)
+	}
+	var res api.CommitBatchResponse
+	for _, change := range req.Msg.Changes {
+		result := &api.CommitResult{Index: 1}
+		if change.Add[0].Table != "plain" {
+			result = api.CommitResultOf(model.Position{}, model.Refuse(model.Overloaded, "send it apart"))
+			result.Waits = true
+		}
+		res.Results = append(res.Results, result)
+	}
+	return connect.NewResponse(&res), nil
+}
+
+// The callers give up before a node answers.
+func TestANewClientsPlainCommitsGoOnBesideThoseThatWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		node     api.CatalogServiceClient
+		waits    []model.File
+		learning time.Duration
+	}{
+		"a node of this build": {sorting{}, []model.File{{Table: "owned"}, {Table: "plain"}}, 0},
+		"an older node":        {noBucket{}, []model.File{{Table: "owned"}}, 25 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{given: &route{nodes: []*node{{catalog: c.node}}}}
+			client.changes.Store(client.given)
+			commit := func(files ...model.File) error {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				_, err := client.Commit(ctx, model.Change{Add: files})
+				return err
+			}
+			var callers sync.WaitGroup
+			var failed atomic.Int32
+			for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
+				callers.Go(func() { _ = commit(c.waits...) })
+				callers.Go(func() {
+					if time.Since(began) >= c.learning && commit(model.File{Table: "plain"}) != nil {
+						failed.Add(1)
+					}
+				})
+			}
+			callers.Wait()
+			if failed.Load() > 0 {
+				t.Errorf("through %s, %d plain commits failed", name, failed.Load())
+			}
+			time.Sleep(time.Minute) // The bubble must outlast the batches.
+		})
+	}
+}
+
 // bareMajority saves changes in rounds. A batch waits for the round that is under way, and then for its own.
 type bareMajority struct{ api.CatalogServiceClient }
 
@@ -152,4 +209,12 @@ func TestCommitsReturnToALeaderThatWasSlowOnce(t *testing.T) {
 			t.Errorf("the follower got %d changes, and not the slow one and the next", got)
 		}
 	})
+}
+
+func TestEveryRequestThatWaitsForAnIndexCanLeaveANodeThatLacksIt(t *testing.T) {
+	for _, request := range []any{&api.ListFilesRequest{MinIndex: 9}, &api.ListDeletesRequest{Index: 9}, &api.ListOrdersRequest{Index: 9}} {
+		if got := minIndexOf(request); got != 9 {
+			t.Errorf("%T is taken to wait for index %d", request, got)
+		}
+	}
 }

@@ -28,14 +28,17 @@ func (w *waitingTables) expects(change model.Change) bool {
 	return change.AsOf != 0 || slices.ContainsFunc(change.Add, known) || slices.ContainsFunc(change.Remove, known)
 }
 
-// note takes a change that has waited.
+// note takes a change that waits. Only one that adds to a single table shows whose files the executor owns: a paged
+// reader says of any removal that it waits.
 func (w *waitingTables) note(change model.Change) {
+	elsewhere := func(f model.File) bool { return f.Table != change.Add[0].Table }
+	if len(change.Add) == 0 || len(change.Remove) > 0 || slices.ContainsFunc(change.Add, elsewhere) {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tables == nil || len(w.tables) >= maxWaitingTables {
 		w.tables = map[string]bool{}
 	}
-	for _, f := range slices.Concat(change.Add, change.Remove) {
-		w.tables[f.Table] = true
-	}
+	w.tables[change.Add[0].Table] = true
 }

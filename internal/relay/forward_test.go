@@ -143,7 +143,7 @@ func TestWhatIsPassedOnUnderTLSNamesItsCluster(t *testing.T) {
 			Forward(reader, &Arrivals{Now: time.Now}, ofReader).ServeHTTP(httptest.NewRecorder(), request)
 		},
 		"a change": func() {
-			_ = New(reader, ofReader).call(t.Context(), "Bearer any", api.CatalogServiceCommitProcedure, &api.CommitRequest{}, &api.CommitResponse{})
+			_ = New(reader, ofReader).call(t.Context(), http.Header{"Authorization": {"Bearer any"}}, api.CatalogServiceCommitProcedure, &api.CommitRequest{}, &api.CommitResponse{})
 		},
 	} {
 		for deadline := time.Now().Add(time.Minute); len(named) == 0; passOn() {

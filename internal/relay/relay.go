@@ -8,6 +8,7 @@ package relay
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -61,7 +62,7 @@ func (r *Relay) Commit(ctx context.Context, change model.Change) (model.Position
 		return model.Position{}, err
 	}
 	var res api.CommitResponse
-	err := r.call(ctx, "Bearer "+token, api.CatalogServiceCommitProcedure, api.CommitRequestOf(change), &res)
+	err := r.call(ctx, http.Header{"Authorization": {"Bearer " + token}}, api.CatalogServiceCommitProcedure, api.CommitRequestOf(change), &res)
 	return model.Position{Index: res.Index, Term: res.Term}, err
 }
 
@@ -73,7 +74,8 @@ func (r *Relay) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, req)
 		}
 		res := dynamicpb.NewMessage(spec.Schema.(protoreflect.MethodDescriptor).Output())
-		if err := r.call(ctx, authorization, spec.Procedure, req.Any().(proto.Message), res); err != nil {
+		header := http.Header{"Authorization": {authorization}, rpc.PlainHeader: req.Header().Values(rpc.PlainHeader)}
+		if err := r.call(ctx, header, spec.Procedure, req.Any().(proto.Message), res); err != nil {
 			return nil, err
 		}
 		return connect.NewResponse(res), nil
@@ -124,7 +126,7 @@ func hopeless(node *service.Service, began time.Time, err error) bool {
 }
 
 // call tries each writer at most once. Further retries are the caller's.
-func (r *Relay) call(ctx context.Context, authorization, procedure string, request, response proto.Message) error {
+func (r *Relay) call(ctx context.Context, header http.Header, procedure string, request, response proto.Message) error {
 	writers, leader := writersOf(r.node), r.node.Status().Leader
 	if i := slices.IndexFunc(writers, func(m roster.Member) bool { return m.Name == leader }); i > 0 {
 		writers[0], writers[i] = writers[i], writers[0]
@@ -136,7 +138,7 @@ func (r *Relay) call(ctx context.Context, authorization, procedure string, reque
 	repeatable := rpc.Repeatable(request) && procedure != api.CatalogServiceCommitBatchProcedure
 	began, tally := time.Now(), retry.Begin(len(writers))
 	for _, writer := range writers {
-		err := r.send(ctx, "https://"+writer.Address+procedure, authorization, request, response)
+		err := r.send(ctx, "https://"+writer.Address+procedure, header, request, response)
 		if err == nil {
 			return nil
 		}
@@ -154,13 +156,13 @@ func (r *Relay) call(ctx context.Context, authorization, procedure string, reque
 // anyMessage lets one type of client carry every method.
 type anyMessage struct{ proto.Message }
 
-func (r *Relay) send(ctx context.Context, url, authorization string, request, response proto.Message) error {
+func (r *Relay) send(ctx context.Context, url string, header http.Header, request, response proto.Message) error {
 	into := connect.WithResponseInitializer(func(_ connect.Spec, message any) error {
 		message.(*anyMessage).Message = response
 		return nil
 	})
 	req := connect.NewRequest(&anyMessage{request})
-	req.Header().Set("Authorization", authorization)
+	maps.Copy(req.Header(), header)
 	req.Header().Set(rpc.FromHeader, r.node.Status().Self.Name)
 	_, err := connect.NewClient[anyMessage, anyMessage](r.client, url, into).CallUnary(ctx, req)
 	return err

@@ -41,19 +41,29 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	}
 	results, waits := make([]*api.CommitResult, len(changes)), make([]bool, len(changes))
 	valid, places := make([]model.Change, 0, len(changes)), make([]int, 0, len(changes))
+	onlyPlain := req.Header().Get(rpc.PlainHeader) != ""
 	for i, request := range changes {
-		if change, err := changeOf(request); err != nil {
-			results[i] = api.CommitResultOf(model.Position{}, err)
-		} else {
-			valid, places, waits[i] = append(valid, change), append(places, i), c.s.node.Waits(change)
+		change, err := changeOf(request)
+		waits[i] = err == nil && c.s.node.Waits(change)
+		if waits[i] && onlyPlain {
+			err = errNotPlain
 		}
+		if err != nil {
+			results[i] = api.CommitResultOf(model.Position{}, err)
+			continue
+		}
+		valid, places = append(valid, change), append(places, i)
 	}
 	for i, outcome := range c.commit(ctx, valid...) {
 		results[places[i]] = api.CommitResultOf(outcome.Saved, outcome.Err)
-		results[places[i]].Waits = waits[places[i]]
+	}
+	for i, result := range results {
+		result.Waits = waits[i]
 	}
 	return namingLeader(c.s, &api.CommitBatchResponse{Results: results}), nil
 }
+
+var errNotPlain = model.Refuse(model.Overloaded, "the change waits for the archive, and would hold up a batch of plain ones: send it apart")
 
 // namingLeader lets a writer's client spare its next change the round trip of being passed on. A reader's
 // client is left where it is, since its reads would move with it.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/model"
@@ -224,5 +225,20 @@ func BenchmarkCommit(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+func TestABatchOfPlainChangesTurnsAwayOneThatWaits(t *testing.T) {
+	r := start(t)
+	waiting := servertest.Adding("owned", 1)
+	waiting.Durability = model.Archived
+	batch := connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{api.CommitRequestOf(waiting), api.CommitRequestOf(servertest.Adding("wind", 1))}})
+	batch.Header().Set(rpc.PlainHeader, "1")
+	res, err := r.catalog().CommitBatch(t.Context(), batch)
+	r.check(err)
+	_, err = res.Msg.Results[0].Model()
+	r.expectRefusal(err, model.Overloaded)
+	if tables := slices.Collect(r.node.Replica().View().Tables()); !res.Msg.Results[0].Waits || !slices.Equal(tables, []string{"wind"}) {
+		t.Errorf("the answers are %v, and the tables %q", res.Msg.Results, tables)
 	}
 }
