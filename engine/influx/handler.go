@@ -55,7 +55,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ingest.SetVersion(w.Header())
 	held := h.memory.Empty()
 	defer held.Release()
-	req, err := h.parseRequest(w, r, held)
+	req, err := parseRequest(w, r, h.allowanceOf(r, held))
 	if err != nil {
 		writeError(w, err)
 		return
@@ -73,14 +73,15 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (h *handler) answer(r *http.Request, req request, out *response, header http.Header) error {
 	s := &session{handler: h, database: req.database, retentionPolicy: req.retentionPolicy, now: time.Now(), out: out}
 	if req.reads() {
-		err := h.node.Demand(r, model.ReadRight, "a query")
-		if err == nil {
-			s.snapshot, err = h.planner.Snapshot(r.Context(), req.freshness)
+		if err := h.demandRead(r); err != nil {
+			return err
 		}
+		snapshot, err := h.planner.Snapshot(r.Context(), req.freshness)
 		if err != nil {
 			return err
 		}
-		defer s.snapshot.Close()
+		defer snapshot.Close()
+		s.snapshot = snapshot
 	}
 	var failure error
 	for id, statement := range req.statements {
@@ -111,7 +112,8 @@ type session struct {
 	out                       *response
 }
 
-func (s *session) execute(ctx context.Context, statement influxql.Statement) error {
+func (s *session) execute(ctx context.Context, statement influxql.Statement) (err error) {
+	defer refusePanic(&err)
 	switch statement := statement.(type) {
 	case *influxql.SelectStatement:
 		if statement.Target == nil {

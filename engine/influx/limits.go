@@ -12,9 +12,6 @@ import (
 
 // The evaluator knows no budget. This file bounds what it can be made to do, and charges that to the node's.
 const (
-	// maxTerms bounds the syntax of a request, and maxColumnTerms that of one column, whose cost grows with the cube.
-	maxTerms       = 20_000
-	maxColumnTerms = 500
 	// maxInputs bounds a statement's columns times its tables.
 	maxInputs = 20_000
 	// maxFilled bounds the values that GROUP BY time fills in, which no point pays for.
@@ -35,22 +32,6 @@ const (
 	// turnLength is how many points and rows the evaluator handles before it lets other work have the core.
 	turnLength = 4096
 )
-
-func checkSize(query *influxql.Query) (err error) {
-	count := func(n influxql.Node) (terms int) {
-		influxql.WalkFunc(n, func(influxql.Node) { terms++ })
-		return terms
-	}
-	if count(query) > maxTerms {
-		return model.Refuse(model.Invalid, "the query has over %d terms: match many values with one regular expression", maxTerms)
-	}
-	influxql.WalkFunc(query, func(n influxql.Node) {
-		if column, ok := n.(*influxql.Field); ok && count(column) > maxColumnTerms {
-			err = model.Refuse(model.Invalid, "a column has over %d terms", maxColumnTerms)
-		}
-	})
-	return err
-}
 
 // hasStrayWildcard reports whether a function is given a wildcard that the evaluator does not expand, as in pow(2, median(*)).
 // It would panic on that in a goroutine of its own, where nothing can recover.

@@ -15,7 +15,6 @@ import (
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -24,10 +23,8 @@ const (
 	maxRequestBytes = 1 << 20
 	// memoryPerRequestByte covers the text, its syntax tree and the evaluator's copies of that.
 	memoryPerRequestByte = 64
-	// maxParentheses bounds the depth to which the parser recurses.
-	maxParentheses = 10_000
-	bodyTimeout    = 30 * time.Second
-	startPatience  = 5 * time.Second
+	bodyTimeout          = 30 * time.Second
+	startPatience        = 5 * time.Second
 	// defaultChunkRows is InfluxDB's.
 	defaultChunkRows = 10_000
 )
@@ -57,8 +54,8 @@ func (r *request) reads() bool {
 	})
 }
 
-func (h *handler) parseRequest(w http.ResponseWriter, r *http.Request, held model.Reservation) (req request, err error) {
-	if err := readForm(w, r, held); err != nil {
+func parseRequest(w http.ResponseWriter, r *http.Request, a allowance) (req request, err error) {
+	if err := readForm(w, r, a); err != nil {
 		return req, err
 	}
 	req.database, req.retentionPolicy = r.FormValue("db"), r.FormValue("rp")
@@ -68,18 +65,22 @@ func (h *handler) parseRequest(w http.ResponseWriter, r *http.Request, held mode
 	if req.freshness, err = api.ParseFreshnessHeaders(r.Header); err != nil {
 		return req, err
 	}
-	waiting, cancel := cores.Patience(r.Context(), startPatience)
-	defer cancel()
-	req.statements, err = cores.Do(waiting, h.cores, func() (influxql.Statements, error) {
-		return parseStatements(r.FormValue("q"), r.FormValue("params"))
-	})
+	release, err := a.awaitCore(r.Context())
+	if err != nil {
+		return req, err
+	}
+	defer release()
+	req.statements, err = parseStatements(strings.TrimPrefix(r.FormValue("q"), "\uFEFF"), r.FormValue("params"), a)
 	return req, err
 }
 
-func readForm(w http.ResponseWriter, r *http.Request, held model.Reservation) error {
+func readForm(w http.ResponseWriter, r *http.Request, a allowance) error {
+	if err := a.take(len(r.URL.RawQuery)); err != nil {
+		return err
+	}
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
-	r.Body = chargedBody{http.MaxBytesReader(w, r.Body, maxRequestBytes), held}
+	r.Body = chargedBody{http.MaxBytesReader(w, r.Body, maxRequestBytes), a}
 	err := r.ParseForm()
 	if err == nil {
 		err = r.ParseMultipartForm(maxRequestBytes)
@@ -90,8 +91,8 @@ func readForm(w http.ResponseWriter, r *http.Request, held model.Reservation) er
 	switch _, long := errors.AsType[*http.MaxBytesError](err); {
 	case long:
 		return errLongRequest
-	case errors.Is(err, errNoMemory), !held.Grow(int64(len(r.URL.RawQuery)) * memoryPerRequestByte):
-		return errNoMemory
+	case model.ReasonOf(err) != "":
+		return err
 	case err != nil:
 		return model.Refuse(model.Invalid, "the parameters are not a URL-encoded form: %v", err)
 	}
@@ -102,13 +103,13 @@ func readForm(w http.ResponseWriter, r *http.Request, held model.Reservation) er
 // chargedBody takes memory for each byte as it arrives, so a request cannot hold any by announcing a length.
 type chargedBody struct {
 	io.ReadCloser
-	held model.Reservation
+	allowance allowance
 }
 
 func (b chargedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if !b.held.Grow(int64(n) * memoryPerRequestByte) {
-		return 0, errNoMemory
+	if err := b.allowance.take(n); err != nil {
+		return 0, err
 	}
 	return n, err
 }
@@ -130,21 +131,21 @@ func parseFormat(r *http.Request) (f format, err error) {
 }
 
 // parseStatements binds the parameters, which are a JSON object or empty.
-func parseStatements(text, parameters string) (_ influxql.Statements, err error) {
+func parseStatements(text, parameters string, a allowance) (_ influxql.Statements, err error) {
 	defer refusePanic(&err)
-	if strings.Count(text, "(") > maxParentheses {
-		return nil, model.Refuse(model.Invalid, "the query has over %d parentheses", maxParentheses)
-	}
-	parser := influxql.NewParser(strings.NewReader(strings.TrimPrefix(text, "\uFEFF")))
+	var values map[string]any
 	if parameters != "" {
-		var values map[string]any
 		decoder := json.NewDecoder(strings.NewReader(parameters))
 		decoder.UseNumber()
 		if err := decoder.Decode(&values); err != nil {
 			return nil, model.Refuse(model.Invalid, "error parsing query parameters: %v", err)
 		}
-		parser.SetParams(values)
 	}
+	if err := a.admit(text, values); err != nil {
+		return nil, err
+	}
+	parser := influxql.NewParser(strings.NewReader(text))
+	parser.SetParams(values)
 	parsed, err := parser.ParseQuery()
 	switch {
 	case err != nil:
@@ -152,7 +153,7 @@ func parseStatements(text, parameters string) (_ influxql.Statements, err error)
 	case len(parsed.Statements) == 0:
 		return nil, model.Refuse(model.Invalid, `missing required parameter "q"`)
 	}
-	return parsed.Statements, checkSize(parsed)
+	return parsed.Statements, checkSyntax(parsed.Statements)
 }
 
 // refusePanic is deferred around InfluxDB's code, which panics on some statements that make no sense.
