@@ -172,5 +172,5 @@ func TestDatesAndRowsAreInTheZoneThatAStatementNames(t *testing.T) {
 			t.Errorf("%s\n got %s\nwant %s", statement, r.body, want)
 		}
 	}
-	c.refuses("SELECT sum(v) FROM m WHERE time > '2025-10-01' GROUP BY time(700ms) fill(none) tz('Europe/Berlin')", "divides an hour")
+	c.answers("SELECT sum(v) FROM m WHERE time > '2025-10-01' GROUP BY time(700ms) fill(none) tz('Europe/Berlin')", "m [1761440339600 1] [1761458399500 2]")
 }

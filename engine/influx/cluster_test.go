@@ -158,6 +158,10 @@ type cluster struct {
 }
 
 func startCluster(t testing.TB) cluster {
+	return startClusterWith(t, keelson.Config{Role: model.Reader})
+}
+
+func startClusterWith(t testing.TB, reader keelson.Config) cluster {
 	t.Helper()
 	s3, err := s3server.Open(s3server.Config{
 		Dir: t.TempDir(), Buckets: []string{testStore.Name},
@@ -168,7 +172,7 @@ func startCluster(t testing.TB) cluster {
 	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)])}
 	c.writer = startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
 	startNode(t, keelson.Config{Role: model.Compactor}, s3)
-	c.reader = startNode(t, keelson.Config{Role: model.Reader}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c.reader = startNode(t, reader, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, ".parquet") {
 			c.gets.Add(1)
 			if see := c.onGet.Load(); see != nil {

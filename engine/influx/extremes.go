@@ -28,12 +28,12 @@ const (
 // locateExtremes finds when each minimum and maximum was first reached. A summary does not say, and the raw points of
 // a year are too many to read. So it cuts the time into steps, and searches on in the first step that has a group's extreme.
 // Where the raw points have expired, the search ends with the start of the narrowest window that is left.
-func (s *store) locateExtremes(ctx context.Context, r *read, selector query.Selector, groupBy []string) error {
+func (s *selection) locateExtremes(ctx context.Context, r *read, selector query.Selector, groupBy []string) error {
 	for _, in := range r.inputs {
-		if in.function != "min" && in.function != "max" {
+		if !in.timed || in.function != "min" && in.function != "max" {
 			continue
 		}
-		z := zoom{store: s, read: r, extreme: extreme{in.function, in.field.Val}, selector: selector, groupBy: groupBy}
+		z := zoom{selection: s, read: r, extreme: extreme{in.function, in.field.Val}, selector: selector, groupBy: groupBy}
 		z.selector.Fields = []string{z.field}
 		all := lead{span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
 		for tables := []string{r.table}; len(tables) > 0; tables = tables[1:] {
@@ -63,10 +63,10 @@ func (s *store) locateExtremes(ctx context.Context, r *read, selector query.Sele
 
 type zoom struct {
 	extreme
-	store    *store
-	read     *read
-	selector query.Selector
-	groupBy  []string
+	selection *selection
+	read      *read
+	selector  query.Selector
+	groupBy   []string
 	// grains holds the windows of the table and of its rollups, the narrowest first.
 	grains []time.Duration
 }
@@ -132,9 +132,9 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 	}
 	selector := z.read.narrowed(z.selector, wanted)
 	selector.Span = l.span
-	release := z.store.snapshot.Mark()
+	release := z.selection.snapshot.Mark()
 	defer release()
-	groups, err := z.store.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums})
+	groups, err := z.selection.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums})
 	leads := map[int64]*lead{}
 	for _, g := range groups {
 		m, rows := bySeries[g.Tags], g.Fields.Of(z.field)

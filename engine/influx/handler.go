@@ -1,7 +1,7 @@
 // Package influx serves InfluxDB 1's /query from the built-in engine.
 //
-// InfluxDB's own packages parse and evaluate each statement, and the engine's planner reads the points. This package
-// joins the two. Only the keelson program imports it, so a database that embeds Keelson links none of InfluxDB.
+// InfluxDB's own packages parse and judge each statement and do its arithmetic, and the engine's planner reads the points.
+// This package computes the rows. Only the keelson program imports it, so a database that embeds Keelson links none of InfluxDB.
 package influx
 
 import (

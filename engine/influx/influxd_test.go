@@ -188,6 +188,76 @@ func correctLongStep(statement string, result client.InfluxResult) {
 	}
 }
 
+var pageOfSparseSteps = regexp.MustCompile(`fill\((?:none|previous)\).*?( LIMIT (\d+)(?: OFFSET (\d+))?)`)
+
+// askAroundFaults gets from InfluxDB what its manual says. It would page each column by itself, and in falling order
+// fill a step from the next. So it is asked for all rows in rising order, and those are turned and paged here.
+func askAroundFaults(influxDB server, statement string) client.InfluxResult {
+	page := pageOfSparseSteps.FindStringSubmatch(statement)
+	if page != nil {
+		statement = strings.Replace(statement, page[1], "", 1)
+	}
+	rising := strings.Replace(statement, "fill(previous) ORDER BY time DESC", "fill(previous)", 1)
+	result := influxDB.ask(rising)
+	if rising != statement {
+		slices.Reverse(result.Series)
+		for _, series := range result.Series {
+			slices.Reverse(series.Values)
+		}
+	}
+	if page == nil {
+		return result
+	}
+	limit, _ := strconv.Atoi(page[2])
+	offset, _ := strconv.Atoi(page[3])
+	for i, series := range result.Series {
+		result.Series[i].Values = series.Values[min(offset, len(series.Values)):min(offset+limit, len(series.Values))]
+	}
+	result.Series = slices.DeleteFunc(result.Series, func(series client.InfluxSeries) bool { return len(series.Values) == 0 })
+	return result
+}
+
+// The random statements have none of these.
+func TestTheRarerFunctionsAndSubqueriesAgreeWithInfluxDB(t *testing.T) {
+	t.Parallel()
+	influxDB, c, d := startInfluxDB(t), startCluster(t), newDraws(0)
+	lines := linesOf("turbines", d.readings()[:600])
+	c.write(lines...)
+	influxDB.write(lines...)
+	where := fmt.Sprintf(" WHERE time >= %[1]ds AND time < %[1]ds + 2h", d.start.Unix())
+	statements := []string{
+		"SELECT holt_winters_with_fit(max(wind), 4, 3) FROM turbines" + where + " GROUP BY time(10m)",
+		"SELECT top(power, 2), state FROM turbines" + where + " GROUP BY time(30m), site",
+		"SELECT bottom(power, turbine, 2) FROM turbines" + where + " GROUP BY time(30m)",
+		"SELECT percentile(power, 35), turbine FROM turbines", "SELECT mode(online) FROM turbines GROUP BY site",
+		"SELECT sample(power, 1000), site FROM turbines", "SELECT DISTINCT state FROM turbines GROUP BY turbine",
+		"SELECT distinct(energy) FROM turbines" + where + " GROUP BY time(1h), turbine",
+		"SELECT time AS at, power FROM turbines LIMIT 2", "SELECT heat, power FROM turbines GROUP BY turbine fill(previous)",
+		"SELECT count(distinct(turbine)) FROM (SELECT power, turbine FROM turbines)",
+		"SELECT heat FROM (SELECT heat, power FROM turbines)", "SELECT * FROM (SELECT * FROM turbines) WHERE wind > 10 AND site = 's1'",
+		"SELECT mean(*) FROM (SELECT * FROM turbines) GROUP BY *",
+		"SELECT max(x), turbine FROM (SELECT mean(power) AS x FROM turbines GROUP BY turbine)",
+		"SELECT turbine, last FROM (SELECT last(power) FROM turbines GROUP BY turbine) GROUP BY *",
+		"SELECT derivative(sum(x), 1h) FROM (SELECT max(energy) AS x FROM turbines GROUP BY turbine)" + where + " GROUP BY time(20m)",
+	}
+	for _, call := range []string{
+		"exponential_moving_average(%s, 3)", "exponential_moving_average(%s, 3, 1, 'simple')", "double_exponential_moving_average(%s, 3)",
+		"triple_exponential_moving_average(%s, 2)", "triple_exponential_derivative(%s, 2)", "relative_strength_index(%s, 4, -1, 'simple')",
+		"kaufmans_efficiency_ratio(%s, 3)", "kaufmans_adaptive_moving_average(%s, 3)", "chande_momentum_oscillator(%s, 3)",
+		"chande_momentum_oscillator(%s, 3, 2, 'exponential')", "derivative(%s)", "difference(%s)", "elapsed(%s)", "cumulative_sum(%s)",
+	} {
+		statements = append(statements,
+			"SELECT "+fmt.Sprintf(call, "energy")+" FROM turbines GROUP BY turbine ORDER BY time DESC",
+			"SELECT "+fmt.Sprintf(call, "max(power)")+" FROM turbines"+where+" GROUP BY time(5m), site")
+	}
+	for _, statement := range statements {
+		want := influxDB.ask(statement)
+		if wrong := difference(c.ask(statement), want); wrong != "" || want.Series == nil {
+			t.Errorf("%s\n%s", statement, wrong)
+		}
+	}
+}
+
 func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -198,11 +268,9 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 			answered := 0
 			for range queries {
 				statement := d.statement()
-				got, want := c.ask(statement), influxDB.ask(statement)
+				got, want := c.ask(statement), askAroundFaults(influxDB, statement)
 				if strings.Contains(statement, "integral") { // InfluxDB gives its series in another order each time.
-					for _, series := range [][]client.InfluxSeries{got.Series, want.Series} {
-						slices.SortFunc(series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
-					}
+					slices.SortFunc(want.Series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
 				}
 				if beginsWhereStepsOverlap(statement) {
 					correctLongStep(statement, want)

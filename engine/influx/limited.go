@@ -16,20 +16,20 @@ import (
 
 // readLimited serves a LIMIT on raw rows, so that the latest ten rows of years of points cost little. It reads ever
 // wider slices of time from the end at which the rows begin, for the groups that do not have enough yet.
-func (s *store) readLimited(ctx context.Context, r *read, selector query.Selector) error {
+func (s *selection) readLimited(ctx context.Context, r *read, selector query.Selector) error {
 	in := r.inputs[0]
 	extent, err := s.extent(ctx, r.table, selector.Span)
 	if err != nil {
 		return err
 	}
 	lacking := map[string]eval.Tags{"": {}}
-	if len(r.dimensions) > 0 {
+	if len(r.tags) > 0 {
 		if lacking, err = s.groupsOf(ctx, r, selector); err != nil {
 			return err
 		}
 	}
 	members, rows := map[points.Series]*member{}, map[string]int{}
-	for _, span := range widening(selector.Span, extent, r.opt.Ascending) {
+	for _, span := range widening(selector.Span, extent, in.ascending) {
 		if len(lacking) == 0 {
 			break
 		}
@@ -40,19 +40,22 @@ func (s *store) readLimited(ctx context.Context, r *read, selector query.Selecto
 			return err
 		}
 		for _, series := range found {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
 			m := members[series.Series]
 			if m == nil {
 				m = r.addMember(series.Series)
 				members[series.Series], m.points = m, map[string][]points.Point{}
 			}
-			m.extend(series.Fields, r.opt.Ascending)
-			id := m.tags.ID()
-			for c := s.newRowCursor(r.table, series.Series, series.Fields, in); rows[id] < in.rowsWanted() && c.advance(); {
+			m.extend(series.Fields, in.ascending)
+			id := r.tagsOf(m.series).ID()
+			for c := newRowCursor(r.table, series.Series, series.Fields, in); rows[id] < in.rowsWanted && c.advance(); {
 				if c.passes() {
 					rows[id]++
 				}
 			}
-			if rows[id] == in.rowsWanted() {
+			if rows[id] == in.rowsWanted {
 				delete(lacking, id)
 			}
 		}
@@ -72,7 +75,7 @@ func (m *member) extend(fields map[string][]points.Point, later bool) {
 }
 
 // extent returns the part of a span in which a table has files. It ends before it begins if there is none.
-func (s *store) extent(ctx context.Context, table string, span model.Span) (model.Span, error) {
+func (s *selection) extent(ctx context.Context, table string, span model.Span) (model.Span, error) {
 	extent := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
 	files, err := s.snapshot.State().Files(ctx, model.Selection{Table: table, Span: span})
 	if err != nil {

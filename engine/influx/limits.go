@@ -2,6 +2,7 @@ package influx
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/influxdata/influxql"
@@ -10,140 +11,144 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The evaluator knows no budget. This file bounds what it can be made to do, and charges that to the node's.
+// This file bounds what a statement can be made to do, and charges that to the node's budget.
 const (
-	// maxInputs bounds a statement's columns times its tables.
+	// maxInputs bounds a statement's columns times its sources.
 	maxInputs = 20_000
 	// maxFilled bounds the values that GROUP BY time fills in, which no point pays for.
 	// maxFilledHeld takes its place if a function may hold them all.
 	maxFilled     = 10_000_000
 	maxFilledHeld = 1_000_000
 	maxCount      = 100_000
-	// maxStep keeps the evaluator's arithmetic on times from overflowing.
+	// maxStep keeps the arithmetic on times from overflowing.
 	maxStep = 5300 * week
 	week    = 7 * 24 * time.Hour
 	// holt_winters cannot be stopped once it has its points, so these keep it to seconds.
 	maxForecastCount = 400
 	maxForecastSteps = 10_000
 
-	// seriesBytes is the evaluator's memory for each series of each input, and heldPointBytes for a point that a function holds.
-	seriesBytes    = 768
-	heldPointBytes = 256
-	// turnLength is how many points and rows the evaluator handles before it lets other work have the core.
-	turnLength = 4096
+	// These are the memory of a term of the syntax, of a name in a map, of an input with its read, and of a series.
+	termBytes   = 192
+	nameBytes   = 96
+	inputBytes  = 1024
+	seriesBytes = 768
+	// These are that of a member while it is read, of a sample and of a point in a list that grows, and of a bare value.
+	cursorBytes    = 256
+	heldPointBytes = 160
+	keptPointBytes = 80
+	valueBytes     = 32
+	// turnLength is how many values are handled before other work may have the core.
+	turnLength = 16384
 )
 
-// hasStrayWildcard reports whether a function is given a wildcard that the evaluator does not expand, as in pow(2, median(*)).
-// It would panic on that in a goroutine of its own, where nothing can recover.
-func hasStrayWildcard(column *influxql.Field) (stray bool) {
-	var innermost *influxql.Call
-	for call, ok := column.Expr.(*influxql.Call); ok && len(call.Args) > 0; call, ok = call.Args[0].(*influxql.Call) {
-		innermost = call
-	}
-	influxql.WalkFunc(column, func(n influxql.Node) {
-		if call, ok := n.(*influxql.Call); ok && call != innermost && len(call.Args) > 0 {
-			switch call.Args[0].(type) {
-			case *influxql.Wildcard, *influxql.RegexLiteral:
-				stray = true
-			}
-		}
-	})
-	return stray
+// demand counts what all levels of a statement ask for.
+type demand struct {
+	inputs int
+	// steps holds those of each plan. They are counted for one series at first, and again once its sources are read.
+	steps map[*plan]steps
+	total steps
+	// holdsRows is set if a function keeps all rows of a subquery.
+	holdsRows bool
 }
 
-func (t traits) check() error {
+type steps struct{ filled, forecast float64 }
+
+// add counts the steps of a plan that has so many series, and no point before the earliest.
+func (d *demand) add(p *plan, series int, earliest int64) {
+	if p.own.span.Min > math.MinInt64 {
+		earliest = p.own.span.Min
+	}
+	var each float64
+	if p.step.Every > 0 {
+		each = max(0, float64(p.own.span.Max)-float64(earliest)) / float64(p.step.Every) * float64(series)
+	}
+	var own steps
+	for _, c := range p.calls {
+		for _, link := range chainOf(c.Call) {
+			f := functions[link.Name]
+			d.holdsRows = d.holdsRows || f.holds && p.nested
+			switch {
+			case f.shape == summarizing && p.fill != influxql.NoFill:
+				own.filled += each
+			case f.shape == forecasting:
+				own.forecast += each
+			}
+		}
+	}
+	d.total.filled += own.filled - d.steps[p].filled
+	d.total.forecast += own.forecast - d.steps[p].forecast
+	d.steps[p] = own
+}
+
+func (d *demand) check() error {
+	limit := maxFilled
+	if d.holdsRows {
+		limit = maxFilledHeld
+	}
 	switch {
-	case t.strayWildcard:
-		return model.Refuse(model.Invalid, "a wildcard can only be the first argument of a function that is a whole column: name the fields")
-	case t.forecasts && t.count > maxForecastCount:
-		return model.Refuse(model.Invalid, "holt_winters takes numbers of points up to %d", maxForecastCount)
-	case t.count > maxCount:
-		return model.Refuse(model.Invalid, "a function is asked for %d points, and the limit is %d", t.count, maxCount)
+	case d.total.forecast > maxForecastSteps:
+		return errLongForecast
+	case d.total.filled > float64(limit):
+		return model.Refuse(model.Invalid, "the statement has at least %.0f steps in all of its series and columns, and the limit is %d: "+
+			"widen the step, give the time range a later start, or use fill(none)", d.total.filled, limit)
 	}
 	return nil
 }
 
-// checkReads takes a read that has not run to have one series. For the others it also reserves the evaluator's memory.
-func (s *store) checkReads(reads []*read) error {
-	var inputs, series int
-	var filled float64
-	for _, r := range reads {
-		inputs, series = inputs+len(r.inputs), series+len(r.inputs)*len(r.members)
-		if r.opt.Fill != influxql.NoFill || s.traits.forecasts {
-			filled += r.steps() * float64(len(r.inputs)*max(1, r.groups()))
-		}
-	}
-	limit, held := maxFilled, int64(inputs)*s.traits.count
-	if s.traits.buffers && s.traits.nested { // The meter does not see the steps that a subquery fills.
-		limit, held = maxFilledHeld, held+int64(filled)
-	}
-	switch {
-	case inputs > maxInputs:
-		return model.Refuse(model.Invalid, "the statement reads %d columns of tables, and the limit is %d", inputs, maxInputs)
-	case s.traits.forecasts && filled > maxForecastSteps:
-		return model.Refuse(model.Invalid, "holt_winters is given %.0f steps, and the limit is %d", filled, maxForecastSteps)
-	case filled > float64(limit):
-		return model.Refuse(model.Invalid, "the statement has at least %.0f steps in all of its series and columns, and the limit is %d: "+
-			"widen the step, give the time range a later start, or use fill(none)", filled, limit)
-	case series == 0:
-		return nil
-	}
-	return s.snapshot.Grow(int64(series)*(seriesBytes+s.traits.count*8) + held*heldPointBytes)
-}
+var errLongForecast = model.Refuse(model.Invalid, "holt_winters is given too many steps, and the limit is %d", maxForecastSteps)
 
-// filledSpan returns the first and last instant that the evaluator fills. With no start it begins at the first point.
-func (r *read) filledSpan() (first, last int64) {
-	if r.opt.StartTime > influxql.MinTime {
-		return r.opt.StartTime, r.opt.EndTime
-	}
-	first = r.opt.EndTime
-	for _, m := range r.members {
-		first = min(first, m.firstTime())
-	}
-	return first, r.opt.EndTime
-}
-
-func (r *read) steps() float64 {
-	if r.opt.Interval.IsZero() {
-		return 0
-	}
-	first, last := r.filledSpan()
-	return max(0, float64(last)-float64(first)) / float64(r.opt.Interval.Duration)
-}
-
-// meter is told of each point that the evaluator takes and of each row that it gives. It shares the core with other work,
-// charges the points that are held, and stops a statement whose client has left. Only one goroutine uses it.
+// meter is told of a statement's work and of its memory. It shares the core with other work, and stops a statement whose
+// client has left or that the node has no room for.
 type meter struct {
 	ctx    context.Context
 	turn   cores.Turn
 	memory interface{ Grow(bytes int64) error }
-	// If buffers is set, the points that were taken since the last row count as held. charged is the most there have been.
-	buffers       bool
-	held, charged int64
-	work          int
-	// err stays once it is set.
+	// charged is the most that has been held.
+	held, charged int
+	worked        int
+	// err stays once it is set. A stream ends early with it, so whoever takes the stream must look here.
 	err error
 }
 
-func (m *meter) pointTaken() error {
-	if m.held++; m.buffers && m.held > m.charged && m.err == nil {
-		m.charged, m.err = m.charged+turnLength, m.memory.Grow(turnLength*heldPointBytes)
-	}
-	return m.worked()
-}
-
-func (m *meter) rowDone() error {
-	m.held = 0
-	return m.worked()
-}
-
-func (m *meter) worked() error {
-	if m.work++; m.work%turnLength == 0 && m.err == nil {
-		if m.turn.End(); m.ctx.Err() != nil {
-			m.err = context.Cause(m.ctx)
-		} else {
-			m.err = m.turn.Begin(m.ctx)
-		}
+func (m *meter) fail(err error) error {
+	if m.err == nil {
+		m.err = err
 	}
 	return m.err
+}
+
+// hold counts memory before it is taken.
+func (m *meter) hold(bytes int) error {
+	const atOnce = 64 << 10
+	m.held += bytes
+	if m.held <= m.charged || m.err != nil {
+		return m.err
+	}
+	more := max(m.held-m.charged, atOnce)
+	m.charged += more
+	return m.fail(m.memory.Grow(int64(more)))
+}
+
+// free makes held memory available to the rest of the statement.
+func (m *meter) free(bytes int) { m.held -= bytes }
+
+// work counts so many values as handled.
+func (m *meter) work(values int) error {
+	m.worked += values
+	if m.worked < turnLength {
+		return m.err
+	}
+	m.worked = 0
+	m.rest()
+	return m.resume()
+}
+
+// rest gives up the core, as before a read.
+func (m *meter) rest() { m.turn.End() }
+
+func (m *meter) resume() error {
+	if err := m.fail(context.Cause(m.ctx)); err != nil {
+		return err
+	}
+	return m.fail(m.turn.Begin(m.ctx))
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	eval "github.com/influxdata/influxdb/query"
-	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
@@ -22,40 +21,19 @@ import (
 // shards are InfluxDB's by default: weeks that begin on a Monday.
 var shards = query.Step{Every: week, Offset: 4 * 24 * time.Hour}
 
-func hasPage(statement *influxql.SelectStatement) bool {
-	return statement.SLimit != 0 || statement.SOffset != 0
-}
-
-// checkPages refuses the pages whose groups the store cannot tell. The evaluator gives it only the sum of all levels' pages,
-// the outermost level's tags, and the union of all tags.
-func checkPages(outermost *influxql.SelectStatement) (err error) {
-	influxql.WalkFunc(outermost.Sources, func(n influxql.Node) {
-		if inner, ok := n.(*influxql.SelectStatement); ok && hasPage(inner) {
-			if t := traitsOf(inner); hasPage(outermost) || t.nested || t.ranks {
-				err = model.Refuse(model.Invalid, "a subquery can have SLIMIT or SOFFSET only if the outermost statement has neither, "+
-					"and it has no top, bottom or subquery itself: pick its series with a condition on tags")
-			}
-		}
-	})
-	return err
-}
-
 // paged narrows a read's selector to the page of its statement.
-func (s *store) paged(ctx context.Context, r *read, selector query.Selector) (query.Selector, error) {
+func (s *selection) paged(ctx context.Context, r *read, selector query.Selector) (query.Selector, error) {
 	counted := selector
 	counted.Span = model.Span{Min: shards.Of(selector.Span.Min).Min, Max: shards.Of(selector.Span.Max).Max}
 	groups, err := s.groupsOf(ctx, r, counted)
 	ids := map[pagingKey][]string{}
 	for id, tags := range groups {
-		if s.traits.pagesAnswer {
-			tags = tags.Subset(r.opt.Dimensions)
-		}
-		key := pagingKeyOf(tags)
+		key := pagingKeyOf(tags.Subset(r.pagedTags))
 		ids[key] = append(ids[key], id)
 	}
 	keys := slices.SortedFunc(maps.Keys(ids), func(a, b pagingKey) int { return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.id, b.id)) })
 	kept := map[string]eval.Tags{}
-	for _, key := range paged(keys, page{r.opt.SLimit, r.opt.SOffset}) {
+	for _, key := range paged(keys, r.series) {
 		for _, id := range ids[key] {
 			kept[id] = groups[id]
 		}

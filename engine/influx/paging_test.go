@@ -54,7 +54,7 @@ func TestPagesThatInfluxDBGetsWrongAreRightOrRefused(t *testing.T) {
 	}
 	c.answers("SELECT sum(x) FROM (SELECT sum(v) AS x FROM m GROUP BY k SLIMIT 2)", "m [0 7]")
 	c.refuses("SELECT sum(x) FROM (SELECT sum(v) AS x FROM m GROUP BY k SLIMIT 2) GROUP BY k SLIMIT 1", "condition on tags")
-	c.refuses("SELECT sum(x) FROM (SELECT sum(v) AS x FROM (SELECT v FROM m) GROUP BY k SLIMIT 2)", "condition on tags")
+	c.answers("SELECT sum(x) FROM (SELECT sum(v) AS x FROM (SELECT v FROM m) GROUP BY k SLIMIT 2)", "m [0 7]")
 }
 
 // The reference is InfluxDB's answer for each series when it is given that series' first point as the start.
@@ -78,7 +78,7 @@ func TestStepsWithAnOffsetAndNoStartBeginAtTheFirstPoint(t *testing.T) {
 		want.Error, want.Series = "", nil
 		for turbine := range turbineCount {
 			first := readings[slices.IndexFunc(readings, func(r reading) bool { return r.turbine == turbine })]
-			want.Series = append(want.Series, influxDB.ask(fmt.Sprintf("%s WHERE turbine = 't%d' AND time >= %d AND %s", head, turbine, first.at.UnixNano(), tail)).Series[0])
+			want.Series = append(want.Series, askAroundFaults(influxDB, fmt.Sprintf("%s WHERE turbine = 't%d' AND time >= %d AND %s", head, turbine, first.at.UnixNano(), tail)).Series[0])
 		}
 		if order != "" {
 			slices.Reverse(want.Series)
@@ -89,18 +89,14 @@ func TestStepsWithAnOffsetAndNoStartBeginAtTheFirstPoint(t *testing.T) {
 	}
 }
 
-func TestStepsThatCannotBeFilledWithNoStartAreRefused(t *testing.T) {
+func TestRatesAndOddOffsetsNeedNoStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.write("m v=1 0", "m v=2 604800000", "m v=4 1209600000", "m v=8 2419200000")
-	for _, statement := range []string{
-		"SELECT max(v) FROM m GROUP BY time(1w, 300ms)",
-		"SELECT difference(count(v)) FROM m GROUP BY time(1w)",
-		"SELECT difference(max(v)) FROM m GROUP BY time(1w) fill(0)",
-		"SELECT difference(max(v)) FROM (SELECT v FROM m WHERE time > 1s) GROUP BY time(1w) fill(none)",
-	} {
-		c.refuses(statement, "needs a start")
-	}
+	c.answers("SELECT max(v) FROM m GROUP BY time(1w, 300ms) LIMIT 5", "m [-604799700 1] [300 2] [604800300 4] [1209600300 <nil>] [1814400300 8]")
+	c.answers("SELECT difference(count(v)) FROM m GROUP BY time(1w) LIMIT 4", "m [604800000 0] [1209600000 0] [1814400000 -1] [2419200000 1]")
+	c.answers("SELECT difference(max(v)) FROM m GROUP BY time(1w) fill(0) LIMIT 4", "m [604800000 1] [1209600000 2] [1814400000 -4] [2419200000 8]")
+	c.answers("SELECT difference(max(v)) FROM (SELECT v FROM m WHERE time > 1s) GROUP BY time(1w) fill(none)", "m [1209600000 2] [2419200000 4]")
 	c.answers("SELECT max(v) FROM m GROUP BY time(1w, 300ms) fill(none) LIMIT 1", "m [-604799700 1]")
 	c.answers("SELECT difference(max(v)) FROM m GROUP BY time(1w, -1s)", "m [604799000 1] [1209599000 2] [2419199000 4]")
 }

@@ -3,58 +3,36 @@ package influx
 import (
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
-	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// In a plain statement the planner has computed every value, so its rows are encoded directly. The evaluator would take
-// 4 µs for each series and 1 µs for each value, which is most of the cost of a refreshed panel.
+// In a plain statement the planner has computed every value, so its rows are encoded directly. Grouping the series again
+// and passing each value through its streams would be most of the cost of a refreshed panel.
 
-// isPlain is called once the reads are planned.
-func (s *store) isPlain(statement *influxql.SelectStatement) bool {
-	if s.traits.nested || len(s.traits.casts) > 0 || len(statement.Sources) != 1 || len(s.reads) != 1 {
+func (p *plan) isPlain() bool {
+	if len(p.reads) != 1 || len(p.refs) > 0 || p.fill > influxql.NoFill || p.rows != (page{}) || p.fillsNulls() && p.own.span.Min < 0 {
 		return false
 	}
-	r := s.onlyRead()
-	fills := !r.opt.Interval.IsZero() && r.opt.Fill == influxql.NullFill
-	if !r.opt.Ascending || r.opt.Fill > influxql.NoFill || statement.Limit != 0 || statement.Offset != 0 || s.zone != nil || fills && r.opt.StartTime < 0 {
-		return false
-	}
-	return !slices.ContainsFunc(statement.Fields, func(column *influxql.Field) bool { return inputFor(column, r.inputs) == nil })
+	in := p.inputs[0][0]
+	return in.aggregated && in.ascending && !slices.ContainsFunc(p.written, func(column influxql.Expr) bool {
+		c, ok := column.(*influxql.Call)
+		return !ok || needsOf[c.Name] == 0
+	})
 }
 
-func (s *store) onlyRead() *read {
-	for _, r := range s.reads {
-		return r
-	}
-	return nil
-}
-
-// inputFor returns the aggregated input that is all of a column, or nil.
-func inputFor(column *influxql.Field, inputs []*input) *input {
-	call, _ := column.Expr.(*influxql.Call)
-	for _, in := range inputs {
-		if call != nil && in.aggregated && call.Name == in.function {
-			if ref, ok := call.Args[0].(*influxql.VarRef); ok && ref.Val == in.field.Val && ref.Type != influxql.Tag && isField(in.field) {
-				return in
-			}
-		}
-	}
-	return nil
-}
+func (p *plan) fillsNulls() bool { return p.step.Every > 0 && p.fill == influxql.NullFill }
 
 // plainWriter encodes the rows of a plain statement.
 type plainWriter struct {
-	*store
-	opt     eval.IteratorOptions
+	*selection
+	plan    *plan
 	head    seriesHead
 	columns []plainColumn
-	// first is the start of the first step.
-	first int64
 	// picks is set if a row has the time of its point. Otherwise it has that of its step.
 	picks bool
 }
@@ -70,17 +48,19 @@ type plainColumn struct {
 // noRow is the time of a column that has no more values.
 const noRow = math.MaxInt64
 
-func (s *store) writePlain(statement *influxql.SelectStatement, names []string) error {
-	r := s.onlyRead()
-	w := plainWriter{store: s, opt: r.opt, head: seriesHead{name: r.table, columns: names}}
-	for _, name := range slices.Sorted(slices.Values(r.dimensions)) {
+func (s *selection) writePlain(p *plan, names []string) error {
+	r := p.reads[0]
+	if err := s.checkSteps(p, len(r.members)); err != nil {
+		return err
+	}
+	w := plainWriter{selection: s, plan: p, head: seriesHead{name: r.table, columns: names}, picks: p.picksOne && p.step.Every == 0}
+	for _, name := range r.tags {
 		w.head.tags = append(w.head.tags, [2]string{name})
 	}
-	for _, column := range statement.Fields {
-		w.columns = append(w.columns, plainColumn{aggregates: s.aggregatesOf(inputFor(column, s.final))})
+	for _, column := range p.computed {
+		position, _ := strconv.Atoi(column.(*influxql.VarRef).Val)
+		w.columns = append(w.columns, plainColumn{aggregates: aggregatesOf(p.inputs[position][0])})
 	}
-	w.first, _ = r.opt.Window(r.opt.StartTime)
-	w.picks = len(s.final) == 1 && influxql.IsSelector(s.final[0].opt.Expr) && r.opt.Interval.IsZero()
 	for _, m := range r.members {
 		if err := w.writeSeries(m); err != nil {
 			return err
@@ -94,7 +74,7 @@ func (w *plainWriter) writeSeries(m *member) error {
 		c := &w.columns[i]
 		c.begin(m)
 		c.at, c.filler = noRow, "null"
-		if w.advance(c); c.function == "count" && c.at != noRow && w.opt.Fill == influxql.NullFill {
+		if w.advance(c); c.function == "count" && c.at != noRow && w.plan.fill == influxql.NullFill {
 			c.filler = "0"
 		}
 	}
@@ -105,12 +85,12 @@ func (w *plainWriter) writeSeries(m *member) error {
 		w.head.tags[i][1] = m.series.Tag(w.head.tags[i][0])
 	}
 	w.out.beginSeries(w.head)
-	at, step := w.earliest(), int64(w.opt.Interval.Duration)
-	fills := step > 0 && w.opt.Fill == influxql.NullFill
+	at, step := w.earliest(), int64(w.plan.step.Every)
+	fills := w.plan.fillsNulls()
 	if fills {
-		at = w.first
+		at = w.plan.step.Of(w.plan.own.span.Min).Min
 	}
-	for at <= w.opt.EndTime {
+	for at != noRow && (!fills || at <= w.plan.own.span.Max) {
 		if err := w.writeRow(at); err != nil {
 			return err
 		}
@@ -122,14 +102,14 @@ func (w *plainWriter) writeSeries(m *member) error {
 }
 
 func (w *plainWriter) advance(c *plainColumn) {
-	previous, step := c.at, int64(w.opt.Interval.Duration)
+	previous, step := c.at, int64(w.plan.step.Every)
 	switch found := c.advance(); {
 	case !found:
 		c.at = noRow
 	case w.picks, step > 0 && c.value.Time > previous && c.value.Time-step == previous:
 		c.at = c.value.Time
 	default:
-		c.at, _ = w.opt.Window(c.value.Time)
+		c.at = w.plan.rowTime(c.value.Time, w.plan.own.span)
 	}
 }
 
@@ -142,12 +122,8 @@ func (w *plainWriter) earliest() int64 {
 }
 
 func (w *plainWriter) writeRow(at int64) error {
-	shown := at
-	if at == influxql.MinTime { // A range with no start is shown as if it began in 1970.
-		shown = 0
-	}
 	w.out.beginRow()
-	w.out.writeTime(time.Unix(0, shown).UTC())
+	w.out.writeTime(time.Unix(0, at).UTC())
 	for i := range w.columns {
 		c := &w.columns[i]
 		if w.out.write(","); c.at != at {
@@ -162,10 +138,10 @@ func (w *plainWriter) writeRow(at int64) error {
 	if err := w.out.endRow(); err != nil {
 		return err
 	}
-	return w.meter.rowDone()
+	return w.meter.work(len(w.columns))
 }
 
-// writeTyped writes a point's value as the evaluator would show it in a column of a type.
+// writeTyped writes a point's value in a column of a type.
 func (w *plainWriter) writeTyped(p points.Point, t influxql.DataType) error {
 	switch t {
 	case influxql.Integer:

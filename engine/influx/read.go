@@ -1,7 +1,6 @@
 package influx
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,70 +14,55 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 )
 
-// read is one question to the planner, and its answer.
+// read is one question to the planner or to a subquery, and its answer.
 type read struct {
-	table  string
-	inputs []*input
-	// opt is that of the first input. The others differ only in their fields.
-	opt        eval.IteratorOptions
-	dimensions []string
-	members    []*member
+	scope
+	*source
+	// position is that of the source in its level.
+	position int
+	step     query.Step
+	inputs   []*input
+	subquery *plan
+
+	members []*member
+	// found has the kinds of the values that the inputs are given.
+	found names.Schema
 }
 
-// member is what was read of one series, or of one group of them if the read is aggregated.
+// member is what was read of one series, or of one group of them.
 type member struct {
+	read   *read
+	table  string
 	series points.Series
-	// tags are those that the evaluator groups by, and id names the series of the answer that the member is part of.
+	// tags include those of the read's scope. For a table's series they are set when the groups are made.
 	tags   eval.Tags
-	id     string
 	points map[string][]points.Point
 	rows   query.Fields
 	// extremes holds when each minimum and maximum was first reached, if the answer shows that.
 	extremes map[extreme]int64
 }
 
-func newRead(table string, in *input) *read {
-	return &read{table: table, opt: in.opt, dimensions: in.opt.GetDimensions()}
-}
-
 func (r *read) tagsOf(series points.Series) eval.Tags {
-	tags := make(map[string]string, len(r.dimensions))
-	for _, name := range r.dimensions {
+	tags := make(map[string]string, len(r.tags))
+	for _, name := range r.tags {
 		tags[name] = series.Tag(name)
 	}
 	return eval.NewTags(tags)
 }
 
 func (r *read) addMember(series points.Series) *member {
-	m := &member{series: series}
-	r.identify(m)
+	m := &member{read: r, table: r.table, series: series}
 	r.members = append(r.members, m)
 	return m
 }
 
-func (r *read) identify(m *member) {
-	m.tags = r.tagsOf(m.series)
-	m.id = m.tags.Subset(r.opt.Dimensions).ID()
-}
-
-// groups counts the series that the evaluator makes of the members, which are arranged.
-func (r *read) groups() (count int) {
-	for i, m := range r.members {
-		if i == 0 || m.tags.ID() != r.members[i-1].tags.ID() {
-			count++
-		}
+// fields returns those that must be read.
+func (r *read) fields() []string {
+	var selected []string
+	for _, in := range r.inputs {
+		selected = append(selected, in.fields()...)
 	}
-	return count
-}
-
-// arrange puts the members in the order of the answer.
-func (r *read) arrange() {
-	slices.SortFunc(r.members, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.tags.ID(), b.tags.ID()), cmp.Compare(a.series, b.series))
-	})
-	if !r.opt.Ascending {
-		slices.Reverse(r.members)
-	}
+	return union(selected, r.filter.fields)
 }
 
 func (m *member) firstTime() int64 {
@@ -95,14 +79,17 @@ func (m *member) firstTime() int64 {
 }
 
 // noteKinds records the kinds of the values that the inputs will be given, and refuses any that is known to be imprecise.
-func (r *read) noteKinds(found, declared names.Schema) error {
+func (r *read) noteKinds() error {
+	r.found = names.Schema{}
 	for _, m := range r.members {
 		for field, some := range m.points {
-			kinds := found[field]
+			kinds := r.found[field]
 			for i := range some {
-				kinds = kinds.With(some[i].Kind)
+				if some[i].Kind != 0 {
+					kinds = kinds.With(some[i].Kind)
+				}
 			}
-			found[field] = kinds
+			r.found[field] = kinds
 		}
 	}
 	for _, in := range r.inputs {
@@ -111,7 +98,7 @@ func (r *read) noteKinds(found, declared names.Schema) error {
 			continue
 		}
 		field := in.field.Val
-		kinds, all := found[field], declared[field]
+		kinds, all := r.found[field], r.declared[field]
 		for _, m := range r.members {
 			rows := m.rows.Of(field)
 			for i := range rows {
@@ -123,19 +110,41 @@ func (r *read) noteKinds(found, declared names.Schema) error {
 				}
 			}
 		}
-		found[field] = kinds
+		r.found[field] = kinds
 	}
 	return nil
 }
 
-func (s *store) run(ctx context.Context, r *read) error {
+// readAll reads a plan's sources. It holds a core only in between, and when it returns.
+func (s *selection) readAll(ctx context.Context, p *plan) error {
+	for _, r := range p.reads {
+		if err := s.run(ctx, r); err != nil {
+			return err
+		}
+	}
+	if err := s.meter.resume(); err != nil {
+		return err
+	}
+	for _, r := range p.reads {
+		if err := r.noteKinds(); err != nil {
+			return err
+		}
+	}
+	return p.settleTypes()
+}
+
+func (s *selection) run(ctx context.Context, r *read) error {
+	if r.subquery != nil {
+		return s.readSubquery(ctx, r)
+	}
+	s.meter.rest()
 	selector, err := s.selectorOf(ctx, r)
 	switch in := r.inputs[0]; {
 	case err != nil || len(selector.Fields) == 0 || selector.Span.Min > selector.Span.Max:
 		return err
 	case in.aggregated:
 		return s.aggregate(ctx, r, selector)
-	case in.rowsWanted() > 0:
+	case in.rowsWanted > 0:
 		return s.readLimited(ctx, r, selector)
 	}
 	found, err := s.snapshot.Points(ctx, selector)
@@ -145,11 +154,9 @@ func (s *store) run(ctx context.Context, r *read) error {
 	return err
 }
 
-func (s *store) aggregate(ctx context.Context, r *read, selector query.Selector) error {
+func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selector) error {
 	aggregation := query.Aggregation{GroupBy: slices.DeleteFunc(r.inputs[0].groupBy(), func(name string) bool { return !points.MayNameTag(name) })}
-	if !r.opt.Interval.IsZero() {
-		aggregation.Step = query.Step{Every: r.opt.Interval.Duration, Offset: r.opt.Interval.Offset, Location: r.opt.Location}
-	}
+	aggregation.Step = r.step
 	for _, in := range r.inputs {
 		aggregation.Needs |= needsOf[in.function]
 	}
@@ -157,49 +164,58 @@ func (s *store) aggregate(ctx context.Context, r *read, selector query.Selector)
 	members := make([]member, len(groups))
 	r.members = slices.Grow(r.members, len(groups))
 	for i, g := range groups {
-		members[i].series, members[i].rows = g.Tags, g.Fields
-		if r.members = append(r.members, &members[i]); !s.plain { // Otherwise the evaluator will not see it.
-			r.identify(&members[i])
-		}
+		members[i] = member{read: r, table: r.table, series: g.Tags, rows: g.Fields}
+		r.members = append(r.members, &members[i])
 	}
-	if err != nil || !r.opt.Interval.IsZero() || !s.traits.showsTime {
+	if err != nil || r.step.Every > 0 {
 		return err
 	}
 	return s.locateExtremes(ctx, r, selector, aggregation.GroupBy)
 }
 
-func (s *store) selectorOf(ctx context.Context, r *read) (query.Selector, error) {
-	selector := query.Selector{Table: r.table, Span: spanOf(r.opt.StartTime, r.opt.EndTime)}
-	for _, in := range r.inputs {
-		selector.Fields = append(selector.Fields, in.fields()...)
-	}
-	slices.Sort(selector.Fields)
-	selector.Fields = slices.Compact(selector.Fields)
-	c := newCondition(r.table, r.opt.Condition)
+func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, error) {
+	selector := query.Selector{Table: r.table, Span: r.span, Fields: r.fields()}
+	c := newCondition(r.table, r.filter.expr)
 	if c.onTags != nil {
 		selector.Tags, selector.Match, selector.MatchKey = pinnedTags(c.onTags), c.admits, c.onTags.String()
 		for name, values := range selector.Tags {
 			selector.Tags[name] = slices.Compact(slices.Sorted(slices.Values(values)))
 		}
 	}
-	if r.opt.SLimit == 0 && r.opt.SOffset == 0 {
+	if r.series == (page{}) {
 		return selector, nil
 	}
 	return s.paged(ctx, r, selector)
 }
 
 // groupsOf returns, by id, the groups of all series that a selector matches, whatever fields they have.
-func (s *store) groupsOf(ctx context.Context, r *read, selector query.Selector) (map[string]eval.Tags, error) {
+func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Selector) (map[string]eval.Tags, error) {
 	all, err := s.names.Series(ctx, s.snapshot, r.table, selector.Span)
+	if err != nil {
+		return nil, err
+	}
 	groups := map[string]eval.Tags{}
 	for _, series := range all {
-		if selector.Match == nil || selector.Match(series) {
-			tags := r.tagsOf(series)
-			groups[tags.ID()] = tags
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if selector.Match != nil && !selector.Match(series) {
+			continue
+		}
+		tags := r.tagsOf(series)
+		if _, known := groups[tags.ID()]; known {
+			continue
+		}
+		groups[tags.ID()] = tags
+		if err := s.meter.hold(tagsBytes(tags)); err != nil {
+			return nil, err
 		}
 	}
-	return groups, err
+	return groups, nil
 }
+
+// tagsBytes returns the memory of some tags and of a copy.
+func tagsBytes(tags eval.Tags) int { return 2 * (len(tags.KeyValues())*nameBytes + len(tags.ID())) }
 
 // narrowed returns a selector of only some groups.
 func (r *read) narrowed(selector query.Selector, groups map[string]eval.Tags) query.Selector {

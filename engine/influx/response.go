@@ -209,6 +209,7 @@ func (r *response) writeValue(value any) error {
 		r.body = strconv.AppendBool(r.body, v)
 	case string:
 		r.writeString(v)
+		return r.charge() // One row can repeat a long string in thousands of columns.
 	case time.Time:
 		r.writeTime(v)
 	default:

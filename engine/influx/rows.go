@@ -15,7 +15,7 @@ type rowCursor struct {
 	eval.MathValuer
 	ascending bool
 	time      int64
-	// columns has the input's field, if any, then its opt.Aux, and from selected on what its condition names.
+	// columns has the input's field, if any, then its aux, and from selected on what its condition names.
 	columns  []column
 	selected int
 	in       *input
@@ -32,7 +32,7 @@ type column struct {
 }
 
 // pointTest is a condition whose names are positions in refs. One name may stand for both a tag and a field, or for several
-// types of a field, and the evaluator's lookup goes by the name alone.
+// types of a field, and the library's lookup goes by the name alone.
 type pointTest struct {
 	expr influxql.Expr
 	refs []influxql.VarRef
@@ -53,14 +53,14 @@ func newPointTest(condition influxql.Expr) (t pointTest) {
 	return t
 }
 
-func (s *store) newRowCursor(table string, series points.Series, fields map[string][]points.Point, in *input) *rowCursor {
-	c := &rowCursor{ascending: in.opt.Ascending, in: in}
+func newRowCursor(table string, series points.Series, fields map[string][]points.Point, in *input) *rowCursor {
+	c := &rowCursor{ascending: in.ascending, in: in}
 	add := func(refs ...influxql.VarRef) {
 		for _, ref := range refs {
 			col := column{field: isField(&ref)}
 			if !col.field {
 				col.value = points.Point{Kind: points.Text, Text: seriesTags{table: table, series: series}.tag(ref.Val)}
-			} else if col.left = fields[ref.Val]; slices.Contains(s.traits.casts[ref.Val], ref.Type) {
+			} else if col.left = fields[ref.Val]; isCast(ref.Type) {
 				col.cast = ref.Type
 			}
 			c.columns = append(c.columns, col)
@@ -69,9 +69,9 @@ func (s *store) newRowCursor(table string, series points.Series, fields map[stri
 	if in.field != nil {
 		add(*in.field)
 	}
-	add(in.opt.Aux...)
+	add(in.aux...)
 	c.selected = len(c.columns)
-	add(in.test.refs...)
+	add(in.filter.test.refs...)
 	return c
 }
 
@@ -116,11 +116,11 @@ func (c *rowCursor) head(column int) *points.Point {
 func (c *rowCursor) passes() bool {
 	var present bool
 	if c.in.field != nil {
-		present = c.columns[0].field && convertible(c.columns[0].value, c.in.field.Type)
+		present = c.columns[0].field && convertible(c.columns[0].value, c.in.valueType)
 	} else {
 		present = slices.ContainsFunc(c.columns[:c.selected], func(col column) bool { return col.field && col.value.Kind != 0 })
 	}
-	return present && holds(c.in.test.expr, c)
+	return present && holds(c.in.filter.test.expr, c)
 }
 
 // Value implements influxql.Valuer for a pointTest.
@@ -131,9 +131,9 @@ func (c *rowCursor) Value(position string) (any, bool) {
 
 // sample returns the row in hand. A tag that the series lacks is null.
 func (c *rowCursor) sample() sample {
-	s := sample{aux: make([]any, len(c.in.opt.Aux))}
+	s := sample{aux: make([]any, len(c.in.aux))}
 	if c.in.field != nil {
-		s.Point = c.columns[0].value
+		s.Point = convert(c.columns[0].value, c.in.valueType)
 	}
 	s.Time = c.time
 	for i, col := range c.columns[c.selected-len(s.aux) : c.selected] {

@@ -2,7 +2,6 @@ package influx
 
 import (
 	"math"
-	"slices"
 
 	"github.com/influxdata/influxql"
 
@@ -11,8 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 )
 
-// aggregates gives an input one value for each step of a member. The planner has joined all parts of a step, so the
-// evaluator's counts of 32 bits never weigh a mean.
+// aggregates gives an input one value for each step of a member.
 type aggregates struct {
 	*input
 	kinds  names.Kinds
@@ -24,9 +22,15 @@ type aggregates struct {
 	value  points.Point
 }
 
-func (s *store) aggregatesOf(in *input) aggregates {
-	isCast := in.function != "count" && slices.Contains(s.traits.casts[in.field.Val], in.field.Type)
-	return aggregates{input: in, kinds: s.declared[in.field.Val], result: in.resultType(), isCast: isCast}
+func aggregatesOf(in *input) aggregates {
+	a := aggregates{input: in, kinds: in.declared[in.field.Val], result: in.valueType, isCast: isCast(in.field.Type)}
+	switch in.function {
+	case "count":
+		a.result = influxql.Integer
+	case "mean":
+		a.result = influxql.Float
+	}
+	return a
 }
 
 func (a *aggregates) begin(m *member) {
@@ -38,7 +42,7 @@ func (a *aggregates) begin(m *member) {
 // advance reports whether there is another value.
 func (a *aggregates) advance() bool {
 	for p := &a.value; len(a.rows) > 0; {
-		if last := len(a.rows) - 1; a.opt.Ascending {
+		if last := len(a.rows) - 1; a.ascending {
 			*p, a.rows = valueOf(a.rows[0], a.function, a.kinds), a.rows[1:]
 		} else {
 			*p, a.rows = valueOf(a.rows[last], a.function, a.kinds), a.rows[:last]
@@ -51,8 +55,8 @@ func (a *aggregates) advance() bool {
 		if a.isCast {
 			*p = cast(*p, a.result)
 		}
-		// A rollup's window may reach beyond the range, and the evaluator never gets past a point that is outside it.
-		if p.Time = min(max(p.Time, a.opt.StartTime), a.opt.EndTime); convertible(*p, a.result) {
+		// A rollup's window may reach beyond the range.
+		if p.Time = min(max(p.Time, a.span.Min), a.span.Max); convertible(*p, a.result) {
 			return true
 		}
 	}

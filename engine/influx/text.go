@@ -38,6 +38,9 @@ func weighText(text string, parameters map[string]any) (bytes int64, _ error) {
 	if strings.Count(text, "(") > maxParentheses {
 		return 0, model.Refuse(model.Invalid, "the query has over %d parentheses", maxParentheses)
 	}
+	if count(parameterUse, text) > maxTerms {
+		return 0, model.Refuse(model.Invalid, "the query names parameters over %d times", maxTerms)
+	}
 	bound, patterns := boundValues(text, parameters), betweenSlashes(text)
 	boundBytes := 0
 	for _, value := range bound {
@@ -95,7 +98,7 @@ func betweenSlashes(text string) (parts []string) {
 		}
 		if start >= 0 && start < i {
 			// The parser reads a byte that is no UTF-8 as the replacement character.
-			parts = append(parts, strings.ToValidUTF8(strings.ReplaceAll(text[start:i], `\/`, "/"), "\uFFFD"))
+			parts = append(parts, string([]rune(strings.ReplaceAll(text[start:i], `\/`, "/"))))
 		}
 		start = i + 1
 	}
@@ -128,20 +131,26 @@ func weighPatterns(patterns []string) (bytes int64, _ error) {
 // keeps with each instruction the ranges of letters that may come next.
 func compiledBytes(pattern *syntax.Regexp) int64 {
 	const instructionBytes, rangeBytes, shortProgram = 48, 16, 1000
-	size := programSize{letters: map[rune]bool{}}
-	instructions := size.instructionsOf(pattern)
-	bytes := instructions * instructionBytes
+	size := sizeOf(pattern)
+	bytes := size.instructions * instructionBytes
 	if size.anchored {
-		bytes += min(instructions, shortProgram) * (size.ranges + int64(len(size.letters))) * rangeBytes
+		bytes += min(size.instructions, shortProgram) * (size.ranges + int64(len(size.letters))) * rangeBytes
 	}
 	return bytes
 }
 
 // programSize notes what the parts of a pattern match.
 type programSize struct {
-	anchored bool
-	letters  map[rune]bool
-	ranges   int64
+	instructions int64
+	anchored     bool
+	letters      map[rune]bool
+	ranges       int64
+}
+
+func sizeOf(pattern *syntax.Regexp) *programSize {
+	size := &programSize{letters: map[rune]bool{}}
+	size.instructions = size.instructionsOf(pattern)
+	return size
 }
 
 func (s *programSize) instructionsOf(part *syntax.Regexp) int64 {

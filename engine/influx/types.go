@@ -1,7 +1,9 @@
 package influx
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The evaluator gives each field one type, and here a field may change its type. This file reconciles the two.
+// InfluxQL gives each field one type, and here a field may change its type. This file reconciles the two.
 
 var dataTypes = [...]influxql.DataType{
 	points.Float: influxql.Float, points.Integer: influxql.Integer, points.Unsigned: influxql.Unsigned,
@@ -36,87 +38,135 @@ func widest(kinds names.Kinds) influxql.DataType {
 	return influxql.Unknown
 }
 
-// MapType gives a name one type in all tables of the statement, since the evaluator drops the iterators whose type differs.
-func (s *store) MapType(_ *influxql.Measurement, name string) influxql.DataType {
-	if kinds := s.found[name]; kinds != 0 {
-		return widest(kinds)
+// kindsOf is the reverse of widest.
+func kindsOf(t influxql.DataType) names.Kinds {
+	if t == influxql.Tag {
+		return names.Kinds(0).With(0)
 	}
-	return widest(s.declared[name])
+	if kind := slices.Index(dataTypes[:], t); kind > 0 {
+		return names.Kinds(0).With(points.Kind(kind))
+	}
+	return 0
 }
 
-// FieldDimensions serves wildcards.
-func (s *store) FieldDimensions(m *influxql.Measurement) (map[string]influxql.DataType, map[string]struct{}, error) {
+// anySource stands for all sources of a level, where InfluxDB's code asks for the type of a name.
+var anySource = influxql.Sources{&influxql.Measurement{}}
+
+// schemaTypes implements influxql.FieldMapper. Of the groupable tags, a wildcard stands only for the selectable ones.
+type schemaTypes struct {
+	schema     names.Schema
+	groupable  map[string]bool
+	selectable []string
+}
+
+func (s schemaTypes) MapType(_ *influxql.Measurement, name string) influxql.DataType {
+	return widest(s.schema[name])
+}
+
+func (s schemaTypes) FieldDimensions(*influxql.Measurement) (map[string]influxql.DataType, map[string]struct{}, error) {
 	fields, tags := map[string]influxql.DataType{}, map[string]struct{}{}
-	for name, kinds := range s.declared {
-		if kinds.HasTag() {
-			tags[name] = struct{}{}
-		}
-		if t := s.MapType(m, name); t != influxql.Tag {
+	for name, kinds := range s.schema {
+		if t := widest(kinds); t != influxql.Tag || !s.groupable[name] {
 			fields[name] = t
 		}
+	}
+	for _, name := range s.selectable {
+		tags[name] = struct{}{}
 	}
 	return fields, tags, nil
 }
 
-// isCast reports whether the statement gives a field a type that does not hold all of its points.
-func (s *store) isCast(field string) bool {
-	for _, t := range s.traits.casts[field] {
-		for kind := points.Float; kind <= points.Text; kind++ {
-			if s.declared[field].Has(kind) && dataTypes[kind] != t && (t != influxql.Float || kind >= points.Boolean) {
-				return true
-			}
+// typeOf returns an error for arithmetic that its types rule out.
+func typeOf(expr influxql.Expr, schema names.Schema) (influxql.DataType, error) {
+	types := influxql.MultiTypeMapper(schemaTypes{schema: schema}, eval.FunctionTypeMapper{}, eval.MathTypeMapper{})
+	return (&influxql.TypeValuerEval{TypeMapper: types, Sources: anySource}).EvalType(expr)
+}
+
+func isNumber(t influxql.DataType) bool {
+	return t == influxql.Float || t == influxql.Integer || t == influxql.Unsigned
+}
+
+// isCast reports whether a resolved name has a type that the statement gave it, as in power::integer.
+func isCast(t influxql.DataType) bool {
+	return isNumber(t) || t == influxql.String || t == influxql.Boolean
+}
+
+// losesPoints reports whether a field is given a type that does not hold all of its points.
+func losesPoints(t influxql.DataType, kinds names.Kinds) bool {
+	for kind := points.Float; kind <= points.Text && isCast(t); kind++ {
+		if kinds.Has(kind) && dataTypes[kind] != t && (t != influxql.Float || kind >= points.Boolean) {
+			return true
 		}
 	}
 	return false
 }
 
-// keepStrings rewrites a statement that has met both strings and numbers in a field, so that it loses neither. A function
-// that only picks or counts points gets all of them as text. Arithmetic uses the numbers, and raw points keep their types.
-func (s *store) keepStrings(statement *influxql.SelectStatement) (_ *influxql.SelectStatement, err error) {
-	mixed := map[string]bool{}
-	for name, kinds := range s.found {
-		among := func(kind points.Kind) bool { return kinds.Has(kind) && widest(kinds) != dataTypes[kind] }
-		switch isCast := len(s.traits.casts[name]) > 0; {
-		case isCast && (s.traits.untyped[name] || s.traits.wildcard) && (among(points.Text) || among(points.Boolean)):
-			// The evaluator does not tell the store which of a field's types were written in the statement.
-			return nil, model.Refuse(model.Invalid, "field %q has several types here: give it a type wherever the statement names it, or nowhere", name)
-		case !isCast && among(points.Text):
-			mixed[name] = true
+func accepts(accepted takes, t influxql.DataType) bool {
+	return (t != influxql.String || accepted < noStrings) && (t != influxql.Boolean || accepted < onlyNumbers)
+}
+
+// settleTypes gives each input of a plan the type of the values that its read has found, or else of those that it might have.
+func (p *plan) settleTypes() error {
+	found := names.Schema{}
+	for _, r := range p.reads {
+		found.Include(r.found)
+	}
+	pooled := maps.Clone(p.names)
+	for name, kinds := range found {
+		pooled[name] = cmp.Or(kinds, pooled[name])
+	}
+	for _, column := range p.written {
+		if _, err := typeOf(column, pooled); err != nil {
+			return invalid(err)
 		}
 	}
-	if len(mixed) == 0 {
-		return statement, nil
-	}
-	if statement, err = statement.RewriteFields(eval.FieldMapper{FieldMapper: s}); err != nil {
-		return nil, invalid(err)
-	}
-	// argument returns the mixed field to which an expression applies only those functions, or nil.
-	argument := func(expr influxql.Expr, functions ...string) *influxql.VarRef {
-		for call, ok := expr.(*influxql.Call); ok && slices.Contains(functions, call.Name); call, ok = expr.(*influxql.Call) {
-			expr = call.Args[0]
-		}
-		if ref, ok := expr.(*influxql.VarRef); ok && isField(ref) && mixed[ref.Val] {
-			return ref
-		}
-		return nil
-	}
-	influxql.WalkFunc(statement, func(n influxql.Node) {
-		switch n := n.(type) {
-		case *influxql.Call:
-			if ref := argument(n, "count", "elapsed", "distinct"); ref != nil {
-				ref.Type = influxql.String
-			}
-		case *influxql.Field:
-			switch ref := argument(n.Expr, "first", "last", "distinct", "mode", "sample"); {
-			case ref == nil:
-			case !slices.Contains(statement.Fields, n):
-				err = model.Refuse(model.Invalid, "field %[1]q has both strings and numbers here, and a subquery passes on only one type: select %[1]q::float or %[1]q::string in it", ref.Val)
-			default:
-				ref.Type = influxql.String
+	for i, c := range p.calls {
+		accepted := takesOf(c)
+		for _, in := range p.inputs[i] {
+			in.valueType = in.typeFor(accepted, pooled[in.field.Val])
+			if !accepts(accepted, in.valueType) {
+				return model.Refuse(model.Invalid, "unsupported type for %s: %.255q is a %s", c.Name, in.field.Val, in.valueType)
 			}
 		}
-	})
-	return statement, err
+	}
+	return nil
+}
+
+// typeFor goes by the input's own source. If a function can use none of its values, the kinds of all sources decide,
+// so that one table of strings does not have a statement about many refused.
+func (in *input) typeFor(accepted takes, pooled names.Kinds) influxql.DataType {
+	own := cmp.Or(in.read.found[in.field.Val], in.declared[in.field.Val], pooled)
+	switch {
+	case !isField(in.field):
+		return influxql.Unknown
+	case isCast(in.field.Type):
+		return in.field.Type
+	case accepted == anyValue && own.Has(points.Text):
+		return influxql.String
+	case accepts(accepted, widest(own)):
+		return widest(own)
+	}
+	return widest(pooled)
+}
+
+// pointOf is the reverse of native.
+func pointOf(value any) points.Point {
+	switch v := value.(type) {
+	case float64:
+		return floatAt(0, v)
+	case int64:
+		return points.Point{Kind: points.Integer, Bits: uint64(v)}
+	case uint64:
+		return points.Point{Kind: points.Unsigned, Bits: v}
+	case bool:
+		if v {
+			return points.Point{Kind: points.Boolean, Bits: 1}
+		}
+		return points.Point{Kind: points.Boolean}
+	case string:
+		return points.Point{Kind: points.Text, Text: v}
+	}
+	return points.Point{}
 }
 
 // native returns a point's value in its own type, or nil if there is no point.
@@ -164,18 +214,26 @@ func asText(p points.Point) string {
 	return fmt.Sprint(native(p))
 }
 
-// cast returns a point as field::type selects it. As in InfluxDB, numbers convert, and other types only pick their own points.
-func cast(p points.Point, t influxql.DataType) points.Point {
-	switch number := p.Kind == points.Float || p.Kind == points.Integer || p.Kind == points.Unsigned; {
-	case dataTypes[p.Kind] == t:
-	case number && t == influxql.Float:
+// convert returns a point that is convertible as a value of a type.
+func convert(p points.Point, t influxql.DataType) points.Point {
+	switch t {
+	case dataTypes[p.Kind]:
+	case influxql.Float:
 		p.Kind, p.Bits = points.Float, math.Float64bits(asNumber[float64](p))
-	case number && t == influxql.Integer:
+	case influxql.Integer:
 		p.Kind, p.Bits = points.Integer, uint64(asNumber[int64](p))
-	case number && t == influxql.Unsigned:
+	case influxql.Unsigned:
 		p.Kind, p.Bits = points.Unsigned, asNumber[uint64](p)
-	default:
-		p.Kind = 0
+	case influxql.String:
+		p.Kind, p.Text = points.Text, asText(p)
 	}
 	return p
+}
+
+// cast returns a point as field::type selects it. As in InfluxDB, numbers convert, and other types only pick their own points.
+func cast(p points.Point, t influxql.DataType) points.Point {
+	if own := dataTypes[p.Kind]; own == t || isNumber(own) && isNumber(t) {
+		return convert(p, t)
+	}
+	return points.Point{Time: p.Time}
 }

@@ -23,8 +23,8 @@ func TestAFieldThatChangedItsTypeLosesNoPoint(t *testing.T) {
 		c.answers("SELECT count(v::float) FROM m", "m [0 3]")
 		c.answers("SELECT sum(v::integer) FROM m", "m [0 7]")
 		c.answers("SELECT count(v) FROM (SELECT v::string FROM m)", "m [0 1]")
-		c.refuses("SELECT count(v), count(v::string) FROM m", "several types")
-		c.refuses("SELECT count(v) FROM (SELECT v FROM m)", `"v"::float`)
+		c.answers("SELECT count(v), count(v::string) FROM m", "m [0 5 1]")
+		c.answers("SELECT count(v), sum(v), last(v) FROM (SELECT v FROM m)", "m [0 5 8.5 broken]")
 	}
 	ask()
 	c.rollUp("m", "m_1m", time.Minute)

@@ -1,0 +1,191 @@
+package influx
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	eval "github.com/influxdata/influxdb/query"
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// apply returns a call's values for the group in hand. The rates around it need them from so many steps before the range.
+func (e *evaluation) apply(c *influxql.Call, inputs []*input, stepsBack int) stream {
+	span := e.plan.spanOf(stepsBack, e.ascending)
+	switch functions[c.Name].shape {
+	case summarizing:
+		return e.filled(e.summarize(c, inputs, span, e.argument(c, inputs, stepsBack)), c, inputs, span)
+	case listing:
+		return e.list(c, inputs, span)
+	case comparing:
+		return e.follow(c, e.argument(c, inputs, stepsBack+1))
+	case integrating:
+		return e.integrate(c, inputs, span)
+	case forecasting:
+		return e.forecast(c, e.argument(c, inputs, stepsBack))
+	}
+	return e.follow(c, e.argument(c, inputs, stepsBack))
+}
+
+// argument returns the values that a call is applied to. None is null.
+func (e *evaluation) argument(c *influxql.Call, inputs []*input, stepsBack int) stream {
+	inner, ok := c.Args[0].(*influxql.Call)
+	if !ok {
+		return e.merged(e.group.members, inputs)
+	}
+	return func(yield func(sample) bool) {
+		for s := range e.apply(inner, inputs, stepsBack) {
+			if s.Kind != 0 && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// resultType returns the type of a call's values for the group in hand.
+func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.DataType {
+	t := inputs[e.group.members[0].read.position].valueType
+	if inner, ok := c.Args[0].(*influxql.Call); ok {
+		t = e.resultType(inner, inputs)
+	}
+	t, _ = eval.FunctionTypeMapper{}.CallType(c.Name, []influxql.DataType{t}) // It never fails.
+	return t
+}
+
+func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Span, from stream) stream {
+	name := c.Name
+	if name == "count" && inputs[e.group.members[0].read.position].aggregated {
+		name = "sum"
+	}
+	values := e.reduce(from, span, func() reducer { return newReducer(name, c) })
+	if e.plan.picksOne && e.plan.step.Every == 0 {
+		return values
+	}
+	return e.timedByRow(values, span)
+}
+
+func (e *evaluation) list(c *influxql.Call, inputs []*input, span model.Span) stream {
+	from := e.merged(e.group.members, inputs)
+	if len(rankedBy(c)) > 0 {
+		from = e.extremesByTags(inputs, span)
+	}
+	values := e.reduce(from, span, func() reducer { return newReducer(c.Name, c) })
+	if c.Name == "distinct" {
+		return e.timedByRow(values, span)
+	}
+	return values
+}
+
+// extremesByTags gives top or bottom the one point of each step that each group of its tags has to offer.
+func (e *evaluation) extremesByTags(inputs []*input, span model.Span) stream {
+	groups := map[string][]*member{}
+	for _, m := range e.group.members {
+		id := m.tags.Subset(inputs[0].tags).ID()
+		groups[id] = append(groups[id], m)
+	}
+	var all []sample
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		extremes := e.reduce(e.merged(groups[id], inputs), span, func() reducer { return newReducer(inputs[0].function, nil) })
+		all = append(all, e.collect(extremes, 0)...)
+	}
+	return slices.Values(e.inOrder(all))
+}
+
+func (e *evaluation) inOrder(all []sample) []sample {
+	slices.SortStableFunc(all, func(a, b sample) int {
+		if e.ascending {
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return cmp.Compare(b.Time, a.Time)
+	})
+	return all
+}
+
+// reduce gives each step that has points to a new reducer. A value is timed at one of its step's points.
+func (e *evaluation) reduce(from stream, span model.Span, begin func() reducer) stream {
+	return func(yield func(sample) bool) {
+		var r reducer
+		var step model.Span
+		var held int
+		finish := func() bool {
+			defer e.free(held * e.sampleBytes())
+			return r == nil || !slices.ContainsFunc(e.inOrder(r.values()), func(s sample) bool { return !yield(s) })
+		}
+		for s := range from {
+			if r == nil || !step.Holds(max(s.Time, span.Min)) {
+				if !finish() {
+					return
+				}
+				r, step, held = begin(), e.plan.stepOf(s.Time, span), 0
+			}
+			if kept := r.add(s); kept > held {
+				held++
+				if !e.hold(e.sampleBytes()) {
+					return
+				}
+			}
+		}
+		if e.meter.err == nil {
+			finish()
+		}
+	}
+}
+
+func (e *evaluation) timedByRow(from stream, span model.Span) stream {
+	return func(yield func(sample) bool) {
+		for s := range from {
+			s.Time = e.plan.rowTime(s.Time, span)
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// follow applies a function that goes from each value to the next.
+func (e *evaluation) follow(c *influxql.Call, from stream) stream {
+	return func(yield func(sample) bool) {
+		window := countOf(c) * valueBytes
+		defer e.free(window)
+		if !e.hold(window) || e.meter.work(countOf(c)) != nil {
+			return
+		}
+		next := newFollower(c, e.plan.step.Every)
+		for s := range from {
+			value := next(s.Point)
+			value.Time = s.Time
+			if e.meter.work(1) != nil || value.Kind != 0 && !yield(sample{Point: value}) {
+				return
+			}
+		}
+	}
+}
+
+func (e *evaluation) forecast(c *influxql.Call, from stream) stream {
+	return func(yield func(sample) bool) {
+		given := e.collect(from, maxForecastSteps+1)
+		if len(given) > maxForecastSteps { // A function such as top gives several values for a step.
+			_ = e.meter.fail(errLongForecast)
+		}
+		if len(given) == 0 || e.meter.work(turnLength) != nil {
+			return
+		}
+		fit := eval.NewFloatHoltWintersReducer(integerArgument(c, 1, 0), integerArgument(c, 2, 0), c.Name == "holt_winters_with_fit", e.plan.step.Every)
+		slices.SortStableFunc(given, func(a, b sample) int { return cmp.Compare(a.Time, b.Time) })
+		for _, s := range given {
+			fit.AggregateFloat(floatPointOf(s.Point))
+		}
+		var values []sample
+		for _, p := range fit.Emit() {
+			values = append(values, sample{Point: floatAt(p.Time, p.Value)})
+		}
+		slices.Values(e.inOrder(values))(yield)
+	}
+}
+
+func floatPointOf(p points.Point) *eval.FloatPoint {
+	return &eval.FloatPoint{Time: p.Time, Value: asNumber[float64](p)}
+}

@@ -1,0 +1,235 @@
+package influx
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	eval "github.com/influxdata/influxdb/query"
+	"github.com/influxdata/influxql"
+)
+
+// sink takes a level's rows. Each series has at least one.
+type sink interface {
+	beginSeries(table string, tags eval.Tags)
+	addRow(at int64, values []any) error
+}
+
+// group is the members that make one series of a level's rows.
+type group struct {
+	table   string
+	tags    eval.Tags
+	members []*member
+}
+
+// evaluate computes the rows of a plan whose sources have been read.
+func (s *selection) evaluate(p *plan, out sink) error {
+	groups, err := s.arrange(p)
+	if err != nil {
+		return err
+	}
+	if err := s.checkSteps(p, len(groups)); err != nil {
+		return err
+	}
+	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs))}
+	e := evaluation{selection: s, plan: p, out: out, row: row, shown: make([]any, len(p.computed))}
+	for _, g := range groups {
+		e.group, e.passed = g, 0
+		clear(row.values)
+		if len(p.calls) == 0 {
+			e.giveRawRows()
+		} else {
+			e.giveJoinedRows()
+		}
+		e.free(e.scratch)
+		if err := s.meter.work(len(p.calls) * len(g.members)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSteps counts a plan's steps again, now that its series are known.
+func (s *selection) checkSteps(p *plan, series int) error {
+	earliest := int64(math.MaxInt64)
+	for _, r := range p.reads {
+		for _, m := range r.members {
+			earliest = min(earliest, m.firstTime())
+		}
+	}
+	s.demand.add(p, series, earliest)
+	return s.demand.check()
+}
+
+// arrange returns a plan's groups, and the members of each, in the order of the answer.
+func (s *selection) arrange(p *plan) (groups []group, _ error) {
+	var singles []group
+	for _, r := range p.reads {
+		for i, m := range r.members {
+			if r.subquery == nil {
+				m.tags = r.tagsOf(m.series)
+			}
+			if err := cmp.Or(s.meter.hold(seriesBytes+tagsBytes(m.tags)), s.meter.work(1+len(r.tags))); err != nil {
+				return nil, err
+			}
+			singles = append(singles, group{m.table, m.tags.Subset(p.own.tags), r.members[i : i+1 : i+1]})
+		}
+	}
+	slices.SortFunc(singles, func(a, b group) int {
+		x, y := a.members[0], b.members[0]
+		return cmp.Or(compareGroups(a, b), cmp.Compare(x.read.position, y.read.position), cmp.Compare(x.tags.ID(), y.tags.ID()), cmp.Compare(x.series, y.series))
+	})
+	if !s.ascending {
+		slices.Reverse(singles)
+	}
+	for _, single := range singles {
+		last := len(groups) - 1
+		if last >= 0 && compareGroups(groups[last], single) == 0 {
+			groups[last].members = append(groups[last].members, single.members...)
+		} else {
+			groups = append(groups, single)
+		}
+	}
+	return groups, nil
+}
+
+func compareGroups(a, b group) int {
+	return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.tags.ID(), b.tags.ID()))
+}
+
+// evaluation computes the rows of one group after another. Its errors are the meter's.
+type evaluation struct {
+	*selection
+	plan *plan
+	out  sink
+	// row has the values that the columns are computed from, and shown has the columns.
+	row   *rowValues
+	shown []any
+
+	group group
+	// passed counts the group's rows so far, and scratch the memory that is held only for it.
+	passed, scratch int
+}
+
+// rowValues gives the computed columns their operands, by position, and the functions of arithmetic.
+type rowValues struct {
+	eval.MathValuer
+	values []any
+}
+
+func (r *rowValues) Value(position string) (any, bool) {
+	i, _ := strconv.Atoi(position)
+	return r.values[i], true
+}
+
+// hold reports whether the group may take more memory.
+func (e *evaluation) hold(bytes int) bool {
+	e.scratch += bytes
+	return e.meter.hold(bytes) == nil
+}
+
+func (e *evaluation) free(bytes int) {
+	e.scratch -= bytes
+	e.meter.free(bytes)
+}
+
+func (e *evaluation) sampleBytes() int { return heldPointBytes + len(e.plan.refs)*valueBytes }
+
+// precedes reports whether one time comes before another in the answer.
+func (e *evaluation) precedes(a, b int64) bool { return a != b && a < b == e.ascending }
+
+func (e *evaluation) giveRawRows() {
+	for s := range e.merged(e.group.members, e.plan.inputs[0]) {
+		e.setRefs(s.aux)
+		if !e.give(s.Time) {
+			return
+		}
+	}
+}
+
+// giveJoinedRows gives a row for each time at which any call has a value.
+func (e *evaluation) giveJoinedRows() {
+	columns := make([][]sample, len(e.plan.calls))
+	for i, c := range e.plan.calls {
+		columns[i] = e.collect(e.apply(c.Call, e.plan.inputs[i], 0), e.plan.rows.end())
+	}
+	for e.meter.err == nil {
+		at, found := e.nextTime(columns)
+		if !found {
+			return
+		}
+		for i, left := range columns {
+			if len(left) > 0 && left[0].Time == at {
+				e.row.values[i], columns[i] = native(left[0].Point), left[1:]
+				e.setRefs(left[0].aux)
+			} else if t := e.resultType(e.plan.calls[i].Call, e.plan.inputs[i]); t != influxql.Unknown {
+				e.setMissing(i, t)
+			}
+		}
+		if !e.give(at) {
+			return
+		}
+	}
+}
+
+func (e *evaluation) nextTime(columns [][]sample) (at int64, found bool) {
+	for _, left := range columns {
+		if len(left) > 0 && (!found || e.precedes(left[0].Time, at)) {
+			at, found = left[0].Time, true
+		}
+	}
+	return at, found
+}
+
+// collect returns up to so many samples of a stream, or all for zero.
+func (e *evaluation) collect(from stream, most int) (all []sample) {
+	for s := range from {
+		all = append(all, s)
+		if !e.hold(e.sampleBytes()) || len(all) == most {
+			break
+		}
+	}
+	return all
+}
+
+// setRefs takes the fields and tags that came with a point. A filled step has none.
+func (e *evaluation) setRefs(aux []any) {
+	for i, ref := range e.plan.refs {
+		position := len(e.plan.calls) + i
+		if aux != nil && aux[i] != nil {
+			e.row.values[position] = aux[i]
+		} else {
+			e.setMissing(position, widest(e.plan.names[ref.Val]))
+		}
+	}
+}
+
+// setMissing fills a value that the row in hand lacks.
+func (e *evaluation) setMissing(position int, t influxql.DataType) {
+	switch {
+	case e.plan.fill == influxql.NumberFill:
+		e.row.values[position] = native(fillNumber(e.plan.fillValue, t))
+	case e.plan.fill != influxql.PreviousFill || !e.ascending && len(e.plan.calls) > 0:
+		e.row.values[position] = nil
+	}
+}
+
+// give computes the row in hand if it is on the level's page, and reports whether more are wanted.
+func (e *evaluation) give(at int64) bool {
+	e.passed++
+	if e.passed <= e.plan.rows.offset {
+		return e.meter.work(len(e.row.values)) == nil
+	}
+	if e.passed-1 == e.plan.rows.offset {
+		e.out.beginSeries(e.group.table, e.group.tags)
+	}
+	arithmetic := influxql.ValuerEval{Valuer: e.row, IntegerFloatDivision: true}
+	for i, column := range e.plan.computed {
+		e.shown[i] = arithmetic.Eval(column)
+		if number, ok := e.shown[i].(float64); ok && math.IsNaN(number) {
+			e.shown[i] = nil
+		}
+	}
+	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.plan.rows.end()
+}

@@ -1,0 +1,126 @@
+package influx
+
+import (
+	"math"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// filled gives a value to each step of a span, if any has one. A span with no start is filled from the first that has.
+func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span model.Span) stream {
+	if e.plan.step.Every == 0 || e.plan.fill == influxql.NoFill {
+		return from
+	}
+	return func(yield func(sample) bool) {
+		f := filler{evaluation: e, span: span, constant: e.constantFill(c, inputs), yield: yield}
+		hasStart := span.Min > math.MinInt64
+		for s := range from {
+			switch {
+			case f.last.Kind != 0:
+			case !e.ascending:
+				f.moveTo(span.Max)
+			case hasStart:
+				f.moveTo(span.Min)
+			default:
+				f.moveTo(s.Time)
+			}
+			if !f.fillUntil(s) || !f.give(s) {
+				return
+			}
+			f.last = s
+		}
+		if f.last.Kind != 0 && (e.ascending || hasStart) {
+			f.fillUntil(sample{})
+		}
+	}
+}
+
+// constantFill returns the value of an empty step, unless that depends on its neighbours.
+func (e *evaluation) constantFill(c *influxql.Call, inputs []*input) points.Point {
+	switch t := e.resultType(c, inputs); {
+	case e.plan.fill == influxql.NullFill && c.Name == "count":
+		return points.Point{Kind: points.Integer}
+	case e.plan.fill != influxql.NumberFill:
+		return points.Point{}
+	case t == influxql.String:
+		return points.Point{Kind: points.Text}
+	case t == influxql.Boolean:
+		return points.Point{Kind: points.Boolean}
+	default:
+		return fillNumber(e.plan.fillValue, t)
+	}
+}
+
+// fillNumber returns the argument of fill for a column of some type.
+func fillNumber(value any, t influxql.DataType) points.Point {
+	if !isNumber(t) {
+		return pointOf(value)
+	}
+	return convert(pointOf(value), t)
+}
+
+// filler walks the steps of a span, in the order of the answer.
+type filler struct {
+	*evaluation
+	span     model.Span
+	constant points.Point
+	yield    func(sample) bool
+
+	// step is the next that needs a value, if open is set. last is the latest value that was not filled in.
+	step model.Span
+	open bool
+	last sample
+}
+
+func (f *filler) moveTo(at int64) { f.step, f.open = f.plan.step.Of(at), true }
+
+func (f *filler) give(s sample) bool {
+	switch {
+	case !f.open || s.Time != f.step.Min:
+	case f.ascending && f.step.Max < f.span.Max:
+		f.moveTo(f.step.Max + 1)
+	case !f.ascending && f.step.Min > f.span.Min:
+		f.moveTo(f.step.Min - 1)
+	default:
+		f.open = false
+	}
+	return f.meter.work(1) == nil && f.yield(s)
+}
+
+// fillUntil fills the steps before a value, or all that are left for a null one.
+func (f *filler) fillUntil(next sample) bool {
+	for f.open && (next.Kind == 0 || f.precedes(f.step.Min, next.Time)) {
+		earlier, later := f.last, next
+		if !f.ascending {
+			earlier, later = later, earlier
+		}
+		s := f.between(earlier, later)
+		s.Time = f.step.Min
+		if !f.give(s) {
+			return false
+		}
+	}
+	return true
+}
+
+// between returns the value of the step in hand. Either of its neighbours may be null.
+func (f *filler) between(earlier, later sample) sample {
+	switch {
+	case f.plan.fill == influxql.PreviousFill:
+		return earlier
+	case f.plan.fill != influxql.LinearFill:
+		return sample{Point: f.constant}
+	case !isNumber(dataTypes[earlier.Kind]) || !isNumber(dataTypes[later.Kind]):
+		return sample{}
+	}
+	stepsTo := func(at int64) float64 { return math.Round(distance(earlier.Time, at) / float64(f.plan.step.Every)) }
+	slope := asNumber[float64](subtract(later.Point, earlier.Point)) / stepsTo(later.Time)
+	value := floatAt(0, float64(slope*stepsTo(f.step.Min))+asNumber[float64](earlier.Point))
+	if earlier.Kind == later.Kind {
+		value = convert(value, dataTypes[earlier.Kind])
+	}
+	return sample{Point: value}
+}

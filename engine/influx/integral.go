@@ -1,0 +1,102 @@
+package influx
+
+import (
+	"slices"
+	"time"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// integrate returns the area under the straight lines between a series' points. Each step gets the part that lies within it.
+func (e *evaluation) integrate(c *influxql.Call, inputs []*input, span model.Span) stream {
+	return func(yield func(sample) bool) {
+		a := area{evaluation: e, span: span, unit: float64(unitOf(c, time.Second)), yield: yield}
+		if e.plan.step.Every == 0 && e.onlyIntegratesFloats() {
+			a.span = model.AllTime()
+		}
+		var last points.Point
+		for s := range e.merged(e.group.members, inputs) {
+			if last.Kind != 0 && !a.addLine(last, s.Point) {
+				return
+			}
+			last = s.Point
+		}
+		if last.Kind == 0 {
+			return
+		}
+		if !a.begun {
+			a.row = e.plan.rowTime(last.Time, a.span)
+		}
+		a.giveRow()
+	}
+}
+
+// onlyIntegratesFloats reports whether a row is shown in 1970, as InfluxDB's manual does for such a statement.
+func (e *evaluation) onlyIntegratesFloats() bool {
+	position := e.group.members[0].read.position
+	return !slices.ContainsFunc(e.plan.inputs, func(inputs []*input) bool {
+		return inputs[position].function != "integral" || inputs[position].valueType != influxql.Float
+	})
+}
+
+// area adds up one row of an integral after another.
+type area struct {
+	*evaluation
+	span  model.Span
+	unit  float64
+	yield func(sample) bool
+
+	// If begun is set, the row of this time has the sum so far.
+	begun bool
+	row   int64
+	sum   float64
+}
+
+func (a *area) giveRow() bool { return a.yield(sample{Point: floatAt(a.row, a.sum)}) }
+
+// addLine cuts the line between two points at the edges of the steps.
+func (a *area) addLine(from, to points.Point) bool {
+	first, last := asNumber[float64](from), asNumber[float64](to)
+	for at, height := from.Time, first; at != to.Time; {
+		edge, next := a.nextEdge(at, to.Time), last
+		if edge != to.Time {
+			next = first + (last-first)*distance(from.Time, edge)/distance(from.Time, to.Time)
+			if at != from.Time && !a.countEmptyStep() {
+				return false
+			}
+		}
+		if !a.add(a.plan.rowTime(min(at, edge), a.span), (height+next)/2*(distance(at, edge)/a.unit)) {
+			return false
+		}
+		at, height = edge, next
+	}
+	return true
+}
+
+// nextEdge returns the first edge of a step on the way from one time to another, or else the latter.
+func (a *area) nextEdge(from, to int64) int64 {
+	if from < to {
+		return min(a.plan.step.Of(from).Max, to-1) + 1
+	}
+	return max(a.plan.step.Of(from-1).Min, to)
+}
+
+// countEmptyStep counts a step that lies within a gap as filled, since no point pays for it.
+func (a *area) countEmptyStep() bool {
+	a.demand.total.filled++
+	return a.meter.fail(a.demand.check()) == nil && a.meter.work(1) == nil
+}
+
+func (a *area) add(row int64, part float64) bool {
+	if a.begun && row != a.row {
+		if !a.giveRow() {
+			return false
+		}
+		a.sum = 0
+	}
+	a.begun, a.row, a.sum = true, row, a.sum+part
+	return true
+}

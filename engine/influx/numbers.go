@@ -1,0 +1,79 @@
+package influx
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// The functions of many points compute with integers exactly. A result that passes 64 bits becomes a float, and never wraps around.
+
+// whole is an integer of 128 bits.
+type whole struct {
+	high int64
+	low  uint64
+}
+
+func wholeOf(p points.Point) whole {
+	if p.Kind == points.Integer && int64(p.Bits) < 0 {
+		return whole{-1, p.Bits}
+	}
+	return whole{0, p.Bits}
+}
+
+// point prefers the kind of the operands.
+func (w whole) point(kind points.Kind) points.Point {
+	switch signed := w.high == int64(w.low)>>63; {
+	case w.high == 0 && (kind == points.Unsigned || !signed):
+		return points.Point{Kind: points.Unsigned, Bits: w.low}
+	case signed:
+		return points.Point{Kind: points.Integer, Bits: w.low}
+	}
+	return floatAt(0, math.Ldexp(float64(w.high), 64)+float64(w.low))
+}
+
+func add(a, b points.Point) points.Point {
+	if a.Kind == points.Float || b.Kind == points.Float {
+		return floatAt(0, asNumber[float64](a)+asNumber[float64](b))
+	}
+	x, y := wholeOf(a), wholeOf(b)
+	low, carry := bits.Add64(x.low, y.low, 0)
+	return whole{x.high + y.high + int64(carry), low}.point(a.Kind)
+}
+
+func subtract(a, b points.Point) points.Point {
+	if a.Kind == points.Float || b.Kind == points.Float {
+		return floatAt(0, asNumber[float64](a)-asNumber[float64](b))
+	}
+	x, y := wholeOf(a), wholeOf(b)
+	low, borrow := bits.Sub64(x.low, y.low, 0)
+	return whole{x.high - y.high - int64(borrow), low}.point(a.Kind)
+}
+
+// compare orders values of any kinds, with strings after numbers.
+func compare(a, b points.Point) int {
+	switch {
+	case a.Kind == points.Text || b.Kind == points.Text:
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Text, b.Text))
+	case a.Kind == points.Float || b.Kind == points.Float:
+		return cmp.Compare(asNumber[float64](a), asNumber[float64](b))
+	}
+	x, y := wholeOf(a), wholeOf(b)
+	return cmp.Or(cmp.Compare(x.high, y.high), cmp.Compare(x.low, y.low))
+}
+
+// identityOf returns the same for equal values of one kind.
+func identityOf(p points.Point) points.Point {
+	switch {
+	case p.Kind == points.Text:
+		return points.Point{Kind: p.Kind, Text: p.Text}
+	case asNumber[float64](p) == 0: // A float has two zeros.
+		return points.Point{Kind: p.Kind}
+	}
+	return points.Point{Kind: p.Kind, Bits: p.Bits}
+}
+
+// distance returns the nanoseconds between two times, in either order.
+func distance(a, b int64) float64 { return float64(uint64(max(a, b) - min(a, b))) }

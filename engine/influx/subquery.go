@@ -1,0 +1,63 @@
+package influx
+
+import (
+	"context"
+	"slices"
+
+	eval "github.com/influxdata/influxdb/query"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// everyRow names a field that each row of a subquery has, so that one whose values are all null is passed on too.
+// No column can have this name, since the parser ends its text at that byte.
+const everyRow = "\x00"
+
+// readSubquery evaluates a subquery as if it stood alone, and keeps its rows as the points of a table.
+func (s *selection) readSubquery(ctx context.Context, r *read) error {
+	if err := s.readAll(ctx, r.subquery); err != nil {
+		return err
+	}
+	rows := &subquerySink{read: r, meter: &s.meter, fields: r.fields(), positions: map[string]int{}}
+	for i, name := range r.subquery.columnNames {
+		if _, repeated := rows.positions[name]; !repeated {
+			rows.positions[name] = i
+		}
+	}
+	if err := s.evaluate(r.subquery, rows); err != nil || s.ascending {
+		return err
+	}
+	for _, m := range r.members { // A table's points are in order of time.
+		for _, some := range m.points {
+			slices.Reverse(some)
+		}
+	}
+	return nil
+}
+
+// subquerySink gives each row a point in every field, even a null one. So rows of the same instant stay apart.
+type subquerySink struct {
+	read  *read
+	meter *meter
+	// fields are the names that the outer statement uses, and positions those of the subquery's columns.
+	fields    []string
+	positions map[string]int
+	member    *member
+}
+
+func (s *subquerySink) beginSeries(table string, tags eval.Tags) {
+	s.member = &member{read: s.read, table: table, tags: tags, points: make(map[string][]points.Point, len(s.fields))}
+	s.read.members = append(s.read.members, s.member)
+}
+
+func (s *subquerySink) addRow(at int64, values []any) error {
+	for _, name := range s.fields {
+		p := points.Point{Kind: points.Text, Text: s.member.tags.Value(name)}
+		if i, isColumn := s.positions[name]; isColumn {
+			p = pointOf(values[i])
+		}
+		p.Time = at
+		s.member.points[name] = append(s.member.points[name], p)
+	}
+	return s.meter.hold(len(s.fields) * keptPointBytes)
+}
