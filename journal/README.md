@@ -103,6 +103,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [How fast points can be written and merged](write-speed.md): Why are merged files divided into stripes?
 - [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
+- [Evaluating InfluxQL](influxql-levels.md): Why did InfluxDB's builder have to go, and what is left of its evaluator?
 - [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?
 - [Finding the series of years of files](series-digest.md): How is `SHOW TAG VALUES` answered without reading every file?
 

@@ -1,5 +1,7 @@
 # Serving InfluxQL
 
+The builder that is described here has since been [replaced](influxql-levels.md).
+
 ## The problem
 
 Readers exist to serve dashboards, and no dashboard could connect. Of 662 panels in 59 public Grafana dashboards, the `Query` call could compute 6.5%.

@@ -1,5 +1,7 @@
 # Steps where the clocks change
 
+The stand-in zones have since been [removed](influxql-levels.md). The steps are still cut as described here.
+
 ## The problem
 
 A tester, who was a model, saw one `fill(linear)` in `America/St_Johns` differ from InfluxDB 1.6.7. The first guess was the zone's half hour, or the interpolation. Both were wrong: the rows

@@ -41,6 +41,7 @@ type frame struct {
 var modelColumns = []string{"a", "b"}
 
 const (
+	modelSeeds = 12
 	modelStart = 0
 	modelEnd   = 1 << 30
 )

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/patch"
 )
 
 // The model's points lie in one hour from modelHour on.
@@ -159,7 +160,7 @@ func (q *question) result(table string, meaning [][]fact) (result client.InfluxR
 func TestAnswersMeanWhatTheManualSays(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	for seed := range need.Seeds(12) {
+	for seed := range need.Seeds(modelSeeds) {
 		d, name := newDraws(seed), fmt.Sprint("wind", seed)
 		table, lines := d.facts(), []string{}
 		for _, p := range table {
@@ -181,5 +182,25 @@ func TestAnswersMeanWhatTheManualSays(t *testing.T) {
 		if answered < questions*2/3 {
 			t.Errorf("only %d of %d questions have rows", answered, questions)
 		}
+	}
+}
+
+func TestTheModelOfTheManualCatchesPlantedBugs(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for name, plant := range map[string][3]string{
+		"a subquery reads outside of the range": {"plan.go", "overlap(p.bounds, ", "overlap(model.AllTime(), "},
+		"a gap's area goes to one step":         {"integral.go", "a.nextEdge(at, to.Time), last", "to.Time, last"},
+		"the previous step is the later one":    {"fill.go", "earlier, later = later, earlier", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := patch.New(t)
+			p.Replace(plant[0], plant[1], plant[2])
+			p.Replace("meaning_test.go", "modelSeeds = 12", "modelSeeds = 1")
+			if output := p.Test("-run=TestAnswersMeanWhatTheManualSays"); !strings.Contains(output, ", want ") {
+				t.Errorf("it went unnoticed:\n%.2000s", output)
+			}
+		})
 	}
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// maxRequestBytes lets a dashboard's variable list each of 50,000 turbines.
 	maxRequestBytes = 1 << 20
-	// memoryPerRequestByte covers the text, its syntax tree and the evaluator's copies of that.
+	// memoryPerRequestByte covers the text, its syntax tree and the copies of that.
 	memoryPerRequestByte = 64
 	bodyTimeout          = 30 * time.Second
 	startPatience        = 5 * time.Second
