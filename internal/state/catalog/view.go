@@ -68,6 +68,9 @@ func (v View) Tables() iter.Seq[string] {
 	return slices.Values(slices.DeleteFunc(tablesIn(v.stack()...), v.lacks))
 }
 
+// RecordedTables yields those of a whole catalog that have a file, hidden or not.
+func (v View) RecordedTables() iter.Seq[string] { return tablesOf(v.files) }
+
 func tablesOf(files packed.View) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		key, ok := files.FirstKey(nil)

@@ -56,7 +56,7 @@ func (m *Manifest) AddIndex(view *state.View, base *Manifest) []*Pack {
 		sections = append(sections, sectionOfParts(parts))
 	}
 	var names []byte
-	for table := range view.Tables() {
+	for table := range view.Catalog().RecordedTables() { // An undo may show hidden files with no edit.
 		names = append(append(names, table...), 0)
 	}
 	p := newPlanner(m, base, base.indexParts())
