@@ -24,6 +24,8 @@ const (
 // errUnwanted says that one of some writes has been abandoned or left out, or has waited too long.
 var errUnwanted = errors.New("a write is no longer to be saved")
 
+var errRemoves = model.Refuse(model.Invalid, "a write may only add files: remove them with Node.Commit")
+
 // CommitAll saves writes of one node, in one change if it can, and returns once each has its outcome for [Write.Wait].
 // A write that fails by itself costs the others only time. If a client leaves, it builds again without that
 // one. If the writes are refused as Invalid or for a Precondition, or build panics, it halves them until those at
@@ -136,8 +138,13 @@ func (b batch) saveTogether(ctx context.Context, at *place, members []member) er
 	}
 	for {
 		change, err := b.build(ctx, Draft{Version: at.version, Writes: positions, Deletes: at.deletes})
-		if err != nil || len(change.Add) == 0 {
+		switch {
+		case err != nil:
 			return err
+		case len(change.Remove) > 0:
+			return fmt.Errorf("%w: %w", ErrRefused, errRemoves)
+		case len(change.Add) == 0:
+			return nil
 		}
 		change.AsOf, change.Origins = at.asOf, originsOf(change)
 		if err = b.commit(ctx, change, members, at.took); model.ReasonOf(err) != model.Conflict {

@@ -147,3 +147,13 @@ func TestAPanicOfBuildFailsOnlyTheWriteThatCausesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatOnlyRemovesIsRefused(t *testing.T) {
+	write := txn.Begin(&register{before: func(string) {}}, txn.Client{Context: t.Context(), Arrived: time.Now()})
+	err := write.Commit(func(context.Context, txn.Draft) (model.Change, error) {
+		return model.Change{Remove: []model.File{{Table: "t"}}}, nil
+	})
+	if model.ReasonOf(err) != model.Invalid {
+		t.Errorf("got %v", err)
+	}
+}
