@@ -49,8 +49,8 @@ type Redo struct {
 	cleared   map[string]Conflict
 	conflicts []Conflict
 	misuse    error
-	// freed holds the keys of noteFreed.
-	freed map[string]bool
+	// freed holds those of noteFreed.
+	freed map[original]bool
 }
 
 type eraser struct {
@@ -86,7 +86,10 @@ func (e *ConflictError) Error() string {
 
 // BeginRedo takes over a state from before the commands at some indexes. Give the Redo every later entry, in order.
 func (s *State) BeginRedo(undo []uint64) *Redo {
-	r := &Redo{s: s, undo: map[uint64]bool{}, orders: map[uint64]*logpb.Order{}, diverged: map[string]bool{}, open: map[string]*logpb.Job{}, unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}}
+	r := &Redo{
+		s: s, undo: map[uint64]bool{}, orders: map[uint64]*logpb.Order{}, diverged: map[string]bool{}, open: map[string]*logpb.Job{},
+		unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}, freed: map[original]bool{},
+	}
 	for _, index := range undo {
 		r.undo[index] = true
 	}
@@ -208,7 +211,7 @@ func describeChange(change model.Change) string {
 
 // apply lifts the limits on pending deletes, since those had finished one after another.
 func (r *Redo) apply(e Logged) (err error) {
-	r.s.Repeat(func() { err = r.s.Apply(e.Entry).Err() })
+	r.s.jobs.WithoutLimits(func() { err = r.s.Apply(e.Entry).Err() })
 	return err
 }
 

@@ -234,7 +234,7 @@ func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
 }
 
 func (v *View) checkRoomToErase(reaches []Reach) error {
-	if v.restoring {
+	if v.unlimited {
 		return nil
 	}
 	if len(v.erasures) >= MaxErasures {

@@ -47,8 +47,8 @@ type View struct {
 	// roundedUntil is as in model.Policy.
 	roundedUntil int64
 
-	// restoring is set during Repeat. It is never stored.
-	restoring bool
+	// restoring is set during Repeat, and unlimited during WithoutLimits. Neither is ever stored.
+	restoring, unlimited bool
 	// erasures holds the users' deletes that have not finished.
 	erasures []*logpb.Erasure
 	mixed    []string
