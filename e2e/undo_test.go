@@ -1,10 +1,13 @@
 package e2e_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -95,4 +99,27 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 		c.awaitFileCount("logs", 1)
 	}
 	c.try("history").expect(t, 0, "alice")
+}
+
+func TestAnUndoThroughAReaderOutlastsItsLeader(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	c.addOldLog()
+	index := c.mistake("drop", "logs")
+	leader := c.leader()
+	c.Bucket.Freeze() // It keeps the undo on the leader.
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	defer leader.Thaw()
+	operator.Go(func() { c.try("undo", index, "--yes", "--url", c.Nodes(model.Reader)[0].URL()) })
+	localtest.Eventually(t, "the undo has begun", func(context.Context) error {
+		if !strings.Contains(c.try("job").out, "undo") {
+			return errors.New("it is not listed")
+		}
+		return nil
+	})
+	leader.Freeze()
+	c.Bucket.Thaw()
+	c.awaitFileCount("logs", 1)
 }

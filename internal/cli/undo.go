@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // undoNotice is how long the command is silent before it says what it waits for.
@@ -40,16 +39,15 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 		}
 		indexes = append(indexes, index)
 	}
-	history, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{}) // The undo itself says what is wrong.
-	describe := func(out io.Writer, verb string, undo *api.UndoResponse) {
-		printUndo(out, verb, undo)
-		printShortened(out, undo, history.GetOrders())
-	}
 	undo := func(dryRun bool) (*api.UndoResponse, error) {
 		defer time.AfterFunc(undoNotice, func() {
-			fmt.Fprintln(s.Err, "A writer is going through the log since the order. With millions of files that takes minutes.")
+			fmt.Fprintln(s.Err, "A writer is going through the log since the order. With millions of files that takes minutes. "+
+				"It also waits for another undo, and for a bucket that is down, as `keelson status` would show.")
 		}).Stop()
 		answer, err := s.Maintenance.Undo(ctx, connect.NewRequest(&api.UndoRequest{Id: c.id(), Indexes: indexes, DryRun: dryRun}))
+		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Unreachable { // It may be the bucket that is.
+			return nil, fmt.Errorf("no node could do it: %w", refusal)
+		}
 		if err != nil {
 			return nil, explain(err)
 		}
@@ -62,11 +60,11 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 			return unchanged(err)
 		case c.DryRun:
 			return s.show(plan, func() {
-				describe(s.Out, "This would undo", plan)
+				printUndo(s.Out, "This would undo", plan)
 				fmt.Fprintln(s.Out, "Nothing was changed.")
 			})
 		default:
-			describe(s.Err, "This will undo", plan)
+			printUndo(s.Err, "This will undo", plan)
 			if err := s.confirm(ctx, false, "An undo cannot be undone.", "undo"); err != nil {
 				return unchanged(err)
 			}
@@ -76,7 +74,7 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return c.failure(err)
 	}
-	return s.show(done, func() { describe(s.Out, fmt.Sprintf("Index %d has undone", done.Index), done) })
+	return s.show(done, func() { printUndo(s.Out, fmt.Sprintf("Index %d has undone", done.Index), done) })
 }
 
 func printUndo(out io.Writer, verb string, undo *api.UndoResponse) {
@@ -99,26 +97,6 @@ func printUndo(out io.Writer, verb string, undo *api.UndoResponse) {
 	}
 	if len(undo.Overtaken) > 0 {
 		printFindings(out, "Writes that the delete overtook, whose matching points do not return and must be sent again", uint64(len(undo.Overtaken)), undo.Overtaken, describeOvertaken)
-	}
-}
-
-// printShortened names the later orders of the same tables, whose deadline falls to that of the first one undone.
-// The history is from before the undo, newest first.
-func printShortened(out io.Writer, undo *api.UndoResponse, history []*api.Order) {
-	var deadline time.Time
-	var later []string
-	for _, order := range slices.Backward(history) {
-		until := order.UndoUntil.AsTime().Truncate(time.Second)
-		switch {
-		case order.UndoUntil == nil:
-		case slices.ContainsFunc(undo.Orders, func(o *api.Order) bool { return o.Index == order.Index }):
-			deadline = cmp.Or(deadline, until)
-		case !deadline.IsZero() && until.After(deadline) && slices.ContainsFunc(undo.Tables, func(t *api.UndoneTable) bool { return t.Table == order.Table }):
-			later = append(later, fmt.Sprint(order.Index))
-		}
-	}
-	if len(later) > 0 {
-		fmt.Fprintf(out, "After this undo, these later orders can be undone only before %s: %s.\n", formatCell(deadline), strings.Join(later, ", "))
 	}
 }
 

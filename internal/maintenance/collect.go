@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -72,9 +73,13 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 // deletes ended it. Those that pass to a hold cost the bucket nothing, and each replica some time.
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
 	reading, passes := readingSince(view), jobs.MaxFiles
+	keepsCheckpoints := view.UndoNeedsOldCheckpoints()
 	for tombstone, held := range view.Jobs().Queued(batch) {
 		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading ||
 			len(batch.Hold) == 0 && awaitsCheckpoint(view, tombstone) {
+			break
+		}
+		if keepsCheckpoints && strings.HasPrefix(tombstone.Key, jobs.CheckpointPrefix) {
 			break
 		}
 		if batch.Below = tombstone.Number + 1; held {

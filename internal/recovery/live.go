@@ -49,16 +49,25 @@ type Undo struct {
 }
 
 // Rehearse returns what Run would do now, and changes nothing.
-func (u Undo) Rehearse(ctx context.Context) (*logpb.Undone, error) {
+func (u Undo) Rehearse(ctx context.Context) (undone *logpb.Undone, err error) {
 	view, err := u.current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	redo, err := u.redo(ctx, view)
-	if err != nil {
+	if err := checkUndoable(view, u.Indexes); err != nil {
 		return nil, err
 	}
-	return redo.compare(view, view.Position().Index).account(ctx, u)
+	if err := u.checkArchive(ctx); err != nil {
+		return nil, err
+	}
+	err = u.whileBucketAnswers(ctx, func(ctx context.Context) error {
+		redo, err := u.redo(ctx, view)
+		if err == nil {
+			undone, err = redo.compare(view, view.Position().Index).account(ctx, u)
+		}
+		return unchanged(err)
+	})
+	return undone, err
 }
 
 // Run returns the order that records the undo, once that is archived. After a refusal this attempt has changed nothing.
@@ -84,63 +93,40 @@ func (u Undo) Run(ctx context.Context) (*logpb.Order, error) {
 var errBusy = model.Refuse(model.Fenced, "another undo is under way")
 
 // attempt is refused as Fenced if it should be made again.
-func (u Undo) attempt(ctx context.Context, view *state.View) (order *logpb.Order, err error) {
+func (u Undo) attempt(ctx context.Context, view *state.View) (*logpb.Order, error) {
 	if err := checkUndoable(view, u.Indexes); err != nil {
 		return nil, err
 	}
-	switch {
-	case view.Jobs().PreparesUndo():
-		return nil, unchanged(cmp.Or(u.Runtime.Sleep(ctx, stepPause), errBusy))
-	case view.Jobs().Undo() != nil:
-		_, err := u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Tidy{Tidy: true}})
-		return nil, unchanged(cmp.Or(err, errBusy))
-	}
-	held := lease{Undo: u}
-	if held.index, err = u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Begin{Begin: true}}); model.ReasonOf(err) == model.Conflict {
-		return nil, errBusy
-	} else if err != nil {
+	held, err := u.begin(ctx, view)
+	if err != nil {
 		return nil, unchanged(err)
 	}
 	stop := held.renew(ctx)
-	order, err = held.switchOver(ctx)
-	if stop(); err != nil {
-		held.giveUp(ctx)
+	order, err := held.carryOut(ctx)
+	stop()
+	if err != nil {
+		held.giveUp(ctx, err)
 	}
 	return order, err
 }
 
-// lease is an undo that has begun, and so holds all deletion.
-type lease struct {
-	Undo
-	index uint64
-}
-
-func (l lease) step(ctx context.Context, step *logpb.UndoStep) (uint64, error) {
-	step.Undo = l.index
-	return l.propose(ctx, step)
-}
-
-func (l lease) renew(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	renewing := l.Runtime.NewGroup()
-	renewing.Go(func() {
-		for l.Runtime.Sleep(ctx, tables.UndoLease/5) == nil {
-			_, _ = l.step(ctx, &logpb.UndoStep{}) // If the lease has ended, the next step finds that out.
-		}
-	})
-	return func() {
-		cancel()
-		renewing.Wait()
+// carryOut outwaits an outage of the bucket, since no other writer could do better. If only this writer cannot use the
+// bucket, it is refused as Unreachable, which sends the caller to another.
+func (l *lease) carryOut(ctx context.Context) (order *logpb.Order, err error) {
+	err = l.checkArchive(ctx)
+	if err == nil {
+		err = l.whileBucketAnswers(ctx, func(ctx context.Context) (err error) {
+			order, err = l.switchOver(ctx)
+			return err
+		})
 	}
+	if model.ReasonOf(err) == model.Unreachable && (errors.Is(err, errArchiveBehind) || errors.Is(l.checkArchive(ctx), errArchiveBehind)) {
+		return nil, model.Refuse(model.Fenced, "%v", errArchiveBehind)
+	}
+	return order, err
 }
 
-func (l lease) giveUp(ctx context.Context) {
-	ctx, cancel := l.Runtime.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	_, _ = l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_GiveUp{GiveUp: true}}) // Otherwise the lease runs out.
-}
-
-func (l lease) switchOver(ctx context.Context) (*logpb.Order, error) {
+func (l *lease) switchOver(ctx context.Context) (*logpb.Order, error) {
 	redo, order, err := l.prepare(ctx)
 	for drains := 0; err == nil && drains < maxDrains; drains++ {
 		var deadline time.Time
@@ -163,8 +149,8 @@ func (l lease) switchOver(ctx context.Context) (*logpb.Order, error) {
 }
 
 // prepare redoes the log, freezes the tables that come out differently, and stages their files.
-func (l lease) prepare(ctx context.Context) (*liveRedo, *logpb.Order, error) {
-	view, err := l.current(ctx)
+func (l *lease) prepare(ctx context.Context) (*liveRedo, *logpb.Order, error) {
+	view, err := l.openView(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -173,9 +159,13 @@ func (l lease) prepare(ctx context.Context) (*liveRedo, *logpb.Order, error) {
 		return nil, nil, err
 	}
 	frozen, err := l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Freeze_{Freeze: &logpb.UndoStep_Freeze{Tables: redo.tables}}})
-	if err == nil {
-		view, err = redo.catchUp(ctx)
+	if model.ReasonOf(err) == model.Invalid && !l.isStillOpen(ctx) {
+		return nil, nil, errBusy
+	} else if err != nil {
+		return nil, nil, err
 	}
+	l.won = true
+	view, err = redo.catchUp(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -193,7 +183,7 @@ func (l lease) prepare(ctx context.Context) (*liveRedo, *logpb.Order, error) {
 }
 
 // drain has the nodes hold back changes once the redo is nearly current, and returns until when they do.
-func (l lease) drain(ctx context.Context, redo *liveRedo) (time.Time, error) {
+func (l *lease) drain(ctx context.Context, redo *liveRedo) (time.Time, error) {
 	for last := time.Duration(math.MaxInt64); ; {
 		began := l.Runtime.Now()
 		if _, err := redo.catchUp(ctx); err != nil {
@@ -261,7 +251,7 @@ func inDoubt(err error) error {
 
 // unchanged makes a refusal of an error from before the switch.
 func unchanged(err error) error {
-	if model.ReasonOf(err) != "" {
+	if err == nil || model.ReasonOf(err) != "" {
 		return err
 	}
 	return &model.Refusal{Reason: model.Unreachable, Message: fmt.Sprint("the undo could not be made: ", err)}

@@ -28,9 +28,6 @@ type liveRedo struct {
 // redo makes the history without the orders, up to a view.
 func (u Undo) redo(ctx context.Context, view *state.View) (_ *liveRedo, err error) {
 	r := &liveRedo{request: u, history: newHistory(Config{Runtime: u.Runtime, Store: u.Store}, traces{cluster: view.Roster().Cluster, epoch: view.Roster().Epoch})}
-	if err := checkUndoable(view, u.Indexes); err != nil {
-		return nil, err
-	}
 	if err := r.awaitArchive(ctx, view); err != nil {
 		return nil, err
 	}
@@ -91,7 +88,7 @@ func (r *liveRedo) catchUp(ctx context.Context) (*state.View, error) {
 // check refuses to go on if a later command depends on the orders. A write that they overtook is only named.
 func (r *liveRedo) check() error {
 	for _, index := range r.request.Indexes {
-		if !isUndoable(r.UndoneOrder(index)) {
+		if !state.IsUndoable(r.UndoneOrder(index)) {
 			return errNoOrder(index)
 		}
 	}
@@ -109,7 +106,7 @@ func (r *liveRedo) check() error {
 	}
 	all := slices.Clone(r.request.Indexes)
 	for _, conflict := range refused.Conflicts {
-		if all = append(all, conflict.Index); !isUndoable(conflict.Order) {
+		if all = append(all, conflict.Index); !state.IsUndoable(conflict.Order) {
 			return model.Refuse(model.Precondition, "%v\nTo give those up too, stop the writers and name each index to `keelson restore --undo`. Otherwise %s", refused, useBackup)
 		}
 	}

@@ -439,7 +439,7 @@ func TestALiveUndoReachesBackOnlyAcrossARestoreThatLostNothing(t *testing.T) {
 			request = undoing(r.retain(t, "solar", hour))
 		}
 		r = r.restore(t, request)
-		for order, standing := range recovery.Standings(r.State.View()) {
+		for order, standing := range r.State.View().Standings() {
 			if order.Index == mistake && forks != (standing.Until == 0) {
 				t.Errorf("after %+v, the history says %+v", request, standing)
 			}

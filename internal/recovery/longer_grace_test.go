@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -14,7 +13,7 @@ func TestALongerGraceOffersNoUndoThatIsTooLate(t *testing.T) {
 	r.openCollection(t)
 	r.Apply(state.Tick{Wall: r.Now, Settings: roster.Settings{Grace: 24 * time.Hour}}.Encode(r.State.Level()))
 	r.refusesUndo(t, "too late", mistake)
-	for order, standing := range recovery.Standings(r.State.View()) {
+	for order, standing := range r.State.View().Standings() {
 		if order.Index == mistake && standing.Until != 0 {
 			t.Errorf("the history offers the undo for another %v", time.Unix(0, standing.Until).Sub(r.Now).Round(time.Hour))
 		}

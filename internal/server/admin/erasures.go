@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -66,7 +65,7 @@ func findErasure(work *tables.View, index uint64) *logpb.Erasure {
 }
 
 func errNoDelete(view *state.View, index uint64) error {
-	for order, standing := range recovery.Standings(view) {
+	for order, standing := range view.Standings() {
 		if order.Index == index && standing.UndoneAt != 0 {
 			return model.Refuse(model.NotFound, "the order at index %d was undone at index %d, so it deletes nothing", index, standing.UndoneAt)
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -41,7 +40,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
 		res := &api.ListOrdersResponse{Read: read}
 		var askers askers
-		for o, standing := range recovery.Standings(view) {
+		for o, standing := range view.Standings() {
 			if namesAsker(o) {
 				askers = append(askers, o)
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {

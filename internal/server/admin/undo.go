@@ -12,6 +12,8 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/relay"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
@@ -69,7 +71,10 @@ func (s Maintenance) undoOnLeader(ctx context.Context, req *api.UndoRequest) (*c
 	if s.relayed { // This reason makes a client go on to the writers.
 		return nil, model.Refuse(model.Unreachable, "this node cannot vouch for a caller's certificate: send the undo to a writer, or send it with a token")
 	}
-	status, patient := s.node.Status(), &http.Client{Transport: s.writers.Client.Transport}
+	// An undo may take minutes, so only pings can tell that the leader has frozen.
+	pinging := rpc.NewPatientTransport(nil, func() bool { return true })
+	defer pinging.CloseIdleConnections()
+	status, patient := s.node.Status(), &http.Client{Transport: relay.Within(s.node, pinging)}
 	for _, writer := range s.node.Replica().Roster().Writers() {
 		if writer.Name == status.Leader {
 			return api.NewMaintenanceServiceClient(patient, s.writers.URL(writer.Address)).Undo(ctx, peers.RequestFrom(status.Self.Name, req))

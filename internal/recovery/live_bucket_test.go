@@ -1,0 +1,114 @@
+package recovery_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// stuckStore answers no listing for an hour. If it is silent, it answers no read either.
+type stuckStore struct {
+	bucket.Store
+	silent bool
+	until  time.Time
+}
+
+func (s stuckStore) wait(ctx context.Context) error {
+	select {
+	case <-time.After(time.Until(s.until)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s stuckStore) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if s.silent && s.wait(ctx) != nil {
+		return nil, "", ctx.Err()
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func (s stuckStore) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	if err := s.wait(ctx); err != nil {
+		return nil, false, err
+	}
+	return s.Store.List(ctx, prefix, after)
+}
+
+func stuck(undo recovery.Undo, silent bool) recovery.Undo {
+	undo.Store = stuckStore{undo.Store, silent, time.Now().Add(time.Hour)}
+	return undo
+}
+
+func TestAWriterWhoseBucketIsSilentSendsAnUndoOnWithDeletionHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		undo, began := r.undoOf(t, nil, mistake), time.Now()
+		_, rehearsed := stuck(undo, true).Rehearse(t.Context())
+		_, made := stuck(undo, true).Run(t.Context())
+		for _, err := range []error{rehearsed, made} {
+			if model.ReasonOf(err) != model.Unreachable || !strings.Contains(err.Error(), "bucket") || time.Since(began) > 30*time.Second {
+				t.Fatalf("got %v after %v", err, time.Since(began))
+			}
+		}
+		if !r.State.View().Jobs().PreparesUndo() {
+			t.Error("a collection can open before the next writer is asked")
+		}
+		must(undo.Run(t.Context()))
+		r.shows(t, 1, 2, 3)
+	})
+}
+
+func TestAnUndoThatIsStuckInItsRedoHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		undo, began, late := r.undoOf(t, nil, mistake), time.Now(), make(chan uint64)
+		go func() { late <- must(stuck(undo, false).Run(t.Context())).Index }()
+		time.Sleep(time.Minute)
+		order := must(undo.Run(t.Context()))
+		if took := time.Since(began); took > 2*time.Minute {
+			t.Errorf("the second attempt ended after %v", took)
+		}
+		if index := <-late; index != order.Index {
+			t.Errorf("the attempts have the indexes %d and %d", index, order.Index)
+		}
+		r.shows(t, 1, 2, 3)
+	})
+}
+
+// outage is a writer whose cluster can archive nothing for some time.
+type outage struct {
+	recovery.Writer
+	until time.Time
+}
+
+func (o outage) AwaitArchived(ctx context.Context, index uint64) error {
+	if time.Now().Before(o.until) {
+		time.Sleep(timers.ArchiveAnswer)
+		return archiving.ErrNotArchived
+	}
+	return o.Writer.AwaitArchived(ctx, index)
+}
+
+func TestAnUndoOutwaitsAnOutageOfTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		undo := r.undoOf(t, nil, mistake)
+		undo.Writer = outage{undo.Writer, time.Now().Add(20 * time.Minute)}
+		if _, err := undo.Rehearse(t.Context()); model.ReasonOf(err) == "" || !strings.Contains(err.Error(), "needs the bucket") {
+			t.Errorf("a dry run got %v", err)
+		}
+		_, err := undo.Run(t.Context())
+		check(t, err)
+		r.shows(t, 1, 2, 3)
+	})
+}

@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// begin takes the lease, or shares one under which no table is frozen yet. So an attempt that is stuck in its redo holds up
+// no other: the first to freeze its tables goes on, and the others begin again.
+func (u Undo) begin(ctx context.Context, view *state.View) (*lease, error) {
+	switch pending := view.Jobs().Undo(); {
+	case isOpen(view):
+		return &lease{Undo: u, index: pending.Index, borrowed: true}, nil
+	case view.Jobs().PreparesUndo():
+		return nil, cmp.Or(u.Runtime.Sleep(ctx, stepPause), errBusy)
+	case pending != nil:
+		return nil, cmp.Or(u.tidy(ctx, pending), errBusy)
+	}
+	index, err := u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Begin{Begin: true}})
+	if model.ReasonOf(err) == model.Conflict {
+		return nil, errBusy
+	}
+	return &lease{Undo: u, index: index}, err
+}
+
+// isOpen reports whether an undo has begun, and has yet to freeze its tables.
+func isOpen(view *state.View) bool {
+	return view.Jobs().PreparesUndo() && view.Jobs().Undo().Frozen == 0
+}
+
+// tidy helps an earlier undo to its end. It pauses if that has gained nothing, as when no more objects can be buried.
+func (u Undo) tidy(ctx context.Context, before *logpb.PendingUndo) error {
+	if _, err := u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Tidy{Tidy: true}}); err != nil {
+		return err
+	}
+	view, err := u.current(ctx)
+	if err != nil || !proto.Equal(view.Jobs().Undo(), before) {
+		return err
+	}
+	return u.Runtime.Sleep(ctx, time.Second)
+}
+
+// lease is an undo that has begun, and so holds all deletion.
+type lease struct {
+	Undo
+	index uint64
+	// borrowed is set if another attempt began it, and won once this one has frozen its tables.
+	borrowed, won bool
+}
+
+func (l *lease) step(ctx context.Context, step *logpb.UndoStep) (uint64, error) {
+	step.Undo = l.index
+	return l.propose(ctx, step)
+}
+
+func (l *lease) renew(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	renewing := l.Runtime.NewGroup()
+	renewing.Go(func() {
+		for l.Runtime.Sleep(ctx, tables.UndoLease/5) == nil {
+			_, _ = l.step(ctx, &logpb.UndoStep{}) // If the lease has ended, the next step finds that out.
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+	}
+}
+
+// giveUp ends the lease after a failure, unless it is another attempt's, or the next attempt can use it.
+func (l *lease) giveUp(ctx context.Context, failure error) {
+	ctx, cancel := l.Runtime.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	reason := model.ReasonOf(failure)
+	final := reason != model.Fenced && reason != model.Unreachable
+	if !l.won && (l.borrowed || !final || !l.isStillOpen(ctx)) {
+		return
+	}
+	_, _ = l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_GiveUp{GiveUp: true}}) // Otherwise the lease runs out.
+}
+
+func (l *lease) isStillOpen(ctx context.Context) bool {
+	_, err := l.openView(ctx)
+	return err == nil
+}
+
+// openView returns the current view, or errBusy if the lease has ended or another attempt has won it.
+func (l *lease) openView(ctx context.Context) (*state.View, error) {
+	view, err := l.current(ctx)
+	if err == nil && (!isOpen(view) || view.Jobs().Undo().Index != l.index) {
+		return nil, errBusy
+	}
+	return view, err
+}
