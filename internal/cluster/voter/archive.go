@@ -57,6 +57,8 @@ type archiver struct {
 	unformed uint64
 	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
 	needsCheckpoint bool
+	// leftTo names the peer that is to continue the chain, since its log reaches the end and this one does not.
+	leftTo string
 	// proves is the moment for which the segment under way is proof of the epoch, if it is an empty one.
 	proves  epoch.Instant
 	failure error
@@ -129,6 +131,10 @@ func (c *Core) keepArchive() {
 	}
 	extension, possible := c.extension(end)
 	a.needsCheckpoint, a.proves = !possible, epoch.Instant{}
+	a.leftTo = c.peerToAwait(end)
+	if a.leftTo != "" {
+		possible, a.needsCheckpoint = false, false
+	}
 	if !possible && end.Number > 0 { // A checkpoint may take long, and an empty segment ends this writer's doubt too.
 		extension, a.proves = Extension{After: end, Start: end.Last, View: c.Replica.View()}, c.Epoch.Unproven()
 	}
@@ -146,6 +152,39 @@ func (c *Core) archiveTurn() archiving.Turn {
 		return archiving.Turn(1 + i)
 	}
 	return archiving.Turn(1 + len(c.quorums.New))
+}
+
+// peerToAwait names a peer that can continue the chain where this writer would leave a gap, which no undo could pass.
+//
+// That peer may be unable to use the bucket, and no write is confirmed meanwhile. So a majority that lacks the entries
+// goes on without it, unless that would cost an undo.
+func (c *Core) peerToAwait(end archiving.Cursor) string {
+	next := end.Last.Index + 1
+	if end.Number == 0 || c.log.First() <= next {
+		return ""
+	}
+	holds := func(p *peer) bool {
+		return p.present() && p.pulse.GetFirst() != 0 && p.pulse.GetFirst() <= next && next <= p.pulse.GetApplied()
+	}
+	lacks := func(id uint64) bool {
+		p := c.peers.byID[id]
+		return id == c.Self.ID || p.present() && p.pulse != nil && !holds(p)
+	}
+	majorityLacks := c.quorums.Quorum(lacks)
+	for _, writer := range c.roster.Writers() {
+		if !majorityLacks && !lacks(writer.ID) || holds(c.peers.byID[writer.ID]) && c.Replica.View().OldestUndoable() != 0 {
+			return writer.Name
+		}
+	}
+	return ""
+}
+
+// ArchiveEnd returns the index after which the archive may lack entries. If the cluster has none, it lacks nothing.
+func (c *Core) ArchiveEnd() uint64 {
+	if !c.archives() {
+		return c.applied.Index
+	}
+	return c.archive.End().Last.Index
 }
 
 // extension continues the chain from the log if that still reaches its end, and otherwise from the newest checkpoint.
@@ -219,7 +258,7 @@ func (c *Core) advanceArchive(to archiving.Cursor, own bool) bool {
 		return false
 	}
 	a.schedule.Grew(c.awake, own)
-	a.failure, a.needsCheckpoint = nil, false
+	a.failure, a.needsCheckpoint, a.leftTo = nil, false, ""
 	return true
 }
 
@@ -239,6 +278,8 @@ func (c *Core) archiveStatus() *roster.Archive {
 	switch {
 	case c.Epoch.Standing() == epoch.Ended:
 		status.Failure = "a restore has ended it"
+	case a.leftTo != "":
+		status.Failure = fmt.Sprintf("it waits for %s, since this writer's log does not reach back to its end", a.leftTo)
 	case a.needsCheckpoint:
 		status.Failure = "it waits for a checkpoint to go on from"
 	case a.failure != nil:
