@@ -1859,8 +1859,8 @@ func (x *FileTotal) GetBytes() uint64 {
 	return 0
 }
 
-// OvertakenWrite was under way when an undone delete was saved. Its writer may have left out the points
-// that the delete matched, and no undo can bring those back.
+// OvertakenWrite is one table's part of a commit that an undone delete had refused. If its sender left out the
+// matching rows by itself, the undo cannot bring those back.
 type OvertakenWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`

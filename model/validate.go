@@ -36,10 +36,12 @@ func (c Change) Validate() error {
 	switch {
 	case c.ID.IsZero():
 		return Refuse(Invalid, "the change has no id")
-	case len(c.Add)+len(c.Remove)+len(c.Schemas) == 0:
+	case len(c.Add)+len(c.Remove)+len(c.Schemas) == 0 && c.Trims.IsZero():
 		return Refuse(Invalid, "the change adds and removes nothing")
 	case c.AsOf != 0 && len(c.Remove) > 0:
 		return Refuse(Invalid, "a change that removes files takes no asOf: those files name the deletes that it knows")
+	case c.AsOf == 0 && !c.Trims.IsZero():
+		return Refuse(Invalid, "a change that trims another needs an asOf")
 	case c.Durability > Archived:
 		return Refuse(Invalid, "the durability %d is unknown", c.Durability)
 	case max(len(c.Add), len(c.Remove)) > MaxChangeFiles:

@@ -130,42 +130,30 @@ func leaveOut(members []member, leftOut LeftOut) (rest, apart []member) {
 	return rest, apart
 }
 
-// saveTogether builds again whenever a delete has overtaken the writes and finished.
 func (b batch) saveTogether(ctx context.Context, at *place, members []member) error {
-	var positions []int
+	whole, err := b.draw(ctx, *at, members)
+	if err != nil || len(whole.Add) == 0 {
+		return err
+	}
+	err = b.commit(ctx, &whole, members, at.took)
+	if model.ReasonOf(err) == model.Conflict {
+		return b.saveOvertaken(ctx, *at, whole, members)
+	}
+	return err
+}
+
+// draw builds the change that some writes make at a place.
+func (b batch) draw(ctx context.Context, at place, members []member) (model.Change, error) {
+	draft := Draft{Version: at.version, Deletes: at.deletes}
 	for _, m := range members {
-		positions = append(positions, m.position)
+		draft.Writes = append(draft.Writes, m.position)
 	}
-	for {
-		change, err := b.build(ctx, Draft{Version: at.version, Writes: positions, Deletes: at.deletes})
-		switch {
-		case err != nil:
-			return err
-		case len(change.Remove) > 0:
-			return fmt.Errorf("%w: %w", ErrRefused, errRemoves)
-		case len(change.Add) == 0:
-			return nil
-		}
-		change.AsOf, change.Origins = at.asOf, originsOf(change)
-		if err = b.commit(ctx, change, members, at.took); model.ReasonOf(err) != model.Conflict {
-			return err
-		}
-		later, overtaken := at.later(ctx, b.log)
-		if !overtaken {
-			return err
-		}
-		// Rows are left out only for deletes that stand before a refusal of this very change. So the log shows
-		// each delete that has cost a write its rows, which a restore needs in order to undo one.
-		if err = b.commit(ctx, change, members, at.took); model.ReasonOf(err) != model.Conflict {
-			return err
-		}
-		// An undo names only the refusals before its switch, so a delete that it has taken back meanwhile must cost no rows.
-		later, known := later.standing(ctx, b.log)
-		if !known {
-			return err
-		}
-		*at = later
+	change, err := b.build(ctx, draft)
+	if err == nil && len(change.Remove) > 0 {
+		err = fmt.Errorf("%w: %w", ErrRefused, errRemoves)
 	}
+	change.AsOf, change.Origins = at.asOf, originsOf(change)
+	return change, err
 }
 
 // originsOf keeps those of the tables that the change adds to. A table that has lost all of its rows to a drop
@@ -185,8 +173,8 @@ func originsOf(change model.Change) map[string]string {
 
 // commit relies on the log to repeat a change, with its id, while the outcome is in doubt. It makes
 // another only after a refusal, since one that is in doubt could overtake the next. It spends
-// no attempt on a lease that is too short for what the log usually takes.
-func (b batch) commit(ctx context.Context, change model.Change, members []member, usual time.Duration) error {
+// no attempt on a lease that is too short for what the log usually takes. The change keeps its last ID.
+func (b batch) commit(ctx context.Context, change *model.Change, members []member, usual time.Duration) error {
 	oldest := slices.MinFunc(members, func(a, b member) int { return a.client.Arrived.Compare(b.client.Arrived) })
 	latest := oldest.client.Arrived.Add(Timeout)
 	for lease := firstLease; ; lease *= 2 {
@@ -201,7 +189,7 @@ func (b batch) commit(ctx context.Context, change model.Change, members []member
 			return errUnwanted
 		}
 		change.ID, change.NotAfter = model.NewIDAt(now), min(now.Add(lease).UnixNano(), latest.UnixNano())
-		switch err := b.commitWhileSaving(ctx, change, usual); {
+		switch err := b.commitWhileSaving(ctx, *change, usual); {
 		case err == nil:
 			return nil
 		case model.ReasonOf(err) == "":

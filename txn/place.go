@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,25 +30,17 @@ func reserve(ctx context.Context, log Log) (*place, error) {
 	return &place{version: index, asOf: index, took: time.Since(began)}, nil
 }
 
-// later returns the place with the deletes that have overtaken it by now, and reports whether any is new.
-func (p place) later(ctx context.Context, log Log) (_ place, overtaken bool) {
-	deletes, through, err := log.DeletesAfter(ctx, p.version)
+// later returns the place with the deletes that have overtaken it by now, and that stand.
+func (p place) later(ctx context.Context, log Log) (_ place, err error) {
+	p.deletes, p.asOf, err = log.DeletesAfter(ctx, p.version)
 	if err != nil {
-		return p, false
+		return p, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	for _, ofTable := range deletes {
-		overtaken = overtaken || slices.ContainsFunc(ofTable, func(d model.Delete) bool { return d.Index > p.asOf })
-	}
-	p.deletes, p.asOf = deletes, through
-	return p, overtaken
+	return p, nil
 }
 
-// standing returns the place without the deletes that have been undone by now, and reports false if it cannot tell.
-func (p place) standing(ctx context.Context, log Log) (place, bool) {
-	deletes, _, err := log.DeletesAfter(ctx, p.version)
-	p.deletes = map[string][]model.Delete{}
-	for table, ofTable := range deletes {
-		p.deletes[table] = slices.DeleteFunc(slices.Clone(ofTable), func(d model.Delete) bool { return d.Index > p.asOf })
-	}
-	return p, err == nil
+func (p place) hasDeletesOf(other place) bool {
+	return maps.EqualFunc(p.deletes, other.deletes, func(a, b []model.Delete) bool {
+		return slices.EqualFunc(a, b, func(a, b model.Delete) bool { return a.Index == b.Index })
+	})
 }

@@ -96,7 +96,7 @@ func printUndo(out io.Writer, verb string, undo *api.UndoResponse) {
 		}
 	}
 	if len(undo.Overtaken) > 0 {
-		printFindings(out, "Writes that the delete overtook, whose matching points do not return and must be sent again", uint64(len(undo.Overtaken)), undo.Overtaken, describeOvertaken)
+		printFindings(out, "Commits that the delete had refused. If their senders left out the matching rows, those must be sent again", uint64(len(undo.Overtaken)), undo.Overtaken, describeOvertaken)
 	}
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"iter"
@@ -53,15 +54,19 @@ func (r *liveRedo) compare(view *state.View, frozen uint64) *comparison {
 
 // account says what the undo changes, and refuses it if any job may delete an object that it needs.
 func (c *comparison) account(ctx context.Context, u Undo) (*logpb.Undone, error) {
-	var kept []model.File
+	var kept, unlisted []model.File
 	undone := &logpb.Undone{}
 	c.redo.describe(undone)
 	for _, name := range c.redo.tables {
 		table := &logpb.Undone_Table{Name: name, Returned: &logpb.Undone_Files{}, Withdrawn: &logpb.Undone_Files{}, Keep: c.new.Jobs().Table(name).Retention.GetKeep()}
 		for d := range c.old.Catalog().DifferencesTo(c.new.Catalog(), name) {
-			switch key := digestOf(d.Key); {
-			case d.Arrives && !c.dead[key]:
-				return nil, model.Refuse(model.Precondition, "it is too late to undo that, since the delete grace of %s has ended; %s", d.Key, useBackup)
+			key := digestOf(d.Key)
+			switch safe, buried := c.dead[key]; {
+			case d.Arrives && !buried && c.redo.MayBeUnlisted(d.Key):
+				count(table.Returned, &d.File)
+				unlisted = append(unlisted, d.File)
+			case d.Arrives && !safe:
+				return nil, errGraceEnded(d.Key)
 			case d.Arrives:
 				delete(c.dead, key)
 				if count(table.Returned, &d.File); model.IsKept(d.Key) {
@@ -75,7 +80,29 @@ func (c *comparison) account(ctx context.Context, u Undo) (*logpb.Undone, error)
 		c.countExpiring(table)
 		undone.Tables = append(undone.Tables, table)
 	}
-	return undone, u.checkKept(ctx, kept)
+	return undone, cmp.Or(c.checkUnlisted(ctx, u, unlisted), u.checkKept(ctx, kept))
+}
+
+func errGraceEnded(key string) error {
+	return model.Refuse(model.Precondition, "it is too late to undo that, since the delete grace of %s has ended; %s", key, useBackup)
+}
+
+// checkUnlisted is for the uploads that enter the catalog for the first time. The sweep may have taken them for orphans.
+func (c *comparison) checkUnlisted(ctx context.Context, u Undo, files []model.File) error {
+	if len(files) == 0 {
+		return nil
+	}
+	for t := range c.old.Jobs().Tombstones() {
+		mayBeGoing := t.Burial.GetOrphan() && (t.Due(jobs.Clock(c.old.Clock())) || t.Burial.GetAttempted())
+		if mayBeGoing && slices.ContainsFunc(files, func(f model.File) bool { return f.Key == t.Key }) {
+			return errGraceEnded(t.Key)
+		}
+	}
+	_, gone, err := askFor(ctx, u.Runtime, u.Store, files)
+	if len(gone) > 0 {
+		return errGraceEnded(gone[0].Key)
+	}
+	return err
 }
 
 // checkKept asks the bucket for the kept originals that return, since their owner may have deleted them.

@@ -85,7 +85,7 @@ func (r *liveRedo) catchUp(ctx context.Context) (*state.View, error) {
 	return view, cmp.Or(err, r.check())
 }
 
-// check refuses to go on if a later command depends on the orders. A write that they overtook is only named.
+// check refuses to go on if a later command depends on the orders. A commit that they refused is only named.
 func (r *liveRedo) check() error {
 	for _, index := range r.request.Indexes {
 		if !state.IsUndoable(r.UndoneOrder(index)) {
@@ -100,7 +100,7 @@ func (r *liveRedo) check() error {
 	if !ok {
 		return err
 	}
-	refused.Conflicts = slices.DeleteFunc(refused.Conflicts, func(c state.Conflict) bool { return c.Overtaken != nil })
+	refused.Conflicts = slices.DeleteFunc(refused.Conflicts, func(c state.Conflict) bool { return c.Overtaken })
 	if len(refused.Conflicts) == 0 {
 		return nil
 	}
@@ -116,10 +116,10 @@ func (r *liveRedo) check() error {
 // describe fills in what the redo has left out so far.
 func (r *liveRedo) describe(undone *logpb.Undone) {
 	undone.Id, undone.Indexes, undone.Since = r.request.ID.Bytes(), r.request.Indexes, r.since
-	undone.LeftOut, undone.Overtaken = slices.Clone(r.Undone()), nil
-	if refused, ok := errors.AsType[*state.ConflictError](r.Err()); ok {
-		for _, conflict := range refused.Conflicts {
-			undone.LeftOut, undone.Overtaken = append(undone.LeftOut, conflict.Index), append(undone.Overtaken, conflict.Overtaken)
+	undone.LeftOut, undone.Overtaken = slices.Clone(r.Undone()), r.Overtaken()
+	for _, write := range undone.Overtaken {
+		if !slices.Contains(undone.LeftOut, write.Index) {
+			undone.LeftOut = append(undone.LeftOut, write.Index)
 		}
 	}
 }

@@ -79,7 +79,8 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 		if isLive(r.past.latest, file) {
 			continue
 		}
-		if dead[file.Key] != kept {
+		neverListed := dead[file.Key] == 0 && r.redone != nil && r.redone.MayBeUnlisted(file.Key)
+		if dead[file.Key] != kept && !neverListed {
 			return tooLate(file)
 		}
 		returning = append(returning, file)

@@ -62,6 +62,8 @@ type Restore struct {
 	// source is the state that is restored. Apply changes it into the first of the new epoch.
 	source *state.State
 	past   past
+	// redone is the redo that has made the source, if one has.
+	redone *state.Redo
 	// ofBackup is set if the source is a backup to go back to.
 	ofBackup bool
 }

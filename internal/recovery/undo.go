@@ -23,6 +23,7 @@ func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.St
 		return nil, err
 	}
 	r.RedoneFrom, r.Redone = result.route.first, slices.Concat(result.unrepeated, result.Undone())
+	r.redone = result.Redo
 	return result.state, result.Err()
 }
 

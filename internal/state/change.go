@@ -14,7 +14,8 @@ import (
 //
 //	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
 //	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf,
-//	          and 1 if its rows are taken back or else 0; from level 5 on, number of schemas, those in order of table
+//	          and 1 if its rows are taken back or else 0; from level 5 on, number of schemas, those in order of table;
+//	          from level 6 on, Trims
 //	schema    table, KnownBytes, KnownHash as 8 bytes, the added columns
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
@@ -32,7 +33,8 @@ const (
 
 func encodeChange(c model.Change, takenBack uint64) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	level5 := len(c.Schemas) > 0 || c.Adopts() || slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
+	level6 := !c.Trims.IsZero()
+	level5 := level6 || len(c.Schemas) > 0 || c.Adopts() || slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
 	modern := level5 || c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
 		data[1] = byte(formatOf(level.Three))
@@ -48,6 +50,10 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 	if level5 {
 		data[1] = byte(formatOf(level.Five))
 		data = appendSchemas(data, c.Schemas)
+	}
+	if level6 {
+		data[1] = byte(formatOf(level.Six))
+		data = append(data, c.Trims[:]...)
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -112,7 +118,7 @@ type encodedChange struct {
 	rest   []byte
 }
 
-var changeFormats = []uint32{level1Format, formatOf(level.Three), formatOf(level.Four), formatOf(level.Five)}
+var changeFormats = []uint32{level1Format, formatOf(level.Three), formatOf(level.Four), formatOf(level.Five), formatOf(level.Six)}
 
 func cutChange(data []byte) (c encodedChange, ok bool) {
 	if len(data) < 2+len(c.id) || data[0] != 0 || !slices.Contains(changeFormats, uint32(data[1])) {
@@ -133,6 +139,9 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, takenBack, ok b
 	}
 	if encoded.format >= formatOf(level.Five) {
 		c.Schemas = d.schemas()
+	}
+	if encoded.format >= formatOf(level.Six) {
+		c.Trims = d.id()
 	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]

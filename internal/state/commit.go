@@ -19,6 +19,10 @@ func (s *State) commit(encoded encodedChange) error {
 	if !ok {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
+	return s.commitDecoded(change, takenBack)
+}
+
+func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 	if change.NotAfter != 0 && s.clock.Wall > change.NotAfter {
 		return model.Refuse(model.Precondition, "the change was to be applied by %s, and it is %s", spans.FormatTime(change.NotAfter), spans.FormatTime(s.clock.Wall))
 	}
@@ -77,6 +81,8 @@ func (s *State) backdate(change model.Change) error {
 		return nil
 	case change.AsOf >= s.position.Index:
 		return model.Refuse(model.Invalid, "the change is as of index %d, which the log had not reached", change.AsOf)
+	case !change.Trims.IsZero() && s.jobs.LastSwitch() > change.AsOf: // That undo has not seen it, and so brought no row back.
+		return model.Refuse(model.Conflict, "the change is as of index %d, and a delete whose rows it leaves out may have been undone since", change.AsOf)
 	}
 	return s.jobs.Backdate(change.Add, change.AsOf)
 }

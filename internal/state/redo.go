@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -39,6 +38,10 @@ type Redo struct {
 	orders map[uint64]*logpb.Order
 	// erasers are the undone deletes and drops.
 	erasers []eraser
+	// overtaken holds the changes that those have refused, until one that trims them is saved. unlisted holds the keys of
+	// their files that have then entered this history.
+	overtaken []overtaken
+	unlisted  map[string]bool
 	// diverged holds the tables whose maintenance is left out.
 	diverged map[string]bool
 	// open holds the jobs that are open in the log's history, by id. unmade holds, by table, the windows that
@@ -53,11 +56,6 @@ type Redo struct {
 	freed map[original]bool
 }
 
-type eraser struct {
-	index uint64
-	tables.Overtaker
-}
-
 // Conflict is a command that depends on one which is undone.
 type Conflict struct {
 	Index uint64
@@ -66,7 +64,7 @@ type Conflict struct {
 	// Order is nil if it is a change of files.
 	Order *logpb.Order
 	// Overtaken is set if it is only a commit that an undone delete has refused.
-	Overtaken *logpb.Undone_Write
+	Overtaken bool
 }
 
 // ConflictError refuses a redo. Each of its commands can be undone too.
@@ -88,7 +86,7 @@ func (e *ConflictError) Error() string {
 func (s *State) BeginRedo(undo []uint64) *Redo {
 	r := &Redo{
 		s: s, undo: map[uint64]bool{}, orders: map[uint64]*logpb.Order{}, diverged: map[string]bool{}, open: map[string]*logpb.Job{},
-		unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}, freed: map[original]bool{},
+		unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}, freed: map[original]bool{}, unlisted: map[string]bool{},
 	}
 	for _, index := range undo {
 		r.undo[index] = true
@@ -106,12 +104,12 @@ func (r *Redo) UndoneOrder(index uint64) *logpb.Order { return r.orders[index] }
 
 // Err returns a *ConflictError, or says that an index to undo is not that of an order or of a change of files.
 func (r *Redo) Err() error {
-	if r.misuse == nil && len(r.conflicts)+len(r.cleared) > 0 {
-		conflicts := slices.AppendSeq(slices.Clone(r.conflicts), maps.Values(r.cleared))
-		slices.SortFunc(conflicts, func(a, b Conflict) int { return cmp.Compare(a.Index, b.Index) })
-		return &ConflictError{conflicts}
+	conflicts := slices.AppendSeq(slices.Concat(r.conflicts, r.overtakenConflicts()), maps.Values(r.cleared))
+	if r.misuse != nil || len(conflicts) == 0 {
+		return r.misuse
 	}
-	return r.misuse
+	slices.SortFunc(conflicts, func(a, b Conflict) int { return cmp.Compare(a.Index, b.Index) })
+	return &ConflictError{conflicts}
 }
 
 // Apply takes the next entry. Its index stays, since later entries name it.
@@ -184,6 +182,9 @@ func (r *Redo) order(e Logged, order *logpb.Order) {
 }
 
 func (r *Redo) change(e Logged, change model.Change) {
+	if e.Verdict == Verdict(model.Conflict) {
+		r.noteOvertaken(e, change)
+	}
 	var err error
 	switch {
 	case r.undo[e.Index]:
@@ -193,8 +194,8 @@ func (r *Redo) change(e Logged, change model.Change) {
 				r.Diverge(file.Table)
 			}
 		}
-	case e.Verdict == Verdict(model.Conflict):
-		r.noteOvertaken(e, change)
+	case e.Verdict == Applied && !change.Trims.IsZero():
+		err = r.applyTrimmed(e, change)
 	case e.Verdict == Applied:
 		if err = cmp.Or(r.checkHeeded(change.Remove), r.checkNotFreed(change.Add)); err == nil {
 			err = r.apply(e)
@@ -213,21 +214,6 @@ func describeChange(change model.Change) string {
 func (r *Redo) apply(e Logged) (err error) {
 	r.s.jobs.WithoutLimits(func() { err = r.s.Apply(e.Entry).Err() })
 	return err
-}
-
-// noteOvertaken is for a change that was refused. If that was for a delete, its writer has left the delete's rows
-// out and confirmed the write. Those rows are then in no entry.
-func (r *Redo) noteOvertaken(e Logged, change model.Change) {
-	for _, d := range r.erasers {
-		taken := cow.Without(change.Add, func(f model.File) bool { return !r.s.jobs.MayTake(d.Overtaker, f) })
-		if change.AsOf != 0 && change.AsOf < d.index && len(taken) > 0 {
-			span := jobs.HullOf(taken)
-			write := &logpb.Undone_Write{Index: e.Index, Table: taken[0].Table, Span: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}, At: r.s.clock.Wall}
-			why := fmt.Sprintf("the delete at index %d overtook it, so its writer may have left points out", d.index)
-			r.conflicts = append(r.conflicts, Conflict{Index: e.Index, What: describeChange(change), Why: why, Overtaken: write})
-			return
-		}
-	}
 }
 
 // checkHeeded refuses a swap whose client has left rows out for a delete or an expiry that this history lacks.

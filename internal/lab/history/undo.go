@@ -22,7 +22,6 @@ const (
 	undoIsTooLate = "an undo is too late"
 	undoDies      = "an undo dies, and is made again"
 	undoIsRaced   = "an undo's switch is refused, and made again"
-	undoNames     = "an undo names a write"
 	undoCrosses   = "an undo passes another"
 	undoVoidsJob  = "an undo voids a job"
 )
@@ -108,9 +107,6 @@ func (p *player) undo(w words) error {
 		return errPlayed
 	case err != nil:
 		return err
-	case len(order.GetUndo().Overtaken) > 0: // The model has points that the cluster rightly lacks.
-		p.Reached[undoNames] = true
-		return errPlayed
 	}
 	for _, table := range order.GetUndo().Tables {
 		if !p.regrets.reached[table.Name] {

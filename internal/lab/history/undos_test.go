@@ -77,6 +77,15 @@ func TestALiveUndoGivesTheHistoryWithoutTheMistake(t *testing.T) {
 
 func TestAFewLiveUndos(t *testing.T) { search(t, DrawUndone, 1, 4) }
 
+func TestUndosThatMustBeDone(t *testing.T) {
+	need.Long(t)
+	eachKnown(t, "testdata/undone/*.txt", func(t *testing.T, h History) {
+		if result := Play(t, h, Options{}); result.Fault != nil || !result.Reached[undoIsDone] {
+			t.Errorf("%v, and it reached %v\n%s", result.Fault, result.Reached, strings.Join(result.Trace, "\n"))
+		}
+	})
+}
+
 // These seeds have found mistakes.
 func TestKnownUndos(t *testing.T) { search(t, DrawRegretted, 738, 1) }
 

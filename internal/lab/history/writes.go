@@ -116,6 +116,25 @@ func (p *player) linger(w words) error {
 	return p.account(b)
 }
 
+// overtake has mistakes made, and their deletes finish, while the upload of a write is held.
+func (p *player) overtake(w words) error {
+	steps := strings.Split(strings.Join(w, " "), " ; ")
+	b := p.newBatch(w[0], strings.Fields(steps[0])[1:]...)
+	var client sync.WaitGroup
+	p.node.ingest.hold()
+	client.Go(func() { b.send(p.node.ctx, p.node) })
+	time.Sleep(time.Second)
+	var err error
+	for _, step := range steps[1:] {
+		inner := words(strings.Fields(step))
+		err = errors.Join(err, p.verbs()[inner[0]](inner[1:]))
+	}
+	time.Sleep(time.Second)
+	p.node.ingest.heal()
+	client.Wait()
+	return errors.Join(err, p.account(b))
+}
+
 // abandon has a client leave while its upload is held. The first write makes the other two wait, and
 // so share a flush. The model is not told of the abandoned point, so it must never show.
 func (p *player) abandon(w words) (err error) {

@@ -30,6 +30,15 @@ func (s *State) FinishErasure(erasure *logpb.Erasure, env jobs.Env) {
 	s.erased.PushMessage(erasure, maxErased)
 }
 
+// ForgetFinish takes back FinishErasure, for those of some deletes that have had it.
+func (s *State) ForgetFinish(erasures []*logpb.Erasure) {
+	indexes := map[uint64]bool{}
+	for _, erasure := range erasures {
+		indexes[erasure.Delete.Index] = true
+	}
+	s.amendErased(func(e *logpb.Erasure) bool { return !e.Void && indexes[e.Delete.GetIndex()] }, func(e *logpb.Erasure) { e.Void = true })
+}
+
 // Erased yields the latest deletes that have finished, newest first.
 func (v *Bin) Erased() iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {

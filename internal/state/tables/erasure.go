@@ -1,11 +1,13 @@
 package tables
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -42,6 +44,21 @@ func (s *State) amendErasures(table string, match func(*logpb.RowDelete) bool, a
 			amend(s.erasures[i].Parts[part])
 		}
 	}
+}
+
+func unfinished(erasure *logpb.Erasure) *logpb.Erasure {
+	erasure = proto.CloneOf(erasure)
+	erasure.Finished, erasure.FinishedAt, erasure.Tombstones, erasure.Shown = 0, 0, 0, 0
+	return erasure
+}
+
+// reopenErasures adds to the open ones some that may have finished before.
+func (s *State) reopenErasures(erasures ...*logpb.Erasure) {
+	if s.level >= level.Six {
+		s.garbage.ForgetFinish(erasures)
+	}
+	s.erasures = slices.Concat(s.erasures, erasures)
+	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
 }
 
 // rowsUntil bounds the times of the rows that a delete takes. Its span may have no end, and a restore that undoes it

@@ -1,7 +1,10 @@
 package tables
 
 import (
+	"cmp"
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -41,10 +44,42 @@ func (v *View) Backdate(add []model.File, asOf uint64) error {
 				return model.Refuse(model.Conflict, "the change is as of index %d, and the delete %s of table %q at index %d may take rows of file %s: leave those out, and commit as of a later index",
 					asOf, overtaker.ID, erasure.Table, overtaker.Index, file.ID)
 			}
-			add[i].AsOf = asOf
+			add[i].AsOf = cmp.Or(add[i].AsOf, asOf)
 		}
 	}
 	return nil
+}
+
+// BackdateAnyway is Backdate for a redo, which can make a finished delete pending again. It leaves out the files that a
+// delete takes whole. No entry of a log runs it.
+func (s *State) BackdateAnyway(add []model.File, asOf uint64) (left []model.File, err error) {
+	for _, file := range add {
+		file.AsOf = asOf
+		left = append(left, file)
+	}
+	for _, erasure := range slices.Collect(s.erasuresAfter(asOf)) {
+		if erasure == nil {
+			return nil, fmt.Errorf("the deletes since index %d are no longer all known", asOf)
+		}
+		d := pendingDelete(erasure.Delete)
+		left = slices.DeleteFunc(left, func(f model.File) bool { return f.Table == erasure.Table && d.Covers(&f) })
+		if slices.ContainsFunc(left, func(f model.File) bool { return f.Table == erasure.Table && d.Touches(&f) }) {
+			s.makePending(erasure)
+		}
+	}
+	return left, nil
+}
+
+// makePending puts a user's delete back among those of its table, if it has left them.
+func (s *State) makePending(erasure *logpb.Erasure) {
+	t := s.edit(erasure.Table)
+	place, pending := slices.BinarySearchFunc(t.Deletes, erasure.Delete.Index, func(d PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	if !pending {
+		t.Deletes = slices.Insert(slices.Clone(t.Deletes), place, pendingDelete(erasure.Delete))
+	}
+	if erasure.Finished != 0 {
+		s.reopenErasures(unfinished(erasure))
+	}
 }
 
 // concerns reports whether a delete from a table may take rows of a file, or what a rollup would make of them.

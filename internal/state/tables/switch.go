@@ -1,11 +1,8 @@
 package tables
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -28,9 +25,7 @@ func (v *View) SwitchTo(names []string, first uint64) *logpb.UndoStep_Switch {
 			break
 		}
 		if !others(erasure.Table) { // It must finish again, since the other history numbers its tombstones differently.
-			erasure = proto.CloneOf(erasure)
-			erasure.Finished, erasure.FinishedAt, erasure.Tombstones, erasure.Shown = 0, 0, 0, 0
-			to.Erasures = append(to.Erasures, erasure)
+			to.Erasures = append(to.Erasures, unfinished(erasure))
 		}
 	}
 	return to
@@ -61,8 +56,8 @@ func (s *State) Switch(to *logpb.UndoStep_Switch, touched uint64, env jobs.Env) 
 		s.hidden = append(s.hidden, Hidden{Table: name, Untold: true})
 	}
 	s.doubtSurveys(s.inUndo, env)
-	s.erasures = slices.Concat(cow.Without(s.erasures, func(e *logpb.Erasure) bool { return s.inUndo(e.Table) }), to.Erasures)
-	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
+	s.erasures = cow.Without(s.erasures, func(e *logpb.Erasure) bool { return s.inUndo(e.Table) })
+	s.reopenErasures(to.Erasures...)
 	s.standing = slices.Concat(cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return s.inUndo(d.Root) || s.inUndo(d.Table) }), to.Standing)
 	s.mixed = slices.Concat(cow.Without(s.mixed, s.inUndo), to.Mixed)
 	slices.Sort(s.mixed)
@@ -71,6 +66,9 @@ func (s *State) Switch(to *logpb.UndoStep_Switch, touched uint64, env jobs.Env) 
 	s.EditUndo().Phase, s.lastSwitch = Switched, env.At.Index
 	return nil
 }
+
+// LastSwitch returns the index at which an undo has last switched any table, or zero.
+func (v *View) LastSwitch() uint64 { return v.lastSwitch }
 
 // SwitchedSince names the tables that an undo has switched after an index.
 func (v *View) SwitchedSince(index uint64) (names []string) {
