@@ -45,6 +45,8 @@ type Tick struct {
 	// its own term only, never twice, and only once the term's previous tick has been applied.
 	Elapsed  time.Duration
 	Settings roster.Settings
+	// BucketDown is set while no undo could be made, for want of the bucket or of its archive.
+	BucketDown bool
 }
 
 // Encode returns the command for a cluster at a level that this build serves.
@@ -52,6 +54,7 @@ func (t Tick) Encode(at level.Level) []byte {
 	settings := t.Settings.WithDefaults()
 	settings.ArchiveCommits = settings.ArchiveCommits && at >= level.Five
 	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto()}
+	tick.BucketDown = t.BucketDown && at >= level.Six
 	if !t.Vouched.IsZero() {
 		tick.Bucket = t.Vouched.UnixNano()
 	}
@@ -75,7 +78,7 @@ func (s *State) tick(t *logpb.Tick) {
 	case s.Level() >= level.Four && s.clock.wrapped():
 		s.clock.Now, s.clock.Horizon, s.clock.Grace, s.graces = s.clock.Wall, 0, math.MaxInt64, graces{}
 	default:
-		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, elapsed, s.settings.Grace)
+		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, s.towardGrace(elapsed, t), s.settings.Grace)
 		step := s.clock.step(elapsed, t.GetBucket())
 		if s.Level() >= level.Four && s.clock.Wall < s.clock.Now {
 			// The clocks have been set back. They still agree with elapsed time on how much has passed, and half

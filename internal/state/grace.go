@@ -4,11 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // countdownsPerGrace bounds the countdowns. An object outstays its grace by up to that part of it.
 const countdownsPerGrace = 32
+
+// undoRespite is the least that is left of each grace after an undo has failed, so that it can be made again.
+const undoRespite = time.Minute
 
 // graces measures the grace of objects in elapsed time alone, so that no clock can cut it short.
 //
@@ -45,6 +51,35 @@ func (g graces) tick(clock Clock, term uint64, elapsed, grace time.Duration) (gr
 		next.start(countdown{clock.Now, grace})
 	}
 	return next, clock
+}
+
+// towardGrace returns how much of a tick's elapsed time counts. The grace is an operator's time to undo an order, so from
+// level 6 it stands still while that cannot be done: the bucket is down, or an undo is under way.
+func (s *State) towardGrace(elapsed time.Duration, t *logpb.Tick) time.Duration {
+	// An undo that has no room for its tombstones cannot end before some grace does.
+	tidies := s.jobs.Undo() != nil && s.jobs.Garbage().CheckBurial(jobs.MaxFiles) == nil
+	if s.Level() >= level.Six && (t.GetBucketDown() || s.jobs.PreparesUndo() || tidies) {
+		return 0
+	}
+	return elapsed
+}
+
+// atLeast lengthens the countdowns that have less than some time left.
+func (g graces) atLeast(left time.Duration) graces {
+	g.running = slices.Clone(g.running)
+	for i := range g.running {
+		g.running[i].left = max(g.running[i].left, left)
+	}
+	return g
+}
+
+// leftTo returns the time before which the tombstones with a stamp are not due. It is zero if no countdown is theirs.
+func (g graces) leftTo(stamp int64, clock Clock) time.Duration {
+	i := slices.IndexFunc(g.running, func(c countdown) bool { return stamp < c.before })
+	if i < 0 || (garbage.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
+		return 0
+	}
+	return g.running[i].left
 }
 
 // shortenIdle cuts to the present grace each countdown that began under a longer one and has no tombstone to

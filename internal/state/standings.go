@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -48,11 +49,16 @@ func IsUndoable(order *logpb.Order) bool {
 // graceEnd returns a time until which no object is due that was buried after an order. It is zero once that has passed.
 func (v *View) graceEnd(order *logpb.Order) int64 {
 	// A longer grace brings back nothing that the earlier one let go.
-	end := spans.Plus(order.At, min(order.Grace, int64(v.Settings().Grace)))
-	if v.clock.Wall < end {
-		return end
+	grace := min(time.Duration(order.Grace), v.Settings().Grace)
+	promised := spans.Plus(order.At, int64(grace))
+	if v.clock.Wall < promised {
+		return promised
 	}
-	return 0
+	left := min(grace, v.graces.leftTo(order.Stamp, v.clock)) // The grace may have stood still.
+	if order.Stamp == 0 || left == 0 {
+		return 0
+	}
+	return spans.Plus(v.clock.Wall, int64(left))
 }
 
 // OldestUndoable returns the index of the oldest order that can still be undone, or zero.

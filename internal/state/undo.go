@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -109,16 +110,19 @@ func (s *State) tidyUndo() {
 		}
 	}
 	if *left == 0 || undo.Cursor == nil {
+		if undo.Phase == tables.GivenUp && s.Level() >= level.Six {
+			s.graces = s.graces.atLeast(min(undoRespite, s.settings.Grace))
+		}
 		s.jobs.EndUndo(s.env())
 		s.hideMarked()
 	}
 }
 
 // isFrozen reports whether a change is to a table that is frozen for an undo. Any adoption counts, since it may be of
-// an original that returns.
+// an original that returns. So does any change that has left rows out, which may be all that it had for such a table.
 func isFrozen(work *tables.View, change model.Change) bool {
 	frozen := func(file model.File) bool { return work.FrozenForUndo(file.Table) }
-	return work.PreparesUndo() && (change.Adopts() || slices.ContainsFunc(change.Add, frozen) || slices.ContainsFunc(change.Remove, frozen))
+	return work.PreparesUndo() && (change.Adopts() || !change.Trims.IsZero() || slices.ContainsFunc(change.Add, frozen) || slices.ContainsFunc(change.Remove, frozen))
 }
 
 // undoNote is not empty for a refused entry that an undo must see: a change which the mistake may have overtaken. It is kept

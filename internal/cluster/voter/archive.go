@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -267,6 +268,11 @@ func (c *Core) hearOfArchive(pulse *peerpb.Pulse) {
 	if awaited := pulse.GetAwaited(); awaited <= c.last.Index { // A higher one may be of a history that was lost.
 		c.archive.Hurry(awaited)
 	}
+}
+
+// bucketDown reports whether the bucket fails this writer, or the archive is further behind than a slow bucket would leave it.
+func (c *Core) bucketDown() bool {
+	return c.Lead.BucketFails() || c.archives() && (c.archive.failure != nil || c.archive.Lag(c.awake) > 2*timers.ArchiveAnswer)
 }
 
 func (c *Core) archiveStatus() *roster.Archive {

@@ -12,7 +12,8 @@ import (
 func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
-	return state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings()}.Encode(c.roster.Level)
+	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown()}
+	return tick.Encode(c.roster.Level)
 }
 
 // checkClock compares this writer's clock with the other voters'.

@@ -30,6 +30,9 @@ func (s *State) RecordOrder(order *logpb.Order, env Env) {
 	if env.Level >= level.Five {
 		order.Grace = int64(env.Clock.Grace)
 	}
+	if env.Level >= level.Six {
+		order.Stamp = env.Clock.Now
+	}
 	s.orders.PushMessage(order, maxOrders)
 }
 

@@ -280,8 +280,10 @@ type Tick struct {
 	Horizon int64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Grace   int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
 	// A time that has come by a second source, or zero: by elapsed time, or for the first tick by the bucket's clock.
-	Bucket        int64     `protobuf:"varint,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Bucket   int64     `protobuf:"varint,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// No undo could be made now, for want of the bucket. So the elapsed time counts toward no grace.
+	BucketDown    bool `protobuf:"varint,210,opt,name=bucket_down,json=bucketDown,proto3" json:"bucket_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Tick) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Tick) GetBucketDown() bool {
+	if x != nil {
+		return x.BucketDown
+	}
+	return false
 }
 
 // Graces counts down the time that objects outlive their files.
@@ -670,14 +679,16 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04kind\"\t\n" +
 	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"\xb2\x01\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xd4\x01\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\x04 \x01(\x03R\x05grace\x12\x16\n" +
 	"\x06bucket\x18\x05 \x01(\x03R\x06bucket\x124\n" +
-	"\bsettings\x18\x06 \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\x91\x01\n" +
+	"\bsettings\x18\x06 \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12 \n" +
+	"\vbucket_down\x18\xd2\x01 \x01(\bR\n" +
+	"bucketDown\"\x91\x01\n" +
 	"\x06Graces\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12:\n" +
 	"\arunning\x18\x02 \x03(\v2 .keelson.log.v1.Graces.CountdownR\arunning\x1a7\n" +

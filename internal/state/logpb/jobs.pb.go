@@ -407,7 +407,9 @@ type Order struct {
 	Index uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
 	At    int64  `protobuf:"varint,12,opt,name=at,proto3" json:"at,omitempty"`
 	// The delete grace at that time, from level 5.
-	Grace         int64 `protobuf:"varint,131,opt,name=grace,proto3" json:"grace,omitempty"`
+	Grace int64 `protobuf:"varint,131,opt,name=grace,proto3" json:"grace,omitempty"`
+	// Destructive time at that moment, from level 6. No later tombstone has an earlier stamp.
+	Stamp         int64 `protobuf:"varint,210,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *Order) GetAt() int64 {
 func (x *Order) GetGrace() int64 {
 	if x != nil {
 		return x.Grace
+	}
+	return 0
+}
+
+func (x *Order) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -5053,7 +5062,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\x96\t\n" +
+	"\x06change\"\xad\t\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -5088,7 +5097,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
-	"\x05grace\x18\x83\x01 \x01(\x03R\x05graceB\b\n" +
+	"\x05grace\x18\x83\x01 \x01(\x03R\x05grace\x12\x15\n" +
+	"\x05stamp\x18\xd2\x01 \x01(\x03R\x05stampB\b\n" +
 	"\x06actionB\v\n" +
 	"\t_if_index\"<\n" +
 	"\x04Span\x12\x19\n" +

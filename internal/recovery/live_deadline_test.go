@@ -1,0 +1,56 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// isInGrace fails unless the offer of an undo agrees with the tombstones.
+func (r ruin) isInGrace(t *testing.T, mistake uint64) bool {
+	t.Helper()
+	view, due := r.State.View(), false
+	for tombstone := range view.Jobs().Tombstones() {
+		due = due || tombstone.Due(jobs.Clock(view.Clock()))
+	}
+	if offered := view.OldestUndoable() == mistake; offered == due {
+		t.Errorf("the undo is offered: %v, and its objects are due: %v", offered, due)
+	}
+	return !due
+}
+
+// nearDeadline lets all but some of the grace pass.
+func (r ruin) nearDeadline(left time.Duration) {
+	for range (r.State.View().Settings().Grace - left) / time.Second {
+		r.Pass(time.Second)
+	}
+}
+
+func TestTheGraceStandsStillWhileTheBucketIsDown(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.nearDeadline(time.Minute)
+	r.Now = r.Now.Add(time.Hour)
+	r.Apply(state.Tick{Wall: r.Now, Elapsed: time.Hour, BucketDown: true}.Encode(r.State.Level()))
+	r.Pass(50 * time.Second)
+	if !r.isInGrace(t, mistake) {
+		t.Error("the outage has counted")
+	}
+	r.Pass(time.Minute)
+	if r.isInGrace(t, mistake) {
+		t.Error("the grace has not gone on")
+	}
+}
+
+func TestAnUndoThatDiesAtItsDeadlineLeavesTimeForAnother(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.nearDeadline(time.Second)
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Undo{Undo: &logpb.UndoStep{Step: &logpb.UndoStep_Begin{Begin: true}}}})
+	r.outlastUndo()
+	r.Pass(50 * time.Second)
+	if !r.isInGrace(t, mistake) {
+		t.Error("it is too late")
+	}
+}
