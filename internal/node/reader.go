@@ -137,7 +137,7 @@ func (r *reader) follow(source roster.Member) {
 	defer out.Close()
 	r.with(func(c *learner.Core) { c.Dialed(source.ID, out) })
 	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
-	var batches peerpb.Decompressor
+	batches := peerpb.Decompressor{KeepChunk: r.node.pager.KeepChunk}
 	receive := func(m proto.Message) {
 		if m, err := batches.Unpack(m); err != nil {
 			r.cfg.Logger.Warn("a feed is damaged", "source", source.Name, "error", err)

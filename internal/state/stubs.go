@@ -31,8 +31,16 @@ func (v *View) HasStubs() bool {
 	return slices.ContainsFunc(v.jobs.TombstoneQueues(), (*cow.Queue).HasStubs)
 }
 
+// HasStubs is as for a View.
+func (s *State) HasStubs() bool {
+	return slices.ContainsFunc(s.jobs.TombstoneQueues(), (*cow.Queue).HasStubs)
+}
+
 // Stub returns what stands in for one of JobParts that is among the tables.TombstoneParts.
 func Stub(digest packed.Digest) packed.Part { return packed.Part{Digest: digest, Data: digest[:]} }
+
+// StubOf returns what may stand in for a chunk of a patch.
+func StubOf(chunk []byte) []byte { return Stub(partOf(cow.FullChunk(chunk)).Digest).Data }
 
 // IsStub reports whether one of JobParts is a Stub.
 func IsStub(part packed.Part) bool { return bytes.Equal(part.Data, part.Digest[:]) }

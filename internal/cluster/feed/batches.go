@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,16 +31,21 @@ const (
 type place struct {
 	form  peerpb.Subscribe_Form
 	after model.Position
-	// patched is as in a Subscribe.
-	patched uint64
+	// These are as in a Subscribe.
+	patched     uint64
+	takesChunks bool
 }
 
 // batch is made once, for all the feeds that come to one place.
 type batch struct {
 	once     sync.Once
 	from, to place
+	// chunks go ahead of messages. They share the state's memory, and are compressed only as a feed sends them.
+	chunks   [][]byte
 	messages []proto.Message
-	err      error
+	// watermark is that of the view at to.patched, if that is known.
+	watermark *state.Watermark
+	err       error
 	// bytes is zero until the batch is counted in the cache, whose lock guards it.
 	bytes int
 }
@@ -66,18 +72,26 @@ func (bs *batches) advance(view *state.View) {
 	bs.views = append(slices.Clone(bs.views[max(0, len(bs.views)+1-keptViews):]), view)
 }
 
-// following returns the batch that leads on from a place, or nil if there is none yet. It also returns the index
-// at which the round ends.
-func (bs *batches) following(from place) (_ *batch, end uint64) {
+// following returns the batch that leads on from a place, or nil if there is none yet. The watermark is that of
+// the batch which led to the place, or nil.
+func (bs *batches) following(from place, watermark *state.Watermark) *batch {
 	b, views := bs.find(from)
 	if b == nil {
-		return nil, 0
+		return nil
 	}
 	b.once.Do(func() {
+		b.watermark = watermark
 		b.err = bs.make(b, views)
 		bs.keep(b)
 	})
-	return b, views[len(views)-1].Position().Index
+	return b
+}
+
+// end returns the index at which the round ends. Call it only once there has been a batch.
+func (bs *batches) end() uint64 {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	return bs.views[len(bs.views)-1].Position().Index
 }
 
 func (bs *batches) find(from place) (*batch, []*state.View) {
@@ -105,6 +119,9 @@ func (bs *batches) keep(b *batch) {
 	for _, m := range b.messages {
 		b.bytes += proto.Size(m)
 	}
+	for _, chunk := range b.chunks {
+		b.bytes += len(chunk)
+	}
 	for bs.bytes += b.bytes; len(bs.made) >= cachedBatches || len(bs.made) > 0 && bs.bytes > cachedBytes; {
 		oldest := bs.made[0]
 		delete(bs.cached, oldest.from)
@@ -116,17 +133,28 @@ func (bs *batches) keep(b *batch) {
 func (bs *batches) make(b *batch, views []*state.View) (err error) {
 	var content peerpb.Batch
 	if newest := views[len(views)-1]; b.from.form == peerpb.Subscribe_FORM_EFFECTS && newest.Level() >= level.Five {
-		err = bs.addEffects(&content, b.from, views)
+		err = bs.addEffects(&content, b.from, b.watermark, views)
 	} else {
 		content.Entries, err = bs.source.Following(b.from.after, newest.Position().Index)
 	}
 	if err != nil {
 		return err
 	}
-	b.to = place{b.from.form, content.End().Model(), content.End().GetIndex()}
-	if content.Effects != nil && content.Effects.Patch == nil {
+	b.to = place{b.from.form, content.End().Model(), content.End().GetIndex(), b.from.takesChunks}
+	switch {
+	case content.Effects == nil:
+		b.watermark = nil
+	case content.Effects.Patch == nil:
 		b.to.patched = b.from.patched
+	default:
+		b.watermark = new(views[len(views)-1].Watermark())
 	}
+	if !b.from.takesChunks {
+		for _, queue := range content.Effects.GetPatch().GetJobs().GetQueues() {
+			cow.SpellOut(queue)
+		}
+	}
+	b.chunks = content.TakeChunks()
 	if b.from.form == peerpb.Subscribe_FORM_UNSPECIFIED {
 		b.messages = []proto.Message{content.Entries}
 		return nil
@@ -135,11 +163,11 @@ func (bs *batches) make(b *batch, views []*state.View) (err error) {
 	return err
 }
 
-func (bs *batches) addEffects(content *peerpb.Batch, from place, views []*state.View) (err error) {
+func (bs *batches) addEffects(content *peerpb.Batch, from place, watermark *state.Watermark, views []*state.View) (err error) {
 	if term, err := bs.source.Term(from.after.Index); err != nil || term != from.after.Term {
 		return replica.ErrForgotten
 	}
-	reader := replica.Reader{Edited: from.after.Index, Patched: from.patched}
+	reader := replica.Reader{Edited: from.after.Index, Patched: from.patched, Watermark: watermark}
 	for _, view := range views {
 		if view.Position().Index == from.patched {
 			reader.View = view

@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -107,8 +110,12 @@ type Feed struct {
 	conn   peer.Conn
 	// due is set when there may be entries to send.
 	due atomic.Bool
-	// at is zero while the feed has no place in the log. Only Run uses it.
-	at place
+	// at is zero while the feed has no place in the log. Only Run uses it, and what follows.
+	at        place
+	watermark *state.Watermark
+	// sending leads on from there, and so many of its chunks have been sent.
+	sending    *batch
+	sentChunks int
 }
 
 func (f *Feed) wake() {
@@ -121,7 +128,8 @@ func (f *Feed) Run(ctx context.Context) {
 	for f.Queue.Wait(ctx) == nil {
 		for _, m := range f.Queue.Take() {
 			if subscribe, ok := m.(*peerpb.Subscribe); ok {
-				f.at = place{subscribe.GetForm(), subscribe.GetAfter().Model(), subscribe.GetPatched()}
+				f.at = place{subscribe.GetForm(), subscribe.GetAfter().Model(), subscribe.GetPatched(), subscribe.GetTakesChunks()}
+				f.watermark, f.sending = nil, nil
 				f.due.Store(true)
 			} else if f.conn.Send(m) != nil {
 				return
@@ -133,20 +141,40 @@ func (f *Feed) Run(ctx context.Context) {
 	}
 }
 
-// sendBatch sends only one, so that answers do not wait behind a long backlog.
+// sendBatch sends only one, or one of its chunks, so that answers do not wait behind a long backlog.
 func (f *Feed) sendBatch() error {
-	batch, end := f.server.batches.following(f.at)
+	if f.sending == nil {
+		f.sending, f.sentChunks = f.server.batches.following(f.at, f.watermark), 0
+	}
+	batch := f.sending
 	switch {
 	case batch == nil:
 		return nil
 	case batch.err != nil:
-		f.at = place{}
+		f.at, f.sending = place{}, nil
 		return f.conn.Send(&peerpb.Gap{})
+	case f.sentChunks < len(batch.chunks):
+		return f.sendChunk(batch.chunks[f.sentChunks])
 	}
-	if f.at = batch.to; f.at.after.Index < end {
+	f.at, f.watermark, f.sending = batch.to, batch.watermark, nil
+	if f.at.after.Index < f.server.batches.end() {
 		f.wake()
 	}
-	for _, m := range batch.messages {
+	return f.sendAll(batch.messages)
+}
+
+func (f *Feed) sendChunk(chunk []byte) error {
+	messages, err := f.server.batches.compressor.Compress(&peerpb.Batch{Chunk: chunk})
+	if err != nil {
+		return err
+	}
+	f.sentChunks++
+	f.wake()
+	return f.sendAll(messages)
+}
+
+func (f *Feed) sendAll(messages []proto.Message) error {
+	for _, m := range messages {
 		if err := f.conn.Send(m); err != nil {
 			return err
 		}

@@ -174,7 +174,7 @@ func (c *Core) subscribe() {
 	if c.Self.Role == model.Reader {
 		form = peerpb.Subscribe_FORM_EFFECTS
 	}
-	c.sources.feed.Send(&peerpb.Subscribe{After: peerpb.NewPosition(c.Replica.Received()), Patched: c.Replica.Position().Index, Form: form})
+	c.sources.feed.Send(&peerpb.Subscribe{After: peerpb.NewPosition(c.Replica.Received()), Patched: c.Replica.Position().Index, Form: form, TakesChunks: true})
 }
 
 // checkRoster learns of writers from the replicated roster, and gives up a name that is another's.

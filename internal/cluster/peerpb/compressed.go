@@ -2,6 +2,7 @@ package peerpb
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -46,11 +47,17 @@ func (c Compressor) Compress(batch *Batch) (fragments []proto.Message, _ error) 
 
 // Decompressor puts together the batches of one feed. The zero value is ready for use.
 type Decompressor struct {
+	// KeepChunk returns what to keep of a chunk, given the bytes that are kept for its patch so far. Nil keeps it all.
+	KeepChunk func(chunk []byte, held int64) []byte
+
 	decoder *zstd.Decoder
 	pending []byte
+	// chunks await their patch.
+	chunks [][]byte
+	held   int64
 }
 
-// Unpack turns the last fragment of a batch into its entries or effects, and an earlier one into a Keepalive.
+// Unpack turns the last fragment of a batch into its entries or effects, and an earlier one, or a chunk, into a Keepalive.
 // It returns any other message as it is.
 func (d *Decompressor) Unpack(m proto.Message) (_ proto.Message, err error) {
 	fragment, ok := m.(*Compressed)
@@ -73,10 +80,55 @@ func (d *Decompressor) Unpack(m proto.Message) (_ proto.Message, err error) {
 		return nil, err
 	}
 	var batch Batch
-	if err = proto.Unmarshal(plain, &batch); batch.Effects != nil {
-		return batch.Effects, err
+	err = proto.Unmarshal(plain, &batch)
+	switch {
+	case err != nil:
+		return nil, err
+	case batch.Chunk != nil:
+		d.keep(batch.Chunk)
+		return &Keepalive{}, nil
+	case batch.Effects != nil:
+		return batch.Effects, d.putChunksBack(&batch)
 	}
-	return batch.Entries, err
+	return batch.Entries, nil
+}
+
+func (d *Decompressor) keep(chunk []byte) {
+	if d.KeepChunk != nil {
+		chunk = d.KeepChunk(chunk, d.held)
+	}
+	d.chunks = append(d.chunks, chunk)
+	d.held += int64(len(chunk))
+}
+
+func (d *Decompressor) putChunksBack(batch *Batch) error {
+	chunks, places := d.chunks, batch.chunks()
+	d.chunks, d.held = nil, 0
+	if len(chunks) != len(places) {
+		return fmt.Errorf("a patch has %d chunks, and %d came ahead of it", len(places), len(chunks))
+	}
+	for i, place := range places {
+		*place = chunks[i]
+	}
+	return nil
+}
+
+// TakeChunks takes those of the batch's patch out of it. Each must be sent ahead, in a batch of its own, so that no
+// message grows with a reader's lag.
+func (b *Batch) TakeChunks() (chunks [][]byte) {
+	for _, place := range b.chunks() {
+		chunks, *place = append(chunks, *place), nil
+	}
+	return chunks
+}
+
+func (b *Batch) chunks() (places []*[]byte) {
+	for _, queue := range b.GetEffects().GetPatch().GetJobs().GetQueues() {
+		for i := range queue.Chunks {
+			places = append(places, &queue.Chunks[i])
+		}
+	}
+	return places
 }
 
 // End returns the position of the batch's last entry.

@@ -80,7 +80,9 @@ type Subscribe struct {
 	After *Position              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Form  Subscribe_Form         `protobuf:"varint,2,opt,name=form,proto3,enum=keelson.peer.v1.Subscribe_Form" json:"form,omitempty"`
 	// The index of the learner's whole state. It is below after if the last effects that it got had no patch.
-	Patched       uint64 `protobuf:"varint,3,opt,name=patched,proto3" json:"patched,omitempty"`
+	Patched uint64 `protobuf:"varint,3,opt,name=patched,proto3" json:"patched,omitempty"`
+	// The learner reads Batch.chunk, which the release of level 5 does not.
+	TakesChunks   bool `protobuf:"varint,4,opt,name=takes_chunks,json=takesChunks,proto3" json:"takes_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Subscribe) GetPatched() uint64 {
 		return x.Patched
 	}
 	return 0
+}
+
+func (x *Subscribe) GetTakesChunks() bool {
+	if x != nil {
+		return x.TakesChunks
+	}
+	return false
 }
 
 // Compressed is a fragment of a Batch in Zstandard form.
@@ -192,9 +201,11 @@ func (x *Compressed) GetMore() bool {
 
 // Batch holds one of its fields.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	Effects       *logpb.Effects         `protobuf:"bytes,2,opt,name=effects,proto3" json:"effects,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Effects *logpb.Effects         `protobuf:"bytes,2,opt,name=effects,proto3" json:"effects,omitempty"`
+	// One of the chunks of the next patch. They come in its order, and it has empty ones in their places.
+	Chunk         []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +250,13 @@ func (x *Batch) GetEntries() *Entries {
 func (x *Batch) GetEffects() *logpb.Effects {
 	if x != nil {
 		return x.Effects
+	}
+	return nil
+}
+
+func (x *Batch) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
 	}
 	return nil
 }
@@ -825,11 +843,12 @@ var File_keelson_peer_v1_feed_proto protoreflect.FileDescriptor
 
 const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeelson/peer/v1/feed.proto\x12\x0fkeelson.peer.v1\x1a\x1ckeelson/log/v1/effects.proto\x1a\x1bkeelson/log/v1/roster.proto\x1a\x1bkeelson/peer/v1/voter.proto\"\xcd\x01\n" +
+	"\x1akeelson/peer/v1/feed.proto\x12\x0fkeelson.peer.v1\x1a\x1ckeelson/log/v1/effects.proto\x1a\x1bkeelson/log/v1/roster.proto\x1a\x1bkeelson/peer/v1/voter.proto\"\xf0\x01\n" +
 	"\tSubscribe\x12/\n" +
 	"\x05after\x18\x01 \x01(\v2\x19.keelson.peer.v1.PositionR\x05after\x123\n" +
 	"\x04form\x18\x02 \x01(\x0e2\x1f.keelson.peer.v1.Subscribe.FormR\x04form\x12\x18\n" +
-	"\apatched\x18\x03 \x01(\x04R\apatched\"@\n" +
+	"\apatched\x18\x03 \x01(\x04R\apatched\x12!\n" +
+	"\ftakes_chunks\x18\x04 \x01(\bR\vtakesChunks\"@\n" +
 	"\x04Form\x12\x14\n" +
 	"\x10FORM_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFORM_ENTRIES\x10\x01\x12\x10\n" +
@@ -837,10 +856,11 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"Compressed\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"n\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x84\x01\n" +
 	"\x05Batch\x122\n" +
 	"\aentries\x18\x01 \x01(\v2\x18.keelson.peer.v1.EntriesR\aentries\x121\n" +
-	"\aeffects\x18\x02 \x01(\v2\x17.keelson.log.v1.EffectsR\aeffects\"k\n" +
+	"\aeffects\x18\x02 \x01(\v2\x17.keelson.log.v1.EffectsR\aeffects\x12\x14\n" +
+	"\x05chunk\x18\x03 \x01(\fR\x05chunk\"k\n" +
 	"\aEntries\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -193,6 +193,17 @@ func nextRecord(previous, data []byte) (record, rest []byte, err error) {
 	return append(previous[:shared], data[:length]...), data[length:], nil
 }
 
+// countRecords checks the records of a chunk, and also returns the last.
+func countRecords(data []byte, minRecord int) (count uint64, last []byte, err error) {
+	for ; len(data) > 0; count++ {
+		last, data, err = nextRecord(last, data)
+		if err != nil || len(last) < minRecord {
+			return 0, nil, errDamagedQueue
+		}
+	}
+	return count, last, nil
+}
+
 // FullChunks counts those of a queue whose records have these numbers.
 func FullChunks(first, end uint64) uint64 { return end/chunkRecords - first/chunkRecords }
 
@@ -208,19 +219,14 @@ func (q *Queue) Load(first, end uint64, minRecord int, parts [][]byte) ([][]byte
 			q.full = append(q.full, FullChunk(data))
 			continue
 		}
-		var record []byte
-		var count uint64
-		for rest := data; len(rest) > 0; count++ {
-			var err error
-			if record, rest, err = nextRecord(record, rest); err != nil || len(record) < minRecord {
-				return nil, errDamagedQueue
-			}
-		}
+		count, last, err := countRecords(data, minRecord)
 		switch {
+		case err != nil:
+			return nil, err
 		case uint64(i) < full && count == chunkRecords:
 			q.full = append(q.full, newChunk(data))
 		case uint64(i) == full && count == end%chunkRecords:
-			q.tail, q.last = slices.Clip(data), record
+			q.tail, q.last = slices.Clip(data), last
 		default:
 			return nil, errDamagedQueue
 		}

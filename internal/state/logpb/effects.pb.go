@@ -431,7 +431,9 @@ type QueuePatch struct {
 	From    uint64   `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The receiver keeps none of its own records.
-	Replaces      bool `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces bool `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Full chunks of tombstones in their stored form. They begin at from, and records follows them.
+	Chunks        [][]byte `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *QueuePatch) GetReplaces() bool {
 		return x.Replaces
 	}
 	return false
+}
+
+func (x *QueuePatch) GetChunks() [][]byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
 }
 
 type TablePatch struct {
@@ -849,14 +858,15 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x15.keelson.log.v1.DeltaR\x06header\x122\n" +
 	"\x06queues\x18\x02 \x03(\v2\x1a.keelson.log.v1.QueuePatchR\x06queues\x122\n" +
 	"\x06tables\x18\x03 \x03(\v2\x1a.keelson.log.v1.TablePatchR\x06tables\x121\n" +
-	"\x06pruned\x18\x04 \x03(\v2\x19.keelson.log.v1.TableListR\x06pruned\"\x82\x01\n" +
+	"\x06pruned\x18\x04 \x03(\v2\x19.keelson.log.v1.TableListR\x06pruned\"\x9a\x01\n" +
 	"\n" +
 	"QueuePatch\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\bR\breplaces\"\xa8\x01\n" +
+	"\breplaces\x18\x05 \x01(\bR\breplaces\x12\x16\n" +
+	"\x06chunks\x18\x06 \x03(\fR\x06chunks\"\xa8\x01\n" +
 	"\n" +
 	"TablePatch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +

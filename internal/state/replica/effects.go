@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -21,6 +22,8 @@ type Reader struct {
 	Edited, Patched uint64
 	// View is this replica's at Patched. If it is nil, the patch is larger.
 	View *state.View
+	// Watermark is that view's, and may be nil too. It spares the patch what the reader has already.
+	Watermark *state.Watermark
 }
 
 // Effects returns those of the entries that a reader lacks, on its way to one of this replica's views. It stops after the
@@ -55,6 +58,8 @@ func (r *Replica) Effects(from Reader, to *state.View, through uint64, maxBytes 
 	case effects.Index < to.Position().Index:
 	case from.View != nil && from.Patched > restored: // A view of that very index may be of the state that was replaced.
 		effects.Patch = to.PatchFrom(from.View)
+	case from.Watermark != nil && from.Patched > restored:
+		effects.Patch = to.PatchSince(*from.Watermark)
 	default:
 		effects.Patch = to.PatchSince(since)
 	}
@@ -90,6 +95,9 @@ func (r *Replica) ApplyEffects(effects *logpb.Effects) error {
 	}
 	if err := r.state.Patch(r.received, effects.GetPatch()); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(effects.GetPatch().GetJobs().GetQueues(), func(q *logpb.QueuePatch) bool { return len(q.Chunks) > 0 }) {
+		r.fit(r.state, math.MaxInt) // Chunks come without edits, and may be stubs.
 	}
 	r.advance()
 	return nil

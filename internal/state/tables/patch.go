@@ -53,9 +53,14 @@ func (v *View) PatchSince(since Watermark, base *View) *logpb.JobsPatch {
 		patch.Header = cow.Diff(before, header)
 	}
 	for i, name := range queueNames(header, len(queues)) {
-		if q := queues[i].PatchSince(since.queues[name]); q != nil {
-			q.Place, patch.Queues = uint32(i), append(patch.Queues, q)
+		q := queues[i].PatchSince(since.queues[name])
+		if q == nil {
+			continue
 		}
+		if !holdsTombstones(header, i, len(queues)) { // A reader may keep a stub for any chunk, and it reads these.
+			cow.SpellOut(q)
+		}
+		q.Place, patch.Queues = uint32(i), append(patch.Queues, q)
 	}
 	var edited []*Table
 	edited, patch.Pruned = v.tables.Since(since.generation)

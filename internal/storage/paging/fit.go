@@ -24,7 +24,7 @@ func (p *Pager) fit(s *state.State, editBytes int) {
 	room, files := p.room(), s.Catalog()
 	p.untilWeighed = room / weighings
 	if whole := files.Current(); !whole.Paged() {
-		if outgrown(whole.Bytes()+s.TombstoneBytes(), room) {
+		if outgrown(whole.Bytes()+s.TombstoneBytes(), room) || s.HasStubs() {
 			p.Logger.Info("the catalog has outgrown this reader's memory, and will be paged from the next checkpoint", "files", whole.Len())
 			files.PageOut()
 		}
@@ -36,4 +36,12 @@ func (p *Pager) fit(s *state.State, editBytes int) {
 	if now := files.Current(); now.Base() != nil && !manifestOf(now).HasIndex() { // No backup needs them while there is no base.
 		s.ExchangeTombstones(func(digest packed.Digest) []byte { return state.Stub(digest).Data })
 	}
+}
+
+// KeepChunk returns what a reader keeps of a chunk of tombstones that has come ahead of its patch, beside so many bytes of others.
+func (p *Pager) KeepChunk(chunk []byte, held int64) []byte {
+	if held+int64(len(chunk)) > layersRoom(p.room())/2 {
+		return state.StubOf(chunk)
+	}
+	return chunk
 }

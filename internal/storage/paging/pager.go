@@ -157,7 +157,7 @@ func (p *Pager) WriteSnapshot(ctx context.Context, w io.Writer, view *state.View
 		return snapshot.Write(w, view)
 	}
 	err := errNoIndex
-	if files := view.Catalog(); files.Base() == nil || manifestOf(files).HasIndex() {
+	if files := view.Catalog(); files.Base() == nil && !view.HasStubs() || manifestOf(files).HasIndex() {
 		err = snapshot.WritePaged(ctx, w, view, p.Runtime, checkpoint.Packs(p.Background))
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package paging
 
 import (
 	"bytes"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -94,5 +95,25 @@ func TestACatalogThatIsMadeWholeGetsItsTombstonesBack(t *testing.T) {
 	if r.keepUp(); r.Replica.View().Catalog().Paged() || r.Replica.View().HasStubs() {
 		t.Fatal("it is not whole")
 	}
+	r.checkBackup()
+}
+
+func TestAWholeReaderThatKeptStubsIsPagedAndGivesNoShortBackup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1000, ample)
+	r.keepUp()
+	from := r.Replica.Position().Index
+	r.log.Observe = func(e state.Entry) { r.writer.Apply([]state.Entry{e}) }
+	r.bury(20)
+	effects := must(r.writer.Effects(replica.Reader{Edited: from, Patched: from}, r.writer.View(), math.MaxUint64, math.MaxInt))
+	effects.Term = r.writer.Position().Term
+	chunks := effects.Patch.Jobs.Queues[0].Chunks
+	chunks[1] = r.KeepChunk(chunks[1], ample)
+	must(0, r.Replica.ApplyEffects(effects))
+	if view := r.Replica.View(); !view.Catalog().Paged() || r.WriteSnapshot(t.Context(), io.Discard, view) == nil {
+		t.Fatal("it passes for whole")
+	}
+	r.checkpoint()
+	r.moveOn()
 	r.checkBackup()
 }
