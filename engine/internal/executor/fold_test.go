@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -236,6 +237,56 @@ func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
 				t.Errorf("after %s: %v, in %d reads", name, row, reads.Load())
 			}
 		}
+	}
+}
+
+// The delete is so large that the fold drops its sums, and a job for one stripe makes it count again. The posts fill every cohort.
+func TestReadingsThatAreDeletedAndSentAgainOutOfOrderAreNoRetries(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const turbines, points = 270, 30
+	n, task := newFakeNode(), wholeTask
+	task.StripeTag, n.Rules.StripeTag = "site", "site"
+	readings := func(from, to, first, step int) string {
+		var lines strings.Builder
+		for turbine := from; turbine < to; turbine++ {
+			for at := first; at < points; at += step {
+				fmt.Fprintf(&lines, "m,site=north,turbine=t%d kw=5 %d\n", turbine, at)
+			}
+		}
+		return lines.String()
+	}
+	fold := n.Executor.BeginFold(task)
+	post := func(lines string) {
+		before := len(n.Files)
+		n.MustWrite(t, lines)
+		if err := fold.Add(t.Context(), n, n.Files[before:]...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	finish := func() []model.Output {
+		var sink model.Outputs
+		task.Inputs, task.Stripes = n.FilesOf("m", model.AllTime()), model.StripeOf("north")
+		if err := fold.Finish(t.Context(), n, task, &sink); err != nil {
+			t.Fatal(err)
+		}
+		return sink.All()
+	}
+	for turbine := range turbines {
+		post(readings(turbine, turbine+1, 0, 1) + fmt.Sprintf("m,site=south,turbine=t%d other=1 1", turbine))
+	}
+	for i := range n.Files {
+		n.Files[i].PendingDeletes = []model.Delete{{Index: 5000, Span: model.AllTime(), Tags: map[string]string{"site": "north"}}}
+	}
+	n.MustWrite(t, readings(0, turbines, 0, 2))
+	finish()
+	post(readings(0, turbines, 1, 2))
+	for _, output := range finish() {
+		output.Stripes = 0
+		n.Land("r", output, nil)
+	}
+	if row := n.Total(t, "r", "kw"); row.Count != points*turbines {
+		t.Errorf("the rollup counts %d of %d points", row.Count, points*turbines)
 	}
 }
 

@@ -184,6 +184,9 @@ func (t *Tally) Add(ctx context.Context, reader reading.Reader, sources []*Sourc
 // Recount counts stripes that were dropped. The last Add must have succeeded. The sources must be new,
 // and show the rows of all that were added.
 func (t *Tally) Recount(ctx context.Context, reader reading.Reader, sources []*Source, stripes StripeSet) error {
+	if !t.Striped { // It has dropped them all. An old group that stayed would make a deleted point pass for a counted copy.
+		stripes = AllStripes
+	}
 	t.mu.Lock()
 	for i := range t.counted {
 		t.counted[i].stripes &^= stripes
