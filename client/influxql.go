@@ -18,8 +18,16 @@ import (
 // InfluxResult is the answer to one statement of InfluxQL.
 type InfluxResult struct {
 	Series []InfluxSeries `json:"series,omitempty"`
+	// Messages says what the answer leaves out, or gives less precisely than was asked.
+	Messages []InfluxMessage `json:"messages,omitempty"`
 	// Error says why the statement was refused. Those behind it were not run.
 	Error string `json:"error,omitempty"`
+}
+
+// InfluxMessage is a warning about a result.
+type InfluxMessage struct {
+	Level string `json:"level"`
+	Text  string `json:"text"`
 }
 
 // InfluxSeries is the rows of one table and group. A number is a json.Number, so that an integer keeps every digit.

@@ -102,6 +102,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Summing on vectors](kernel.md): How are points summed without hashing each row?
 - [How fast points can be written and merged](write-speed.md): Why are merged files divided into stripes?
 - [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
+- [When a rollup may stand in](stand-ins.md): Why does an answer not depend on the table that it is read from?
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
 - [Evaluating InfluxQL](influxql-levels.md): Why did InfluxDB's builder have to go, and what is left of its evaluator?
 - [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?

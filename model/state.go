@@ -26,12 +26,14 @@ type Lineage struct {
 	// Source is the table of which this one is a rollup, with windows of Grain. Both are zero for raw rows.
 	Source string
 	Grain  time.Duration
+	// Cleared is set if that rollup makes no more windows.
+	Cleared bool
 	// Rollups names the tables whose source this one is.
 	Rollups []string
 	// RoundedUntil and Origin are as in a Policy.
 	RoundedUntil int64
 	Origin       string
-	// Schema is that of the raw table at the foot of the chain, or nil.
+	// Schema is that of the raw table at the foot of the chain. It is nil if there is none, or if this table may have other names.
 	Schema *Schema
 }
 
@@ -41,6 +43,13 @@ type Coverage struct {
 	Whole []Span
 	// Frozen holds the windows of a rollup that are never made again, as when their source has expired.
 	Frozen []Span
+	// Widened holds the windows that would be whole, had a delete not taken more from them than from the tables below.
+	Widened []Span
+	// Surplus holds the windows that may count points which were deleted from the raw table. None of them is whole.
+	// Dropped holds those that count no point which was written since that table was last dropped.
+	Surplus, Dropped []Span
+	// Expired holds the times that the table's retention has ever passed.
+	Expired []Span
 	// WholeUntil is as in a Read.
 	WholeUntil time.Time
 }

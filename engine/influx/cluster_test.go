@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,11 +27,14 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/engine"
 	"github.com/tidewell-grid/keelson/engine/influx"
+	"github.com/tidewell-grid/keelson/internal/cli"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/s3server"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+const testBucket = "s3://keelson/test"
 
 var testStore = local.Store{Name: "keelson", AccessKey: "test-key", SecretKey: "test-secret", Region: "us-east-1"}
 
@@ -155,6 +159,9 @@ type cluster struct {
 	// gets counts the reader's requests for data files, and onGet sees each.
 	gets  *atomic.Int64
 	onGet *atomic.Pointer[func(*http.Request)]
+	s3    http.Handler
+	// stops holds a function for each node, which returns once that has stopped.
+	stops []func()
 }
 
 func startCluster(t testing.TB) cluster {
@@ -169,10 +176,17 @@ func startClusterWith(t testing.TB, reader keelson.Config) cluster {
 	})
 	check(t, err)
 	t.Cleanup(func() { s3.Close() })
-	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)])}
-	c.writer = startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
-	startNode(t, keelson.Config{Role: model.Compactor}, s3)
-	c.reader = startNode(t, reader, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)]), s3: s3}
+	c.start(t, reader)
+	return c
+}
+
+func (c *cluster) start(t testing.TB, reader keelson.Config) {
+	t.Helper()
+	s3 := c.s3
+	c.writer = c.startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
+	c.startNode(t, keelson.Config{Role: model.Compactor}, s3)
+	c.reader = c.startNode(t, reader, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, ".parquet") {
 			c.gets.Add(1)
 			if see := c.onGet.Load(); see != nil {
@@ -182,27 +196,45 @@ func startClusterWith(t testing.TB, reader keelson.Config) cluster {
 		s3.ServeHTTP(w, r)
 	}))
 	c.server = server{t, c.reader.URL()}
+	var err error
 	c.Client, err = client.New(client.Config{URLs: []string{c.writer.URL()}})
 	check(t, err)
 	t.Cleanup(c.Close)
-	return c
 }
 
-func startNode(t testing.TB, config keelson.Config, s3 http.Handler) *keelson.Node {
+// goBack restores the cluster to an index, on new nodes.
+func (c *cluster) goBack(index uint64) {
+	c.t.Helper()
+	for _, stop := range slices.Backward(c.stops) {
+		stop()
+	}
+	endpoint := httptest.NewServer(c.s3)
+	defer endpoint.Close()
+	var said strings.Builder
+	args := []string{"restore", "--bucket", testBucket, "--s3-endpoint", endpoint.URL, "--to", fmt.Sprint(index), "--confirm-time", "now", "--yes"}
+	if cli.Run(c.t.Context(), args, &cli.Console{Out: &said, Err: &said}) != 0 {
+		c.t.Fatal(said.String())
+	}
+	c.start(c.t, keelson.Config{Role: model.Reader})
+}
+
+func (c *cluster) startNode(t testing.TB, config keelson.Config, s3 http.Handler) *keelson.Node {
 	t.Helper()
 	endpoint := httptest.NewServer(s3)
 	t.Cleanup(endpoint.Close)
 	config.Name, config.Listen, config.Dir = string(config.Role), "127.0.0.1:0", t.TempDir()
-	config.Bucket, config.S3Endpoint = "s3://keelson/test", endpoint.URL
+	config.Bucket, config.S3Endpoint = testBucket, endpoint.URL
 	node, err := keelson.Open(t.Context(), config)
 	check(t, err)
 	executor, stopped := engine.Attach(node, influx.On(node)), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
 	go func() { stopped <- node.Run(ctx, executor) }()
-	t.Cleanup(func() {
+	stopOnce := sync.OnceFunc(func() {
 		stop()
 		check(t, <-stopped)
 	})
+	c.stops = append(c.stops, stopOnce)
+	t.Cleanup(stopOnce)
 	eventually(t, node.AwaitReady)
 	return node
 }
@@ -231,13 +263,18 @@ func (c cluster) awaitWhole(rollup string, until time.Time) {
 	})
 }
 
+func (c cluster) retain(table string, since time.Time) {
+	c.t.Helper()
+	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
+		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(since).Round(time.Second)),
+	}))
+	check(c.t, err)
+}
+
 // expire takes a table's rows from well before some time, and waits until none is visible that is older than gone.
 func (c cluster) expire(table string, before, gone time.Time) {
 	c.t.Helper()
-	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
-		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(before).Round(time.Second)),
-	}))
-	check(c.t, err)
+	c.retain(table, before)
 	eventually(c.t, func(ctx context.Context) error {
 		for _, file := range c.list(ctx, table, model.AllTime()).Files {
 			old := model.Span{Min: file.Span.Min, Max: min(file.Span.Max, gone.UnixNano()-1)}

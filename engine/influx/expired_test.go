@@ -117,10 +117,24 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 					}
 					continue
 				}
-				widened := p
-				widened.from, widened.until = p.from.Truncate(narrowest(p.from)), p.until.Add(narrowest(p.until)-1).Truncate(narrowest(p.until))
-				if wrong := difference(got, widened.of(readings)); wrong != "" {
-					t.Errorf("%s\n%s", p, wrong)
+				// A step in which the range cuts an expired window is left out, unless all points of that window are on one side.
+				forms := []panel{p}
+				if p.from.Before(rawFrom) {
+					forms = append(forms, panel{p.function, p.from.Truncate(p.step).Add(p.step), p.until, p.step})
+				}
+				for _, form := range forms {
+					if p.until.Before(rawFrom) {
+						forms = append(forms, panel{p.function, form.from, p.until.Truncate(p.step), p.step})
+					}
+				}
+				if least := forms[len(forms)-1]; !least.from.Before(least.until) && strings.Contains(got.Error, "cuts the window") {
+					continue
+				}
+				if len(got.Messages) == 0 {
+					forms = forms[:1]
+				}
+				if !slices.ContainsFunc(forms, func(form panel) bool { return difference(got, form.of(readings)) == "" }) {
+					t.Errorf("%s\n%s", p, difference(got, forms[len(forms)-1].of(readings)))
 				}
 			}
 			for _, columns := range []string{"integral(power)", "power", "count(distinct(state))"} {

@@ -120,6 +120,9 @@ func (z zoom) narrow(ctx context.Context, l lead) (map[int64]*lead, error) {
 			return leads, err
 		}
 	}
+	if l.span.Min < l.span.Max {
+		z.selection.out.warn("the time of a min or max is that of the window which holds it, since a rollup does not record the point's own")
+	}
 	return nil, nil
 }
 

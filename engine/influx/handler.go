@@ -117,7 +117,7 @@ func (s *session) execute(ctx context.Context, statement influxql.Statement) (er
 	switch statement := statement.(type) {
 	case *influxql.SelectStatement:
 		if statement.Target == nil {
-			return s.selectRows(ctx, statement)
+			return s.selectWholeSteps(ctx, statement)
 		}
 	case *influxql.CreateDatabaseStatement:
 		return createDatabase(statement)

@@ -45,6 +45,7 @@ type response struct {
 
 	// The statement in hand has this id, and its result begins at this offset in the body.
 	id, start int
+	warnings  []string
 	// head is of the series in hand. If inSeries is set, the body ends in its list of values, after so many rows.
 	head     seriesHead
 	inSeries bool
@@ -94,7 +95,26 @@ func (r *response) writeHead(head *seriesHead) {
 	r.endList(`],"values":[`)
 }
 
-func (r *response) beginStatement(id int) { r.id, r.start, r.inSeries = id, len(r.body), false }
+func (r *response) beginStatement(id int) {
+	r.id, r.start, r.inSeries, r.warnings = id, len(r.body), false, nil
+}
+
+// warn adds a message to the result of the statement in hand.
+func (r *response) warn(text string) {
+	if !slices.Contains(r.warnings, text) {
+		r.warnings = append(r.warnings, text)
+	}
+}
+
+func (r *response) writeWarnings() {
+	r.write(`,"messages":[`)
+	for _, text := range r.warnings {
+		r.write(`{"level":"warning","text":`)
+		r.writeString(text)
+		r.write(`},`)
+	}
+	r.endList(`]`)
+}
 
 // endStatement takes back the rows of a statement that has failed.
 func (r *response) endStatement(failure error) {
@@ -108,6 +128,9 @@ func (r *response) endStatement(failure error) {
 		r.openResult()
 	default:
 		r.write(`]}]`)
+	}
+	if failure == nil && len(r.warnings) > 0 {
+		r.writeWarnings()
 	}
 	if r.write(`}`); r.chunkRows > 0 {
 		r.write("]}\n")

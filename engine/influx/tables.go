@@ -3,6 +3,7 @@ package influx
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -52,14 +53,14 @@ func (s *session) rawTable(table string) string {
 // measurements returns, in order, the raw tables in a place that have rows, in themselves or in a rollup.
 func (s *session) measurements(ctx context.Context, in place) ([]string, error) {
 	stored, err := s.snapshot.State().Tables(ctx)
-	var tables []string
+	tables := map[string]bool{}
 	for _, table := range stored {
-		if in.matches(s.placeOf(table, in.database)) {
-			tables = append(tables, s.rawTable(table))
+		raw := s.rawTable(table)
+		if !tables[raw] && in.matches(s.placeOf(raw, in.database)) && (raw == table || s.snapshot.MayOutlive(table, raw)) {
+			tables[raw] = true
 		}
 	}
-	slices.Sort(tables)
-	return slices.Compact(tables), err
+	return slices.Sorted(maps.Keys(tables)), err
 }
 
 // tablesOf expands a pattern, which matches no rollup. A table that is named in the wrong place is refused, since

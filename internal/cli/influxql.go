@@ -38,6 +38,9 @@ func (c *queryCommand) runInfluxQL(ctx context.Context, s *session, hasTags bool
 				return err
 			}
 		}
+		for _, message := range result.Messages {
+			fmt.Fprintln(s.Err, "Warning:", message.Text)
+		}
 		var text bytes.Buffer
 		for _, series := range result.Series {
 			if !s.JSON {

@@ -22,7 +22,7 @@ func (s *State) Convert() {
 // raise moves the state to a higher level. A second copy of the command changes nothing, and is no
 // refusal, since its sender has what it asked for.
 func (s *State) raise(to level.Level) {
-	reachedThree := s.roster.Raised
+	from, reachedThree := s.Level(), s.roster.Raised
 	if s.Level() < level.Three {
 		reachedThree = s.position.Index
 	}
@@ -33,5 +33,8 @@ func (s *State) raise(to level.Level) {
 	}
 	if s.Level() >= level.Four {
 		s.jobs.RaiseToFour(reachedThree, s.catalog.Current().Tables(), s.env())
+	}
+	if from < level.Six && s.Level() >= level.Six {
+		s.jobs.RecallSurplus(s.env())
 	}
 }

@@ -156,7 +156,7 @@ func (s *seriesLookup) pickSamples(files []model.File, set *bitset) (samples []m
 // the latest periods, whose files expire last, but leaves out the present one and the one before it, which are still being merged.
 func (x *Index) extendDigest(ctx context.Context, snapshot *query.Snapshot, table string, now int64) (digest, error) {
 	s := x.beginSeries(snapshot, table)
-	legs, err := snapshot.Cover(ctx, table, model.AllTime())
+	legs, _, err := snapshot.Cover(ctx, table, model.AllTime())
 	if err != nil {
 		return nil, err
 	}

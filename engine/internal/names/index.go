@@ -93,11 +93,11 @@ func (l *lookup) account() error {
 // eachBatch visits files that between them have every series and field of a table within a span. All files of a batch are of
 // one table, and answer for the span that is given with them. Another program's files have no names that a query could use.
 func (l *lookup) eachBatch(ctx context.Context, table string, span model.Span, visit func([]model.File, model.Span) error) error {
-	legs, err := l.snapshot.Cover(ctx, table, span)
+	legs, surplus, err := l.snapshot.Cover(ctx, table, span)
 	if err != nil {
 		return err
 	}
-	return l.eachBatchOf(ctx, legs, visit)
+	return l.eachBatchOf(ctx, append(legs, surplus...), visit)
 }
 
 func (l *lookup) eachBatchOf(ctx context.Context, legs []query.Leg, visit func([]model.File, model.Span) error) error {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -63,9 +64,22 @@ func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table stri
 	if span.Min > span.Max {
 		return nil, nil
 	}
-	s := x.beginSeries(snapshot, table)
-	if err := s.includeAll(ctx, table, span); err != nil {
+	legs, surplus, err := snapshot.Cover(ctx, table, span)
+	if err != nil {
 		return nil, err
+	}
+	s := x.beginSeries(snapshot, table)
+	if err := s.includeAll(ctx, table, legs); err != nil {
+		return nil, err
+	}
+	for _, windows := range surplus { // A series that only these have may be a deleted one.
+		certain := slices.Clone(s.visible)
+		if err := s.includeAll(ctx, table, []query.Leg{windows}); err != nil {
+			return nil, err
+		}
+		if certain.addAll(s.visible) {
+			return nil, planner.RefuseSurplus(table, windows)
+		}
 	}
 	found := s.spell(s.visible.without(nil))
 	return found, snapshot.Grow(int64(len(found)) * entryBytes)
@@ -83,11 +97,7 @@ func (x *Index) beginSeries(snapshot *query.Snapshot, table string) *seriesLooku
 }
 
 // includeAll reads a file that the table's digest covers only if it may show a series that is hidden in the samples.
-func (s *seriesLookup) includeAll(ctx context.Context, table string, span model.Span) error {
-	legs, err := s.snapshot.Cover(ctx, table, span)
-	if err != nil {
-		return err
-	}
+func (s *seriesLookup) includeAll(ctx context.Context, table string, legs []query.Leg) error {
 	c, err := s.takeCensus(ctx, legs, digestOf(s.snapshot.State().Lineage(table).Schema))
 	if err != nil {
 		return err

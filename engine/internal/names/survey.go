@@ -73,10 +73,11 @@ func (s *Surveyor) Survey(ctx context.Context) error {
 func (s *Surveyor) describeAll(ctx context.Context, state model.State, tables []string) (err error) {
 	waited, tried := map[string]uint64{}, map[string]bool{}
 	for _, table := range tables {
-		if !needsSurvey(state.Lineage(table).Schema) {
+		root := rootOf(state, table)
+		if !needsSurvey(state.Lineage(root).Schema) {
 			continue
 		}
-		calls, root := s.waited[table]+1, rootOf(state, table)
+		calls := s.waited[table] + 1
 		if waited[table] = calls; bits.OnesCount64(calls) > 1 || tried[root] || !beginsWithOwnFile(ctx, state, table) {
 			continue
 		}

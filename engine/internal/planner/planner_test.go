@@ -32,8 +32,10 @@ func TestPlans(t *testing.T) {
 		{from: 500, to: 600, step: Step{Every: 50}, want: "fine 500-599"},
 		{from: 500, to: 600, step: Step{Every: 100, Offset: 10}, want: "fine 500-599"},
 		{from: 500, to: 600, step: Step{Every: 15}, want: "raw 500-599"},
-		{from: 205, to: 315, want: "fine 200-209, fine 210-309, raw 310-314"},
-		{from: 150, to: 300, want: "wide 100-199, wide 200-299"},
+		{from: 205, to: 315, want: "do not add up"},
+		{from: 210, to: 315, want: "fine 210-309, raw 310-314"},
+		{from: 150, to: 300, want: "do not add up"},
+		{from: 100, to: 300, want: "wide 100-299"},
 		{from: 0, to: 100, points: true, want: "raw 0-99"},
 		{from: 300, to: 700, points: true, want: "raw 300-699"},
 		{from: 299, to: 700, points: true, want: `rollup "fine", in windows of 10ns: use count`},
@@ -54,7 +56,7 @@ func TestPlans(t *testing.T) {
 
 func TestPointsThatWereLoadedAgainAreNotHiddenByAnOldRollup(t *testing.T) {
 	t.Parallel()
-	tiers := []Tier{{Table: "raw", Grain: 1, Live: between(10, 20)}, {Table: "old", Grain: 10, Whole: between(0, 10), Sole: between(0, 20)}}
+	tiers := []Tier{{Table: "raw", Grain: 1, Sole: between(10, 20)}, {Table: "old", Grain: 10, Whole: between(0, 10), Sole: between(0, 20)}}
 	if legs, err := Plan(Query{Span: between(0, 30)[0]}, tiers); model.ReasonOf(err) != model.Precondition {
 		t.Errorf("with new points that the rollup lacks: %v, %v", legs, err)
 	}
@@ -103,7 +105,7 @@ func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
 				}
 				counted++
 				tier, window := tiers[leg.Table[0]-'0'], spanSet(between(at, at+1)).widened(leg.Grain)[0]
-				if !leg.Span.Covers(window) || !q.Step.Of(at).Covers(window) || holds(tier.Endless) ||
+				if !q.Span.Covers(window) || !leg.Span.Covers(window) || !q.Step.Of(at).Covers(window) || holds(tier.Endless) ||
 					leg.Grain == 1 && sole || leg.Grain > 1 && !holds(tier.Whole) && !holds(tier.Sole) {
 					t.Fatalf("%v cannot answer for %d", leg, at)
 				}
@@ -112,10 +114,26 @@ func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
 				t.Fatalf("%d is in %d of %v", at, counted, legs)
 			}
 		}
+		if tiled := canTile(q, tiers); tiled != (err == nil) {
+			t.Fatalf("that some windows add up to the range is %v: %v", tiled, err)
+		}
 		if err != nil && !lost {
 			t.Fatalf("the raw table has every point: %v", err)
 		}
 	})
+}
+
+// canTile tries every sequence of usable windows.
+func canTile(q Query, tiers []Tier) bool {
+	usable, reached := q.usable(tiers), map[int64]bool{q.Span.Min: true}
+	for at := q.Span.Min; at <= q.Span.Max; at++ {
+		for i, tier := range tiers {
+			if reached[at] && at%int64(tier.Grain) == 0 && usable[i].holds(at) {
+				reached[at+int64(tier.Grain)] = true
+			}
+		}
+	}
+	return reached[q.Span.Max+1]
 }
 
 func TestStepsFollowLocalTime(t *testing.T) {

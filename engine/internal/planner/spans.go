@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -13,6 +14,21 @@ import (
 // spanSet is a set of instants, as spans that are in order and do not overlap. No method changes it.
 // The spans that a method is given may be in any order.
 type spanSet []model.Span
+
+func spansOf(spans []model.Span) spanSet { return spanSet(spans).union(nil) }
+
+// String gives the first and last instants of a set that is not empty.
+func (s spanSet) String() string {
+	return "from " + points.FormatTime(s[0].Min) + " to " + points.FormatTime(s[len(s)-1].Max)
+}
+
+// overlapping returns its spans that share an instant with another.
+func (s spanSet) overlapping(span model.Span) spanSet {
+	s = s[sort.Search(len(s), func(i int) bool { return s[i].Max >= span.Min }):]
+	return s[:sort.Search(len(s), func(i int) bool { return s[i].Min > span.Max })]
+}
+
+func (s spanSet) holds(at int64) bool { return len(s.overlapping(model.Span{Min: at, Max: at})) > 0 }
 
 // union also joins spans that touch.
 func (s spanSet) union(other spanSet) (joined spanSet) {

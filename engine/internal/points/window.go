@@ -3,6 +3,8 @@ package points
 import (
 	"math"
 	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // WindowStart returns the start of the window, aligned to the Unix epoch, that holds the time.
@@ -15,6 +17,11 @@ func WindowStart(at int64, window time.Duration) int64 {
 func WindowEnd(at int64, window time.Duration) int64 {
 	left := int64(window) - 1 - intoWindow(at, window)
 	return min(at, math.MaxInt64-left) + left
+}
+
+// Window returns all of that window.
+func Window(at int64, window time.Duration) model.Span {
+	return model.Span{Min: WindowStart(at, window), Max: WindowEnd(at, window)}
 }
 
 func intoWindow(at int64, window time.Duration) int64 {

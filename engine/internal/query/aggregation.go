@@ -84,7 +84,7 @@ func (r *Row) Inexact() error {
 }
 
 // Aggregate returns the groups in order of their tags. It reads each part of the range from the widest rollup
-// that can answer for it, and refuses the query if that would leave out points which a rollup still counts.
+// that can answer for it, and refuses the query unless that counts just its points.
 func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
 	tiers, err := s.tiers(ctx, selector.Table, selector.Span)
 	if err != nil {
@@ -107,17 +107,17 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 		if how.onlyLast() { // A last value has its time, so one from before the range can be dropped afterwards.
 			q.Span.Min = planner.RoundStart(q.Span, tiers)
 		}
-		legs, err := planner.Plan(q, tiers)
+		legs, err := s.plan(ctx, selector, q, tiers, how.onlyLast())
 		if err != nil {
 			return nil, err
 		}
-		total := newAggregate(shape{Aggregation: how}, nil)
-		if err := (&execution{Snapshot: s, Selector: selector, Aggregation: how, total: total, lineSets: map[uint64]int64{}}).run(ctx, legs); err != nil {
+		total, err := s.execute(ctx, selector, how, legs)
+		if err != nil {
 			return nil, err
 		}
 		unrecorded := total.unrecorded()
 		if len(unrecorded) == 0 {
-			if q.Span != selector.Span {
+			if how.onlyLast() {
 				total.dropLastsBefore(selector.Span.Min)
 			}
 			return total.result(), nil
@@ -125,7 +125,7 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 		for at := range unrecorded {
 			leg := legs[slices.IndexFunc(legs, func(leg Leg) bool { return leg.Span.Holds(at) })]
 			t := &tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == leg.Table })]
-			t.Endless = append(t.Endless, model.Span{Min: points.WindowStart(at, t.Grain), Max: points.WindowEnd(at, t.Grain)})
+			t.Endless = append(t.Endless, points.Window(at, t.Grain))
 		}
 	}
 }
@@ -168,7 +168,7 @@ func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error 
 
 // aggregateOf returns model.ErrTooLarge only if the query can be given more memory.
 func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
-	if s.grain > 1 {
+	if s.grain > 1 || hasWindows(l.files) {
 		if result, err := scanRollup(ctx, l, s); !errors.Is(err, errRawRows) {
 			return result, err
 		}

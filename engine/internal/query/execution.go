@@ -27,6 +27,12 @@ type execution struct {
 	releases []func()
 }
 
+// execute returns the total of some legs.
+func (s *Snapshot) execute(ctx context.Context, selector Selector, how Aggregation, legs []Leg) (*aggregate, error) {
+	e := execution{Snapshot: s, Selector: selector, Aggregation: how, total: newAggregate(shape{Aggregation: how}, nil), lineSets: map[uint64]int64{}}
+	return e.total, e.run(ctx, legs)
+}
+
 // run adds the legs, which are in order of time, to the total.
 func (e *execution) run(ctx context.Context, legs []Leg) error {
 	defer func() {

@@ -193,14 +193,10 @@ func (w *twin) check(t *rapid.T) {
 	for _, p := range w.panels {
 		got, err := ask(t, w.Queries, p)
 		uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
-		if mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Step.Every == 3*time.Second); model.ReasonOf(err) == Expired && mayRefuse {
+		cuts := func(edge int64) bool { return edge < w.expired && edge%(2*second) != 0 }
+		mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
+		if model.ReasonOf(err) == Expired && mayRefuse {
 			continue
-		}
-		if p.Span.Min < w.expired { // A cut end is widened to the finest window that is left.
-			p.Span.Min = points.WindowStart(p.Span.Min, 2*time.Second)
-		}
-		if p.Span.Max < w.expired {
-			p.Span.Max = points.WindowEnd(p.Span.Max, 2*time.Second)
 		}
 		if want := w.expect(p); err != nil || !maps.Equal(got, want) || !maps.Equal(uncached, want) {
 			t.Fatalf("the answer differs for %+v: %v\n     got %v\nuncached %v\n    want %v", p, err, got, uncached, want)

@@ -22,16 +22,25 @@ type SeriesPoints struct {
 	Fields map[string][]Point
 }
 
+const noPoints = "and has no single points: use count, sum, mean, min, max, first or last"
+
 // Points returns the selected points in order of series. It refuses a range in which some have expired into a rollup.
 func (s *Snapshot) Points(ctx context.Context, selector Selector) ([]SeriesPoints, error) {
 	if source := s.state.Lineage(selector.Table).Source; source != "" {
-		return nil, model.Refuse(Expired, "table %q is a rollup of %q, and has no single points: use count, sum, mean, min, max, first or last", selector.Table, source)
+		return nil, model.Refuse(Expired, "table %q is a rollup of %q, %s", selector.Table, source, noPoints)
 	}
-	if _, err := s.plan(ctx, selector.Table, planner.Query{Span: selector.Span, Points: true}); err != nil {
+	tiers, err := s.tiers(ctx, selector.Table, selector.Span)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.plan(ctx, selector, planner.Query{Span: selector.Span, Points: true}, tiers, false); err != nil {
 		return nil, err
 	}
 	var found []SeriesPoints
-	err := s.readTable(ctx, selector.Table, selector.within(selector.Span), func(ctx context.Context, l listed) (err error) {
+	err = s.readTable(ctx, selector.Table, selector.within(selector.Span), func(ctx context.Context, l listed) (err error) {
+		if hasWindows(l.files) {
+			return model.Refuse(Expired, "table %q holds the windows of a rollup, %s", selector.Table, noPoints)
+		}
 		found, err = collectPoints(ctx, l, s.Grow, nil)
 		return err
 	})

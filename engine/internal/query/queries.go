@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -118,6 +119,11 @@ func (l *listed) stored() (bytes int64) {
 		bytes += int64(file.Bytes)
 	}
 	return bytes
+}
+
+// hasWindows reports whether a rollup wrote any of the files. A table that is none may have such files, as a copy of one does.
+func hasWindows(files []*model.File) bool {
+	return slices.ContainsFunc(files, func(file *model.File) bool { return file.Shard == model.RollupShard })
 }
 
 // answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.

@@ -51,7 +51,7 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 		// A query of a few series reads little of each file, and has few viewers to share that with.
-		if leg.Grain > 1 || len(files) == 0 || len(e.Tags) > 0 || !e.cacheable() {
+		if leg.Grain > 1 || hasWindows(files) || len(files) == 0 || len(e.Tags) > 0 || !e.cacheable() {
 			return e.divide(leg, files), nil
 		}
 		return e.divideRaw(leg, files), nil

@@ -9,23 +9,14 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Expired says that rows of a query's range are counted only in a rollup that the query cannot use.
-const Expired = planner.Expired
-
-// Leg is a span of one table that a query reads.
-type Leg = planner.Leg
-
-// Cover returns the legs that a sum over a span of a table would read.
-func (s *Snapshot) Cover(ctx context.Context, table string, span model.Span) ([]Leg, error) {
-	return s.plan(ctx, table, planner.Query{Span: span})
-}
-
-func (s *Snapshot) plan(ctx context.Context, table string, q planner.Query) ([]Leg, error) {
-	tiers, err := s.tiers(ctx, table, q.Span)
+// Cover is as in the planner.
+func (s *Snapshot) Cover(ctx context.Context, table string, span model.Span) (legs, surplus []Leg, _ error) {
+	tiers, err := s.tiers(ctx, table, span)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return planner.Plan(q, tiers)
+	legs, surplus = planner.Cover(span, tiers)
+	return legs, surplus, nil
 }
 
 // tier describes a table that is read by itself.
@@ -33,29 +24,46 @@ func (s *Snapshot) tier(table string) planner.Tier {
 	return planner.Tier{Table: table, Grain: max(s.state.Lineage(table).Grain, 1)}
 }
 
-// tiers describes a span of a table, and then of each rollup above it.
+// MayOutlive reports whether a rollup may hold rows of a table below it that has no file left. It does not after a drop.
+func (s *Snapshot) MayOutlive(rollup, table string) bool {
+	records := s.records(table, model.AllTime())
+	for i := range records {
+		records[i].Rows = records[i].Frozen
+	}
+	return slices.ContainsFunc(planner.Tiers(records), func(t planner.Tier) bool { return t.Table == rollup && len(t.Sole) > 0 })
+}
+
+// tiers describes a span of a table, and of each rollup above it.
 func (s *Snapshot) tiers(ctx context.Context, table string, span model.Span) ([]planner.Tier, error) {
-	tiers := []planner.Tier{s.tier(table)}
-	tiers[0].Whole = s.state.Coverage(table, span).Whole
-	for i := 0; i < len(tiers); i++ {
-		for _, rollup := range s.state.Lineage(tiers[i].Table).Rollups {
-			t, coverage := s.tier(rollup), s.state.Coverage(rollup, span)
-			t.Whole = coverage.Whole
-			for _, frozen := range coverage.Frozen {
-				rows, err := s.rowsWithin(ctx, t, frozen)
+	records := s.records(table, span)
+	for i := range records {
+		for _, frozen := range records[i].Frozen {
+			for _, r := range []*planner.Record{&records[0], &records[i]} {
+				rows, err := s.rowsWithin(ctx, s.tier(r.Table), frozen)
 				if err != nil {
 					return nil, err
 				}
-				live, err := s.rowsWithin(ctx, tiers[0], frozen)
-				if err != nil {
-					return nil, err
-				}
-				t.Sole, tiers[0].Live = append(t.Sole, rows...), append(tiers[0].Live, live...)
+				r.Rows = append(r.Rows, rows...)
 			}
-			tiers = append(tiers, t)
 		}
 	}
-	return tiers, nil
+	return planner.Tiers(records), nil
+}
+
+// records leaves out their Rows.
+func (s *Snapshot) records(table string, span model.Span) []planner.Record {
+	records, touched := []planner.Record{{Table: table, Lineage: s.state.Lineage(table)}}, span
+	for i := 0; i < len(records); i++ {
+		for _, rollup := range records[i].Rollups {
+			r := planner.Record{Table: rollup, Lineage: s.state.Lineage(rollup)}
+			records = append(records, r)
+			touched = planner.With(touched, model.Span{Min: points.WindowStart(span.Min, r.Grain), Max: points.WindowEnd(span.Max, r.Grain)})
+		}
+	}
+	for i := range records {
+		records[i].Coverage = s.state.Coverage(records[i].Table, touched)
+	}
+	return records
 }
 
 // rowsWithin returns the windows of a span in which a table's files may show a row.

@@ -3194,10 +3194,13 @@ type RollupRecord struct {
 	Short  []*Stretch `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
 	Lapsed []*Stretch `protobuf:"bytes,7,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
 	// From level 4.
-	Whole         []*Stretch `protobuf:"bytes,50,rep,name=whole,proto3" json:"whole,omitempty"`
-	Taken         []*Stretch `protobuf:"bytes,51,rep,name=taken,proto3" json:"taken,omitempty"`
-	Sealed        []*Stretch `protobuf:"bytes,52,rep,name=sealed,proto3" json:"sealed,omitempty"`
-	Untagged      bool       `protobuf:"varint,53,opt,name=untagged,proto3" json:"untagged,omitempty"`
+	Whole    []*Stretch `protobuf:"bytes,50,rep,name=whole,proto3" json:"whole,omitempty"`
+	Taken    []*Stretch `protobuf:"bytes,51,rep,name=taken,proto3" json:"taken,omitempty"`
+	Sealed   []*Stretch `protobuf:"bytes,52,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Untagged bool       `protobuf:"varint,53,opt,name=untagged,proto3" json:"untagged,omitempty"`
+	// From level 6.
+	Surplus       []*Stretch `protobuf:"bytes,230,rep,name=surplus,proto3" json:"surplus,omitempty"`
+	Dropped       []*Stretch `protobuf:"bytes,231,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3307,6 +3310,20 @@ func (x *RollupRecord) GetUntagged() bool {
 		return x.Untagged
 	}
 	return false
+}
+
+func (x *RollupRecord) GetSurplus() []*Stretch {
+	if x != nil {
+		return x.Surplus
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetDropped() []*Stretch {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
 }
 
 type Stretch struct {
@@ -5378,7 +5395,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
-	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xdb\x03\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xc3\x04\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -5390,7 +5407,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05whole\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x05whole\x12-\n" +
 	"\x05taken\x183 \x03(\v2\x17.keelson.log.v1.StretchR\x05taken\x12/\n" +
 	"\x06sealed\x184 \x03(\v2\x17.keelson.log.v1.StretchR\x06sealed\x12\x1a\n" +
-	"\buntagged\x185 \x01(\bR\buntagged\"\xb5\x01\n" +
+	"\buntagged\x185 \x01(\bR\buntagged\x122\n" +
+	"\asurplus\x18\xe6\x01 \x03(\v2\x17.keelson.log.v1.StretchR\asurplus\x122\n" +
+	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\"\xb5\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -5639,36 +5658,38 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	26,  // 76: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
 	26,  // 77: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
 	26,  // 78: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	6,   // 79: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 80: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 81: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 82: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 83: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 84: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 85: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	43,  // 86: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	44,  // 87: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	45,  // 88: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	2,   // 89: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	46,  // 90: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	48,  // 91: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	56,  // 92: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 93: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 94: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 95: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 96: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 97: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 98: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	47,  // 99: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	47,  // 100: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	47,  // 101: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	47,  // 102: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 103: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	26,  // 79: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	26,  // 80: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	6,   // 81: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 82: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 83: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 84: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	26,  // 85: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 86: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 87: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	43,  // 88: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	44,  // 89: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	45,  // 90: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	2,   // 91: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	46,  // 92: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	48,  // 93: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	56,  // 94: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	12,  // 95: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	6,   // 96: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	21,  // 97: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 98: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	23,  // 99: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 100: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	47,  // 101: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	47,  // 102: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	47,  // 103: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	47,  // 104: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 105: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

@@ -15,7 +15,12 @@ func (v *View) Lineage(table string) model.Lineage {
 	t := v.Table(table)
 	lineage := model.Lineage{Grain: t.Grain, Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
 	if t.Rollup != nil {
-		lineage.Source = t.Rollup.Source
+		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
+	}
+	for r := range v.chain(table) {
+		if r.Cleared || r.surplus.Len() > 0 || v.Table(r.Source).dropped {
+			lineage.Schema = nil
+		}
 	}
 	return lineage
 }
@@ -25,8 +30,11 @@ func (v *View) Lineage(table string) model.Lineage {
 func (v *View) Coverage(table string, span model.Span, wall int64) (coverage model.Coverage) {
 	t := v.Table(table)
 	r := t.Rollup
+	coverage.Expired = slices.Collect(t.expired.Spans(span))
 	if r == nil {
-		if !v.trusting { // Level 3 does not record where a raw table has lost rows.
+		if t.dropped { // It has lost no row since.
+			coverage.Whole = []model.Span{span}
+		} else if !v.trusting { // Level 3 does not record where a raw table has lost rows.
 			coverage.Whole = slices.Collect(t.gone.Gaps(span, 1))
 		}
 		return coverage
@@ -37,24 +45,33 @@ func (v *View) Coverage(table string, span model.Span, wall int64) (coverage mod
 	for _, parts := range v.unreliable(r, span, wall) {
 		lacking.AddAll(parts)
 	}
-	return model.Coverage{
-		Whole:      slices.Collect(lacking.Gaps(span, r.Window)),
-		Frozen:     slices.Collect(r.frozenWithin(span)),
-		WholeUntil: time.Unix(0, until),
+	var sealed spans.Timeline
+	for below := range v.chain(table) {
+		sealed.AddAll(below.sealed.Spans(span))
 	}
+	for reliable := range lacking.Gaps(span, r.Window) {
+		coverage.Whole = slices.AppendSeq(coverage.Whole, sealed.Gaps(reliable, r.Window))
+		for widened := range sealed.Spans(reliable) {
+			coverage.Widened = append(coverage.Widened, r.align(widened))
+		}
+	}
+	coverage.Surplus, coverage.Dropped = slices.Collect(r.surplus.Spans(span)), slices.Collect(r.dropped.Spans(span))
+	coverage.Frozen, coverage.WholeUntil = slices.Collect(r.frozenWithin(span)), time.Unix(0, until)
+	return coverage
 }
 
-// unreliable lists the parts of a span in which a rollup may differ from the points that were saved below it.
+// unreliable lists the parts of a span in which a rollup may differ from the points that were saved below it,
+// other than by a widened delete.
 func (v *View) unreliable(r *Tier, span model.Span, wall int64) []iter.Seq[model.Span] {
 	parts := []iter.Seq[model.Span]{
 		slices.Values([]model.Span{{Min: spans.Window(wall, r.Window).Min, Max: math.MaxInt64}}),
 		v.shortWithin(r, span),
 		r.taken.Spans(span),
-		v.Table(r.Into).expired.Spans(span),
+		r.surplus.Spans(span),
 		v.Table(v.Root(r.Into)).unchecked.Spans(span),
 	}
 	for below := range v.chain(r.Into) {
-		parts = append(parts, below.dirty.Spans(span), below.sealed.Spans(span))
+		parts = append(parts, below.dirty.Spans(span))
 		if below.untagged || v.trusting {
 			parts = append(parts, slices.Values([]model.Span{span}))
 		}

@@ -265,6 +265,9 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 		for _, span := range reach.Remade {
 			s.remake(s.Table(reach.Table).Rollup, span, env)
 		}
+		for _, span := range reach.Kept {
+			s.markSurplus(s.Table(reach.Table).Rollup, span)
+		}
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
 	s.erasures = append(slices.Clip(s.erasures), erasure)

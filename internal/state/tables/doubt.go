@@ -96,6 +96,9 @@ func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
 			r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))
 		}
 		r.whole.AddAll(r.taken.Gaps(covered, r.Window))
+		for windows := range r.dropped.Gaps(covered, r.Window) {
+			r.surplus.Cut(windows)
+		}
 	}
 	for _, cut := range cuts {
 		if !r.whole.Covers(cut) && !r.frozen.Overlaps(cut) && !r.taken.Overlaps(cut) {

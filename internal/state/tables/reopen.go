@@ -99,6 +99,9 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		if s.Table(table).Rollup == nil {
 			s.shed(table, all, s.rowsAt(env.Catalog, table, all), env)
 		}
+		for r := range s.RollupsOf(table) {
+			s.markDropped(r, env.Catalog)
+		}
 		if s.erase(d, reaches, env); !s.restoring { // The lost history may have set it again.
 			s.endReservation(s.Root(table), table)
 		}

@@ -164,6 +164,9 @@ func (s *State) settle(r *Tier, job *logpb.Job, span model.Span, read uint64) []
 		}
 		r.dirty.Put(left)
 	}
+	for _, windows := range made {
+		s.inherit(r, windows.Span)
+	}
 	return made
 }
 

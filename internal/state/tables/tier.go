@@ -35,6 +35,8 @@ type Tier struct {
 	whole spans.Timeline
 	// taken holds the windows that the target's own retention has taken, and that have got no row since.
 	taken spans.Timeline
+	// surplus holds the windows that may count deleted points, and dropped those that count none from after the raw table's drop.
+	surplus, dropped spans.Timeline
 	// untagged is set once rows have landed that may lack the tags of those which they count.
 	untagged bool
 
@@ -171,7 +173,11 @@ func (s *State) freeze(r *Tier, span model.Span, env jobs.Env) {
 	s.forfeit(r, span)
 	r = s.edit(r.Into).Rollup
 	r.frozen.Add(span)
-	if slices.ContainsFunc(r.dirty.Cut(span), spans.Stretch.IsOwed) {
+	owed := slices.DeleteFunc(r.dirty.Cut(span), func(waiting spans.Stretch) bool { return !waiting.IsOwed() })
+	for _, windows := range owed {
+		s.markSurplus(r, windows.Span)
+	}
+	if len(owed) > 0 {
 		s.keepErased(r.Into, span, env)
 	}
 }

@@ -1,0 +1,135 @@
+package influx_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const day = 24 * time.Hour
+
+func hour(n int) time.Time { return time.Unix(int64(n)*3600, 0) }
+
+// writeHours gives a table the value 1 in the middle of each of the first hours of 1970.
+func (c cluster) writeHours(table string, hours int) {
+	var lines []string
+	for n := range hours {
+		lines = append(lines, fmt.Sprintf("%s,turbine=t1 kw=1 %d", table, hour(n).Add(30*time.Minute).UnixMilli()))
+	}
+	c.write(lines...)
+}
+
+func (c cluster) clearPolicy(table, kind, into string) error {
+	_, err := c.Maintenance.ClearPolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: kind, Into: into}))
+	return err
+}
+
+func (s server) warns(statement, want, phrase string) {
+	s.t.Helper()
+	if got := s.ask(statement); spell(got) != want || !strings.Contains(fmt.Sprint(got.Messages), phrase) {
+		s.t.Errorf("%s\n got %s, %v\nwant %s, with %q", statement, spell(got), got.Messages, want, phrase)
+	}
+}
+
+// rolledUpByDay returns a cluster whose table wind has a point in each hour of two days.
+func rolledUpByDay(t *testing.T) cluster {
+	t.Parallel()
+	c := startCluster(t)
+	c.writeHours("wind", 48)
+	c.rollUp("wind", "wind_1d", day)
+	c.awaitWhole("wind_1d", hour(48))
+	return c
+}
+
+func TestADroppedTableDoesNotAnswerFromItsRollup(t *testing.T) {
+	c := rolledUpByDay(t)
+	check(t, c.clearPolicy("wind", "rollup", ""))
+	_, err := c.Maintenance.DropTable(t.Context(), connect.NewRequest(&api.DropTableRequest{Id: model.NewID().String(), Table: "wind"}))
+	check(t, err)
+	c.answers("SELECT count(kw) FROM wind", "")
+	c.write("wind rpm=1 0", fmt.Sprint("wind rpm=2 ", hour(100).UnixMilli()))
+	c.answers("SELECT * FROM wind", "wind [0 1] [360000000 2]")
+	c.expire("wind", hour(72), hour(48))
+	c.answers("SELECT count(rpm), count(kw::float) FROM wind", "wind [0 1 <nil>]")
+	c.answers("SHOW SERIES", "[wind]")
+	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 48]")
+}
+
+func TestAClearedRollupHidesNoNewerPoint(t *testing.T) {
+	c := rolledUpByDay(t)
+	check(t, c.clearPolicy("wind", "rollup", ""))
+	c.expire("wind", hour(13), hour(12))
+	c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
+	c.write(fmt.Sprint("wind,turbine=t2 kw=500 ", hour(20).UnixMilli()))
+	c.refuses("SELECT sum(kw) FROM wind", "may each hold points that the other lacks")
+	c.answers("SELECT sum(kw) FROM wind WHERE turbine = 't2'", "wind [0 500]")
+	c.answers("SELECT sum(kw) FROM wind WHERE time >= 18h", "wind [64800000 530]")
+}
+
+func TestAPartialWindowStandsInOnlyForTablesThatAgreeWithIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.writeHours("wind", 24)
+	c.expire("wind", hour(6).Add(time.Minute), hour(6))
+	c.rollUp("wind", "wind_1h", time.Hour)
+	c.rollUp("wind", "wind_1d", day)
+	c.expire("wind", hour(48), hour(24))
+	c.answers("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 24h GROUP BY time(12h)", "wind [0 6] [43200000 12]")
+	c.expire("wind_1h", hour(9), hour(8))
+	c.refuses("SELECT count(kw) FROM wind", "may each hold points that the other lacks")
+	c.answers("SELECT count(kw) FROM wind WHERE time >= 12h", "wind [43200000 12]")
+}
+
+func TestAKeptWindowShowsNoDeletedPoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.writeHours("wind", 24)
+	c.write("wind,turbine=t2 kw=9999 5")
+	c.rollUp("wind", "wind_1h", time.Hour)
+	c.rollUp("wind_1h", "wind_1d", day)
+	c.expire("wind_1h", hour(48), hour(24))
+	c.awaitWhole("wind_1d", hour(24))
+	c.expire("wind_1h", hour(48), hour(24))
+	_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: "wind", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(int64(time.Second)), CutWindows: "keep",
+	}))
+	check(t, err)
+	c.answers("SELECT sum(kw) FROM wind", "wind [0 24]")
+	c.answers("SHOW SERIES", "[wind,turbine=t1]")
+	c.expire("wind", hour(48), hour(24))
+	c.refuses("SELECT sum(kw) FROM wind", "may also count points that were deleted")
+	c.refuses("SHOW SERIES", "may also count points that were deleted")
+	c.answers("SELECT sum(kw) FROM wind_1d", "wind_1d [0 10023]")
+}
+
+func TestARangeNeverCountsAllOfAWindowThatItCuts(t *testing.T) {
+	c := rolledUpByDay(t)
+	c.expire("wind", hour(72), hour(48))
+	c.refuses("SELECT count(kw) FROM wind WHERE time >= 6h", "time >= '1970-01-01T00:00:00Z'")
+	c.refuses("SELECT last(kw) FROM wind WHERE time < 6h", "time < '1970-01-02T00:00:00Z'")
+	c.refuses("SELECT cumulative_sum(count(kw)) FROM wind WHERE time >= 6h AND time < 2d GROUP BY time(1d)", "cuts the window")
+	c.answers("SELECT count(kw) FROM wind WHERE time > 0 AND time <= 1d", "wind [0 24]")
+	c.answers("SELECT last(kw) FROM wind WHERE time >= 30h", "wind [171000000 1]")
+	c.warns("SELECT count(kw) FROM wind WHERE time >= 6h AND time < 2d GROUP BY time(1d)", "wind [86400000 24]", "left out")
+	c.warns("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 30h GROUP BY time(1d)", "wind [0 24]", "left out")
+	c.warns("SELECT sum(n) FROM (SELECT count(kw) AS n FROM wind GROUP BY turbine) WHERE time >= 6h AND time < 2d GROUP BY time(1d)", "wind [86400000 24]", "left out")
+	c.warns("SELECT max(kw) FROM wind", "wind [0 1]", "the time of a min or max")
+}
+
+func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
+	c := rolledUpByDay(t)
+	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{
+		Id: model.NewID().String(), Into: "copy", First: true, Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
+	}))
+	check(t, err)
+	for _, columns := range []string{"kw", "kw::float", "*", "median(kw)"} {
+		c.refuses("SELECT "+columns+" FROM copy", "has no single points")
+	}
+	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
+}

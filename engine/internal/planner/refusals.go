@@ -1,0 +1,110 @@
+package planner
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Expired says that rows of a query's range have expired, and are counted only in a rollup that the query cannot use.
+const Expired model.Reason = "expired"
+
+const noEnds = "those windows did not record this field's first and last values, so use count, sum, mean, min or max"
+
+// refuseLacking says why no table can answer for some instants. Of the rollups that would be needed, it names the widest.
+func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
+	if endless := lacking.intersect(tiers[0].Endless); len(endless) > 0 {
+		return model.Refuse(Expired, "table %q holds windows %v: %s", tiers[0].Table, endless, noEnds)
+	}
+	for i, parts := range sufficient(tiers) {
+		if needed := lacking.intersect(parts); len(needed) > 0 {
+			refusal, lacking = q.refuseUnfit(needed, tiers[i]), lacking.minus(needed)
+		}
+	}
+	for _, t := range tiers[1:] {
+		if surplus := lacking.intersect(t.Sole).intersect(t.Surplus); len(surplus) > 0 {
+			return RefuseSurplus(tiers[0].Table, Leg{t.Table, t.Grain, surplus.widened(t.Grain)[0]})
+		}
+	}
+	for i, t := range tiers {
+		for _, finer := range tiers[:i] {
+			both := spansOf(finer.Sole).widened(t.Grain).intersect(t.Sole).intersect(lacking.widened(finer.Grain).widened(t.Grain))
+			if len(both) > 0 {
+				return model.Refuse(model.Precondition, "%v, table %q and the rollup %q may each hold points that the other lacks: "+
+					"leave that time out, or query the rollup by its own name, or drop it", both, finer.Table, t.Table)
+			}
+		}
+	}
+	return refusal
+}
+
+func (q Query) refuseUnfit(windows spanSet, t Tier) error {
+	advice := "use a step that is a multiple of " + t.Grain.String() + ", with an offset and a time zone that cut no window"
+	switch {
+	case q.Points:
+		advice = "use count, sum, mean, min, max, first or last, in steps that are a multiple of " + t.Grain.String() + " and with no condition on a field"
+	case len(windows.intersect(t.Endless)) > 0:
+		advice = noEnds
+	}
+	return model.Refuse(Expired, "the points %v have expired, and remain only in the rollup %q, in windows of %v: %s, or leave that time out",
+		windows, t.Table, t.Grain, advice)
+}
+
+// refuseEdges is for a range that the tables cover only with windows that overlap.
+func (q Query) refuseEdges(tiers []Tier) error {
+	var rollups []string
+	for _, t := range tiers[1:] {
+		if len(spanSet{q.Span}.intersect(t.Sole)) > 0 {
+			rollups = append(rollups, fmt.Sprintf("%v in %q", t.Grain, t.Table))
+		}
+	}
+	return model.Refuse(Expired, "points of the range have expired, and the windows that remain do not add up to it (%s): give a range of whole windows that one rollup has",
+		strings.Join(rollups, ", "))
+}
+
+// RefuseSurplus is for an answer about a table that depends on windows which may count deleted points.
+func RefuseSurplus(table string, windows Leg) error {
+	return model.Refuse(model.Precondition, "the points %v remain only in the rollup %q, which may also count points that were deleted from %q there: "+
+		"leave that time out, or query the rollup by its own name, or delete those points again with --cut-windows widen and then run `keelson policy vouch` for that time",
+		spanSet{windows.Span}, windows.Table, table)
+}
+
+// Cut refuses a range that takes some points of a window and not others, where nothing finer is left.
+type Cut struct {
+	error
+	AtStart, AtEnd bool
+}
+
+func (c *Cut) Unwrap() error { return c.error }
+
+// RefuseCut returns the Cut for some of a span's CutWindows.
+func RefuseCut(span model.Span, windows []Leg) error {
+	first := windows[0]
+	all := With(first.Span, windows[len(windows)-1].Span)
+	cut := &Cut{AtStart: all.Min < span.Min, AtEnd: all.Max > span.Max}
+	var bounds []string
+	if cut.AtStart {
+		bounds = append(bounds, fmt.Sprintf("time >= '%s'", points.FormatTime(all.Min)))
+	}
+	if cut.AtEnd {
+		bounds = append(bounds, fmt.Sprintf("time < '%s'", points.FormatTime(plus(all.Max, 1))))
+	}
+	cut.error = model.Refuse(Expired, "the range cuts the window %v, whose points have expired and remain only in the rollup %q: give whole windows of %v, as with %s",
+		spanSet{first.Span}, first.Table, first.Grain, strings.Join(bounds, " AND "))
+	return cut
+}
+
+// With extends a span by a window at one of its ends.
+func With(span, window model.Span) model.Span {
+	return model.Span{Min: min(span.Min, window.Min), Max: max(span.Max, window.Max)}
+}
+
+// Without takes a window off one end of a span. If nothing is left, the result ends before it begins.
+func Without(span, window model.Span) model.Span {
+	if rest := (spanSet{span}).minus(spanSet{window}); len(rest) > 0 && span.Min <= span.Max {
+		return rest[0]
+	}
+	return model.Span{Min: 1}
+}

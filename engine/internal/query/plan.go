@@ -1,0 +1,105 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/planner"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Expired says that rows of a query's range are counted only in a rollup that the query cannot use.
+const Expired = planner.Expired
+
+// Leg is a span of one table that a query reads.
+type Leg = planner.Leg
+
+// Cut refuses a range that cuts a window whose raw points have expired.
+type Cut = planner.Cut
+
+// plan returns legs that count just the selected points. Where the catalog cannot show that, it asks the files before it refuses.
+// If takesEarlier is set, the legs may also count points from before the span.
+func (s *Snapshot) plan(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier, takesEarlier bool) ([]Leg, error) {
+	legs, err := planner.Plan(q, tiers)
+	if err == nil {
+		return legs, nil
+	}
+	tiers, err = s.dismissRivals(ctx, selector, q, tiers)
+	if err != nil {
+		return nil, err
+	}
+	asked := q.Span
+	var cut []Leg
+	for _, window := range planner.CutWindows(q, tiers) {
+		times, err := s.timesIn(ctx, selector, window)
+		switch {
+		case err != nil:
+			return nil, err
+		case times.Max < asked.Min || times.Min > asked.Max:
+			q.Span = planner.Without(q.Span, window.Span)
+		case times.Max <= asked.Max && (times.Min >= asked.Min || takesEarlier):
+			q.Span = planner.With(q.Span, window.Span)
+		default:
+			cut = append(cut, window)
+		}
+	}
+	if len(cut) > 0 {
+		return nil, planner.RefuseCut(selector.Span, cut)
+	}
+	return planner.Plan(q, tiers)
+}
+
+// dismissRivals returns the tiers without those rival windows that add nothing to the finer tables.
+func (s *Snapshot) dismissRivals(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) ([]planner.Tier, error) {
+	tiers = slices.Clone(tiers)
+	for _, rival := range planner.Rivals(q, tiers) {
+		i := slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == rival.Table })
+		redundant, err := s.isRedundant(ctx, selector, rival, tiers[:i])
+		if err != nil {
+			return nil, err
+		}
+		if redundant {
+			tiers[i].Dismiss(rival.Span)
+		}
+	}
+	return tiers, nil
+}
+
+// isRedundant reports whether some windows have no selected point, or sum up to the same as the finer tables do.
+func (s *Snapshot) isRedundant(ctx context.Context, selector Selector, windows Leg, finer []planner.Tier) (bool, error) {
+	own, err := s.sumUp(ctx, selector, Sums, windows)
+	if err != nil || len(own) == 0 {
+		return err == nil, err
+	}
+	legs, refusal := planner.Plan(planner.Query{Span: windows.Span}, finer)
+	theirs, err := s.sumUp(ctx, selector, Sums, legs...)
+	return refusal == nil && slices.EqualFunc(own, theirs, sameTotals), err
+}
+
+// sameTotals allows for the rounding of sums that were added in another order.
+func sameTotals(a, b FieldRows) bool {
+	const rounding = 1e-12
+	x, y := a.Rows[0], b.Rows[0]
+	size := float64(x.Count) * max(math.Abs(x.Min), math.Abs(x.Max))
+	return a.Name == b.Name && x.Count == y.Count && x.Min == y.Min && x.Max == y.Max && math.Abs(x.Total()-y.Total()) <= size*rounding
+}
+
+// timesIn bounds the times of a window's selected points. If it has none, the result ends before all times and begins after them.
+func (s *Snapshot) timesIn(ctx context.Context, selector Selector, window Leg) (model.Span, error) {
+	fields, err := s.sumUp(ctx, selector, First|Last, window)
+	times := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	for _, field := range fields {
+		times = planner.With(times, model.Span{Min: field.Rows[0].First.Time, Max: field.Rows[0].Last.Time})
+	}
+	return times, err
+}
+
+// sumUp returns one row for each field that has a selected point in some legs.
+func (s *Snapshot) sumUp(ctx context.Context, selector Selector, needs Needs, legs ...Leg) (Fields, error) {
+	total, err := s.execute(ctx, selector, Aggregation{Needs: needs}, legs)
+	if err != nil || len(total.order) == 0 {
+		return nil, err
+	}
+	return total.result()[0].Fields, nil
+}

@@ -1,0 +1,129 @@
+package tables
+
+import (
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A rollup goes on counting deleted points where a delete has kept a window, and where it has outlived a drop of its
+// raw table. From level 6 it records those windows, so that no query of the raw table shows such points again.
+
+// markSurplus records that some windows of a rollup may count deleted points, and so may those that are made from them.
+func (s *State) markSurplus(r *Tier, span model.Span) {
+	if s.level < level.Six {
+		return
+	}
+	span = r.align(span)
+	s.edit(r.Into).Rollup.surplus.Add(span)
+	for above := range s.RollupsOf(r.Into) {
+		s.markSurplus(above, span)
+	}
+}
+
+// markDropped records that all rows of a rollup, and of those above it, count the points of a table that has been dropped.
+func (s *State) markDropped(r *Tier, files jobs.Lister) {
+	if s.level < level.Six {
+		return
+	}
+	tiers, all := slices.AppendSeq([]*Tier{r}, s.above(r.Into)), spans.Nowhere
+	for _, tier := range tiers {
+		if rows := s.shown(files, tier.Into, model.AllTime()); rows != spans.Nowhere {
+			s.markSurplus(tier, rows)
+			all = spans.Hull(all, rows)
+		}
+	}
+	if all == spans.Nowhere {
+		return
+	}
+	for _, tier := range tiers { // A wide window stays dropped when it is made again only if all of its source is.
+		all = tier.align(all)
+	}
+	for _, tier := range tiers {
+		s.edit(tier.Into).Rollup.dropped.Add(tier.align(all))
+	}
+}
+
+// inherit is for windows that have been made again, and so count what their source does.
+func (s *State) inherit(r *Tier, span model.Span) {
+	r = s.edit(r.Into).Rollup
+	for current := range r.dirty.Gaps(span, r.Window) {
+		r.surplus.Cut(current)
+	}
+	r.dropped.Cut(span)
+	below := s.Table(r.Source).Rollup
+	if below == nil {
+		return
+	}
+	for surplus := range below.surplus.Spans(span) {
+		r.surplus.Add(r.align(surplus))
+	}
+	if below.dropped.Overlaps(span) {
+		others := spans.TimelineOf(below.dropped.Gaps(span, 1))
+		r.dropped.AddAll(others.Gaps(span, r.Window))
+	}
+}
+
+// RecallSurplus is for the raise to level 6. It marks the surplus windows of which the remembered deletes and drops tell.
+func (s *State) RecallSurplus(env jobs.Env) {
+	recorded := map[uint64]bool{}
+	for erasure := range s.Erasures() {
+		recorded[erasure.Delete.Index] = true
+		for _, part := range erasure.Parts {
+			if r := s.Table(part.Table).Rollup; r != nil && part.Kept {
+				s.recallKept(r, erasure.Delete)
+			}
+		}
+		s.recallDrop(erasure, env.Catalog)
+	}
+	for order := range s.Orders() {
+		if d := order.GetDelete(); d != nil && !recorded[order.Index] {
+			s.recallUnreached(order.Table, spans.Of(d))
+		}
+	}
+}
+
+// recallKept takes all windows of a delete's span for kept, unless it is known to have taken its rows from those that it covers.
+func (s *State) recallKept(r *Tier, d *logpb.RowDelete) {
+	kept := []model.Span{spans.Of(d)}
+	if d.Cut == logpb.RowDelete_CUT_KEEP && d.Shard == nil && !d.Opaque && !r.untagged {
+		_, kept = spans.Split(spans.Of(d), r.Window)
+	}
+	for _, span := range kept {
+		s.markUnmade(r, span)
+	}
+}
+
+// recallDrop knows a drop as a delete of all time that has reached no rollup.
+func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
+	if len(erasure.Parts) > 1 || spans.Of(erasure.Delete) != model.AllTime() || len(erasure.Delete.Tags) > 0 || erasure.Delete.Shard != nil {
+		return
+	}
+	for _, r := range slices.Collect(s.RollupsOf(erasure.Table)) {
+		if r.Index < erasure.Delete.Index {
+			s.markDropped(r, files)
+		} else if s.Table(erasure.Table).dropped { // It has been set again since, and has kept its old windows.
+			s.markUnmade(r, model.AllTime())
+		}
+	}
+}
+
+// recallUnreached is for a delete from below level 3. The raise to level 4 has stopped calling whole the windows that it may have missed.
+func (s *State) recallUnreached(table string, span model.Span) {
+	for _, r := range slices.Collect(s.above(table)) {
+		for _, doubtful := range slices.AppendSeq(slices.Collect(s.shortWithin(r, span)), r.dirty.Spans(span)) {
+			s.markUnmade(r, doubtful)
+		}
+	}
+}
+
+// markUnmade marks as surplus the windows of a span that may not have been made again since a delete.
+func (s *State) markUnmade(r *Tier, span model.Span) {
+	for _, windows := range slices.AppendSeq(slices.Collect(r.frozenWithin(span)), r.dirty.Spans(r.align(span))) {
+		s.markSurplus(r, windows)
+	}
+}

@@ -1,0 +1,81 @@
+package tables_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (p *planner) coverage(table string) model.Coverage {
+	return p.State.View().Coverage(table, model.AllTime())
+}
+
+func (p *planner) raiseToSix() { p.must(p.Apply(state.EncodeRaise(level.Six)).Err()) }
+
+// beforeOrAtSix gives a test a chain that has counted the first minute of an hour.
+func beforeOrAtSix(t *testing.T, test func(p *planner, hour model.Span)) {
+	for _, at := range []level.Level{level.Five, level.Six} {
+		p := plannerAt(t, at)
+		hour := spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.must(p.rollUp("minutes", "hours", time.Hour))
+		p.add("raw", minute(hour, 0))
+		p.land("minutes", "hours")
+		test(p, hour)
+	}
+}
+
+func TestAKeptWindowIsSurplusUntilItIsVouchedFor(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.expire("raw", day)
+		p.must(p.erase("raw", model.Span{Min: hour.Min, Max: hour.Min + 5}, logpb.RowDelete_CUT_KEEP))
+		p.land("hours")
+		p.raiseToSix()
+		p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 0)})
+		p.equal("hours", p.coverage("hours").Surplus, []model.Span{hour})
+		p.must(p.vouch("raw", hour))
+		p.equal("after the vouch", len(p.coverage("minutes").Surplus)+len(p.coverage("hours").Surplus), 0)
+	})
+}
+
+func TestAWindowStaysDroppedUntilItCountsANewPoint(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.clearRollup("raw")
+		p.must(p.drop("raw"))
+		p.raiseToSix()
+		p.equal("hours", p.coverage("hours").Dropped, []model.Span{hour})
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.add("raw", minute(hour, 59))
+		p.land("minutes", "hours")
+		p.equal("minutes", p.coverage("minutes").Dropped, []model.Span{{Min: hour.Min, Max: minute(hour, 58).Max}})
+		p.equal("hours that have only dropped points", len(p.coverage("hours").Dropped), 0)
+		p.equal("hours that have some", p.coverage("hours").Surplus, []model.Span{hour})
+	})
+}
+
+func TestAWindowThatADeleteBelowLevel3MissedIsSurplus(t *testing.T) {
+	p, hour := rolledUpAtLevel2(t)
+	p.expire("raw", day)
+	p.must(p.erase("raw", hour, 0))
+	p.raiseToSix()
+	if coverage := p.coverage("minutes"); len(coverage.Surplus) != 1 || !coverage.Surplus[0].Covers(minute(hour, 0)) {
+		t.Errorf("got %+v", coverage)
+	}
+}
+
+func TestAWindowIsWholeThoughARetentionOnceWentPastIt(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.expire("minutes", day)
+		p.must(p.order(&logpb.Order{Table: "minutes", Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
+		older := minute(hour, -600)
+		p.add("raw", older)
+		p.land("minutes", "hours")
+		p.equal("whole", p.State.View().Coverage("minutes", older).Whole, []model.Span{older})
+	})
+}
