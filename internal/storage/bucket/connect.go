@@ -101,6 +101,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		c := finishesRequests{readsDates{settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change), s.clock}}
 		return func(o *s3.Options) { o.HTTPClient = c }
 	}
+	s.copies.Send = s.send
 	s.Methods, s.patiently = Methods{s}, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 })
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,31 @@ var (
 )
 
 // get reads an object or a range. If the body is cut or falls silent, it returns what has arrived beside the error.
+//
+// Callers give an object up once it has other content or is too short. A gateway's page has an ETag and a length of its
+// own, and so looks like either. A listing, which no page passes for, must therefore say the same.
 func (s *S3) get(ctx context.Context, r Request) (Reply, error) {
+	reply, err := s.download(ctx, r)
+	replaced, short := errors.Is(err, ErrReplaced), errors.Is(err, ErrRange)
+	if !replaced && !short {
+		return reply, err
+	}
+	alias := resolve(r.Key)
+	listed, listErr := s.listPage(ctx, Request{Key: alias.Object})
+	if listErr != nil {
+		return Reply{}, listErr
+	}
+	agrees := func(o Object) bool {
+		return o.Key == alias.Object && (replaced && o.ETag == Unquoted(reply.ETag) || short && o.Size <= r.Offset)
+	}
+	if !slices.ContainsFunc(listed.Page, agrees) {
+		return Reply{}, fmt.Errorf("%w, or the object has just changed", errForeignReply)
+	}
+	return Reply{}, err
+}
+
+// download believes the reply. With ErrReplaced it returns the ETag that came instead.
+func (s *S3) download(ctx context.Context, r Request) (Reply, error) {
 	alias := resolve(r.Key)
 	in, most := s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias)}, mostOf(r.Key)
 	if r.Op == GetRange {
@@ -52,7 +77,7 @@ func (s *S3) get(ctx context.Context, r Request) (Reply, error) {
 	}
 	defer out.Body.Close()
 	if err := checkContent(alias, aws.ToString(out.ETag)); err != nil {
-		return Reply{}, err
+		return Reply{ETag: aws.ToString(out.ETag)}, err
 	}
 	switch part := aws.ToString(out.ContentRange); {
 	case r.Op == Get:
@@ -68,7 +93,10 @@ func (s *S3) get(ctx context.Context, r Request) (Reply, error) {
 	defer silence.Stop()
 	// One byte more lets a body that fits reach its end, where the SDK checks it.
 	got, err := body.ReadFrom(io.LimitReader(watchedBody{out.Body, silence, r.Moved}, min(most, math.MaxInt64-1)+1))
-	return Reply{Body: body.Bytes()[:min(got, most)], ETag: aws.ToString(out.ETag), VersionID: uniqueVersion(out.VersionId), Missing: max(size-got, 0)}, err
+	return Reply{
+		Body: body.Bytes()[:min(got, most)], Missing: max(size-got, 0),
+		ETag: aws.ToString(out.ETag), VersionID: uniqueVersion(out.VersionId), Modified: aws.ToTime(out.LastModified),
+	}, err
 }
 
 // watchedBody puts off a timer whenever bytes arrive, and counts them.

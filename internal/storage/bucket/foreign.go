@@ -17,6 +17,9 @@ import (
 // and the SDK reads any page, or none, as a result with nothing in it.
 var errForeignReply = errors.New("the reply is not the store's")
 
+// ErrEncoded is also what a read gives of an object that another program has stored with a Content-Encoding.
+var ErrEncoded = fmt.Errorf("%w: a front end has compressed it", errForeignReply)
+
 // refuseForeignReplies fails a call whose result lacks what the store always sends. It lies inside the count
 // of the traffic, so that a gateway does not pass for a store that works.
 func refuseForeignReplies(stack *middleware.Stack) error {
@@ -39,7 +42,7 @@ func checkResult(result any) error {
 		}
 		if encoding := aws.ToString(r.ContentEncoding); slices.Contains([]string{"gzip", "br", "deflate", "zstd"}, encoding) {
 			_ = r.Body.Close()
-			return fmt.Errorf("%w: a front end has compressed it with %s", errForeignReply, encoding)
+			return fmt.Errorf("%w with %s", ErrEncoded, encoding)
 		}
 	case *s3.PutObjectOutput:
 		if aws.ToString(r.ETag) == "" {

@@ -154,7 +154,7 @@ func (p probe) checkSum(ctx context.Context) error {
 	switch _, err := p.write(ctx, p.prefix+damagedKey, "damaged", "", wrongSum); {
 	case err == nil:
 		return unfit("it stored a PUT whose Content-MD5 was not that of its body")
-	case errors.Is(err, errBadRequest):
+	case errors.Is(err, ErrBadRequest):
 		return nil
 	default:
 		return err

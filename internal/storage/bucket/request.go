@@ -47,6 +47,8 @@ type Reply struct {
 	ETag string
 	// VersionID is that of the object that was read, if no other object can ever have it.
 	VersionID string
+	// Modified is when that object was written, if the store says.
+	Modified time.Time
 	// Missing comes with an error, and is how many bytes of the Body did not arrive.
 	Missing int64
 	Page    []Object
@@ -126,7 +128,7 @@ type inProcess struct{ Store }
 
 func (s inProcess) Do(ctx context.Context, r Request) (reply Reply, err error) {
 	if r.flaw == wrongSum { // It has no wire on which a body could be damaged.
-		return reply, fmt.Errorf("put %s: %w", r.Key, errBadRequest)
+		return reply, fmt.Errorf("put %s: %w", r.Key, ErrBadRequest)
 	}
 	switch r.Op {
 	case Get:

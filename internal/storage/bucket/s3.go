@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -29,6 +28,7 @@ type S3 struct {
 	keys     *keyring
 	clock    *storeClock
 	traffic  *traffic
+	copies   Copies
 	// patiently is the option of a listing, whose caller sets the only limit.
 	patiently func(*s3.Options)
 }
@@ -37,7 +37,10 @@ type S3 struct {
 func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Options().BaseEndpoint)} }
 
 // Do implements Client.
-func (s *S3) Do(ctx context.Context, r Request) (reply Reply, err error) {
+func (s *S3) Do(ctx context.Context, r Request) (Reply, error) { return s.copies.Do(ctx, r) }
+
+// send takes an alias as it is spelt.
+func (s *S3) send(ctx context.Context, r Request) (reply Reply, err error) {
 	growStack(0)
 	if err := r.check(s.location.Prefix); err != nil {
 		return reply, err
@@ -97,7 +100,9 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 		return errors.New("delete: the reply is a web page, and not the store's")
 	}
 	// A 200 says only that the batch was read; each key has its own outcome.
-	failures := slices.DeleteFunc(out.Errors, func(failure types.Error) bool { return aws.ToString(failure.Code) == "NoSuchKey" })
+	failures := slices.DeleteFunc(out.Errors, func(failure types.Error) bool {
+		return errors.Is(outcomeByCode[aws.ToString(failure.Code)], ErrNotFound)
+	})
 	if len(failures) == 0 {
 		return nil
 	}
@@ -114,56 +119,10 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 	return left
 }
 
-func (s *S3) list(ctx context.Context, r Request) (Reply, error) {
-	in := &s3.ListObjectsV2Input{
-		Bucket:  &s.location.Bucket,
-		Prefix:  s.absolute(r.Key),
-		MaxKeys: new(int32(MaxBatch)),
-		// Without this, one foreign key that XML cannot carry would spoil its whole page.
-		EncodingType: types.EncodingTypeUrl,
-	}
-	// SeaweedFS forgets the prefix when it is asked to start outside it.
-	if r.After != "" && strings.HasPrefix(r.After, r.Key) {
-		in.StartAfter = s.absolute(r.After)
-	} else if r.After > r.Key {
-		return Reply{}, nil
-	}
-	if r.Token != "" {
-		in.ContinuationToken = &r.Token
-	}
-	out, err := s.client.ListObjectsV2(ctx, in, s.patiently)
-	if err != nil {
-		return Reply{}, fmt.Errorf("list %s: %w", r.Key, classify(err))
-	}
-	reply := Reply{More: aws.ToBool(out.IsTruncated)}
-	if reply.Page, err = s.relative(out); err != nil || len(reply.Page) > 0 || !reply.More {
-		return reply, err
-	}
-	if reply.Token = aws.ToString(out.NextContinuationToken); reply.Token == "" || reply.Token == r.Token {
-		return Reply{}, fmt.Errorf("list %s: the store has more, and does not say from where", r.Key)
-	}
-	return reply, nil
-}
-
 func (s *S3) absolute(key string) *string { return new(s.location.Prefix + key) }
 
-func (s *S3) relative(out *s3.ListObjectsV2Output) (page []Object, err error) {
-	for _, entry := range out.Contents {
-		key := aws.ToString(entry.Key)
-		if out.EncodingType == types.EncodingTypeUrl {
-			if key, err = url.QueryUnescape(key); err != nil {
-				return nil, fmt.Errorf("list: %w", err)
-			}
-		}
-		// The prefix itself is a key when a console has made a "folder" for it.
-		if key, ours := strings.CutPrefix(key, s.location.Prefix); ours && key != "" {
-			page = append(page, Object{Key: key, Size: aws.ToInt64(entry.Size), Modified: aws.ToTime(entry.LastModified), ETag: Unquoted(aws.ToString(entry.ETag))})
-		}
-	}
-	return page, nil
-}
-
-var errBadRequest = errors.New("bad request")
+// ErrBadRequest marks a 400. S3 also gives that for an object which it cannot decrypt.
+var ErrBadRequest = errors.New("bad request")
 
 // A 404 or a 409 names an outcome only with its code. A missing bucket, or a proxy with no route,
 // answers 404 too, and must not be taken for an absent object.
@@ -182,7 +141,7 @@ var (
 		"SlowDown":                       ErrThrottled,
 	}
 	outcomeByStatus = map[int]error{
-		http.StatusBadRequest:                   errBadRequest,
+		http.StatusBadRequest:                   ErrBadRequest,
 		http.StatusForbidden:                    ErrDenied,
 		http.StatusPreconditionFailed:           ErrPrecondition,
 		http.StatusRequestedRangeNotSatisfiable: ErrRange,

@@ -167,6 +167,9 @@ func TestListReadsPastEmptyPages(t *testing.T) {
 		if r.URL.Query().Get("continuation-token") == "next" {
 			page = "<EncodingType>url</EncodingType><Contents><Key>p/</Key></Contents><Contents><Key>p/a+b%01</Key></Contents>"
 		}
+		if r.URL.Query().Has("start-after") {
+			page = "<IsTruncated>false</IsTruncated>"
+		}
 		fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", page)
 	})
 	wantKeys(t, store, "", "", "a b\x01")
@@ -177,6 +180,8 @@ func TestAPatientListingGoesOnFromItsLastEmptyPage(t *testing.T) {
 	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
 		token := r.URL.Query().Get("continuation-token")
 		switch {
+		case r.URL.Query().Get("start-after") == "p/a":
+			fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		case token == "" && failed.Load():
 			t.Error("it started again")
 			fallthrough

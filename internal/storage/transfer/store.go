@@ -109,7 +109,7 @@ func (o objects) GetRange(ctx context.Context, key string, offset, length int64)
 func NameMissing(key string, err error) error {
 	switch {
 	case errors.Is(err, bucket.ErrReplaced), errors.Is(err, bucket.ErrRange) && model.IsAlias(key):
-		return fmt.Errorf("%s has changed since it was adopted: %w", model.ObjectKey(key), model.ErrNoObject)
+		return fmt.Errorf("%s has changed since it was adopted, or is a copy that `keelson audit` has yet to recognize: %w", model.ObjectKey(key), model.ErrNoObject)
 	case errors.Is(err, bucket.ErrNotFound):
 		return fmt.Errorf("%s: %w", model.ObjectKey(key), model.ErrNoObject)
 	}
