@@ -18,7 +18,11 @@ type OriginalTask struct {
 	Key     string
 	Size    int64
 	Mapping Mapping
-	// Sample allows a look at some of its rows, for a remark on whether the mapping fits them.
+	// Erased holds the deletes that took rows of the object during an earlier adoption. Only their spans and tags matter.
+	Erased []Delete
+	// Sample is never set.
+	//
+	// Deprecated: a Locator shows whether the mapping fits every row.
 	Sample bool
 }
 
@@ -40,4 +44,6 @@ type Original struct {
 	TagValues []string
 	// Remarks tell the operator how it is read. Each is shown once for all the objects that have it.
 	Remarks []string
+	// HidesErased says that reads of the file leave out the rows of the task's Erased. Otherwise an object that has any is refused.
+	HidesErased bool
 }

@@ -10,19 +10,53 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var _ model.Adopter = (*Executor)(nil)
+var _ model.Locator = (*Executor)(nil)
 
 // A delete must be able to copy an original within one job.
 const mostOriginalBytes, mostOriginalRows = 4 << 30, 250_000_000
 
-// DescribeOriginal reads the footer, and the times too if that does not bound them.
-func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (model.Original, error) {
+// DescribeOriginal reads all of the object but its ignored columns.
+func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Original, err error) {
+	err = e.readOriginal(ctx, objects, task, func(o *parquetfile.Original) (err error) {
+		found, err = o.Describe(ctx)
+		return err
+	})
+	found.HidesErased = true
+	for _, d := range task.Erased {
+		found.Remarks = append(found.Remarks, fmt.Sprintf("the rows that the delete at index %d took from an earlier adoption of these files stay deleted", d.Index))
+	}
+	return found, err
+}
+
+// OutlineOriginal reads the footer, and the times too if that does not bound them.
+func (e *Executor) OutlineOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Outline, err error) {
+	err = e.readOriginal(ctx, objects, task, func(o *parquetfile.Original) (err error) {
+		found, err = o.Outline(ctx)
+		return err
+	})
+	return found, err
+}
+
+// PlacesOfOriginal implements model.Locator.
+func (e *Executor) PlacesOfOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask, grain model.Grain, take func([]model.Place)) error {
+	return e.readOriginal(ctx, objects, task, func(o *parquetfile.Original) error { return o.Places(ctx, grain, take) })
+}
+
+func (e *Executor) readOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask, read func(*parquetfile.Original) error) error {
 	unlisted := reading.NewUnlisted(objects, e.resources.Memory(model.FooterMemory), task.Key)
 	defer unlisted.Close()
-	file := model.File{Key: task.Key, Bytes: uint64(task.Size), Span: model.AllTime(), Meta: foreign.Meta(task.Mapping)}
-	found, err := parquetfile.Describe(ctx, unlisted.Fetch, e.resources.Cores(model.RewriteWork), &file, task.Sample)
-	if err == nil && (task.Size > mostOriginalBytes || found.Rows > mostOriginalRows) {
-		err = fmt.Errorf("it has %d MiB and %d rows, and the limits are %d MiB and %d rows: write it as smaller files", task.Size>>20, found.Rows, mostOriginalBytes>>20, mostOriginalRows)
+	original := parquetfile.Original{
+		FetchFooter: unlisted.Fetch, FetchRows: unlisted.FetchRows,
+		Cores: e.resources.Cores(model.RewriteWork), Memory: e.resources.Memory(model.RowGroupMemory),
 	}
-	return found, unlisted.Blame(ctx, err)
+	meta := foreign.WithErased(foreign.Meta(task.Mapping), task.Erased)
+	err := original.Open(ctx, &model.File{Key: task.Key, Bytes: uint64(task.Size), Span: model.AllTime(), Meta: meta})
+	switch {
+	case err != nil:
+	case task.Size > mostOriginalBytes || original.Rows() > mostOriginalRows:
+		err = fmt.Errorf("it has %d MiB and %d rows, and the limits are %d MiB and %d rows: write it as smaller files", task.Size>>20, original.Rows(), mostOriginalBytes>>20, mostOriginalRows)
+	default:
+		err = read(&original)
+	}
+	return unlisted.Blame(ctx, err)
 }

@@ -28,20 +28,24 @@ func adopt(t enginetest.Failer, n *fakeNode, rows []foreignRow, options ...parqu
 	if err := parquet.Write(&body, rows, options...); err != nil {
 		t.Fatalf("writing: %v", err)
 	}
+	if _, err := adoptBody(n, body.Bytes()); err != nil {
+		t.Fatalf("adopting: %v", err)
+	}
+}
+
+func adoptBody(n *fakeNode, body []byte, erased ...model.Delete) (model.Original, error) {
 	ctx := context.Background()
 	alias := model.Alias{Object: "site=north/f.parquet", ID: model.NewID(), ETag: "e"}
 	alias.Rank, _ = n.Reserve(ctx)
-	n.Objects[alias.Key()] = body.Bytes()
+	n.Objects[alias.Key()] = body
 	found, err := n.Executor.DescribeOriginal(ctx, n, model.OriginalTask{
-		Key: alias.Key(), Size: int64(body.Len()), Mapping: model.Mapping{Time: "at", Tags: []string{"turbine", "site"}}, Sample: true,
+		Key: alias.Key(), Size: int64(len(body)), Erased: erased, Mapping: model.Mapping{Time: "at", Tags: []string{"turbine", "site"}},
 	})
 	if err == nil {
-		file := model.File{ID: alias.ID, Key: alias.Key(), Table: "m", Span: found.Span, Rows: found.Rows, Bytes: uint64(body.Len()), Meta: found.Meta}
+		file := model.File{ID: alias.ID, Key: alias.Key(), Table: "m", Span: found.Span, Rows: found.Rows, Bytes: uint64(len(body)), Meta: found.Meta}
 		err = n.Admit(model.Change{Add: []model.File{file}})
 	}
-	if err != nil {
-		t.Fatalf("adopting: %v", err)
-	}
+	return found, err
 }
 
 // adoptedTable plays adoptions, writes, deletes and merges against a map of points.

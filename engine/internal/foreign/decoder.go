@@ -40,8 +40,7 @@ func (d *Decoder) rivals(columns []int) []int {
 	return d.file.rivalsOf(d.number)
 }
 
-// Rows gives empty vectors the group's times, versions, tags and changes.
-func (d *Decoder) Rows(source Source, v *points.Vectors) error {
+func (d *Decoder) readKeys(source Source) error {
 	d.numbering = newNumbering(d.file)
 	times, err := d.file.Times(source, d.number)
 	if err != nil {
@@ -52,7 +51,15 @@ func (d *Decoder) Rows(source Source, v *points.Vectors) error {
 		return err
 	}
 	d.sort(series, times)
-	rows := len(times)
+	return nil
+}
+
+// Rows gives empty vectors the group's times, versions, tags and changes.
+func (d *Decoder) Rows(source Source, v *points.Vectors) error {
+	if err := d.readKeys(source); err != nil {
+		return err
+	}
+	rows := len(d.times)
 	v.Times, v.Versions, v.Changes = append(v.Times, d.times...), points.Resize(v.Versions, rows), v.Changes.Reset(rows)
 	fill(v.Versions, d.file.rank)
 	for i, l := range d.numbering.levels {
@@ -69,9 +76,6 @@ func (d *Decoder) Rows(source Source, v *points.Vectors) error {
 	}
 	return nil
 }
-
-// Repeated counts the rows that have the series and time of an earlier one. It follows Rows.
-func (d *Decoder) Repeated() int { return len(d.twins) }
 
 func fill[T any](s []T, value T) {
 	for i := range s {
@@ -163,6 +167,7 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 		return err
 	}
 	var stored storedCells
+	erased := d.erasedRows()
 	for _, i := range columns {
 		field := &d.file.Columns[i]
 		if err := stored.read(source, &d.file.Groups[d.number], field, withTexts); err != nil {
@@ -170,6 +175,9 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 		}
 		if err := d.dropOverwritten(source, field, &stored, later); err != nil {
 			return err
+		}
+		for _, row := range erased {
+			stored.present[row] = false
 		}
 		if slices.Contains(stored.present, true) {
 			stored.gather(v.AddColumn(field.Name, field.Kind), d.order)
@@ -207,6 +215,8 @@ func (d *Decoder) dropOverwritten(source Source, field *Column, cells *storedCel
 type storedCells struct {
 	vector[uint64]
 	texts []string
+	// notFinite is set once a value has been taken for null.
+	notFinite bool
 }
 
 // read takes NaN and the infinities for null, since no point can have them.
@@ -229,7 +239,7 @@ func (c *storedCells) read(source Source, g *Group, field *Column, withTexts boo
 	}
 	for row, bits := range c.values {
 		if bits&exponent == exponent {
-			c.present[row] = false
+			c.present[row], c.notFinite = false, true
 		}
 	}
 	return nil

@@ -31,6 +31,9 @@ type File struct {
 	// keys counts the time and the tags.
 	keys int
 	rank uint64
+	// tagsBounded is set if the footer's statistics of the tags are known to be true. No others are used.
+	tagsBounded bool
+	erased      []model.Delete
 	// A Survey sets rivals, and replaces overwrites while it holds mu.
 	rivals     atomic.Pointer[[][]int]
 	mu         sync.Mutex
@@ -53,18 +56,22 @@ type Column struct {
 func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 	defer recoverDamage(&err)
 	alias, _ := model.ParseAlias(file.Key)
-	mapping, err := parseMeta(file.Meta)
+	meta, err := parseMeta(file.Meta)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{rank: alias.Rank}
+	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, erased: meta.erased}
 	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true)); err != nil {
 		return nil, err
 	}
-	if err := f.findKeys(mapping, foldersOf(alias.Object)); err != nil {
+	folders := foldersOf(alias.Object, meta.nullSpellings(f.footer.Metadata().CreatedBy)...)
+	if err := f.findKeys(meta.Mapping, folders); err != nil {
 		return nil, err
 	}
-	if err := f.findFields(mapping); err != nil {
+	if err := f.checkErasedTags(meta.Tags); err != nil {
+		return nil, err
+	}
+	if err := f.findFields(meta.Mapping); err != nil {
 		return nil, err
 	}
 	return f, f.findGroups(file.Span)

@@ -85,7 +85,7 @@ func (f *File) groupOf(stored parquet.RowGroup, described *format.RowGroup, whol
 		if err != nil {
 			return g, fmt.Errorf("column %q: %w", c.Name, err)
 		}
-		if _, isString := annotationOf(g.chunk(c).Type()).(*format.StringType); isString && c.Kind == 0 {
+		if _, isString := annotationOf(g.chunk(c).Type()).(*format.StringType); isString && c.Kind == 0 && f.tagsBounded {
 			if least, most, ok := g.chunk(c).Bounds(); ok {
 				g.Chunks[i].Least, g.Chunks[i].Most = string(least.ByteArray()), string(most.ByteArray())
 			}
@@ -192,7 +192,7 @@ func (f *File) Times(source Source, group int) ([]int64, error) {
 		switch {
 		case valid && g.Span.Holds(at) || invalid != nil:
 		case valid:
-			invalid = fmt.Errorf("it has the time %s, outside the bounds that it states", points.FormatTime(at))
+			invalid = fmt.Errorf("it has the time %s, outside the bounds that its footer states: write it again with a newer program, or with no statistics", points.FormatTime(at))
 		default:
 			invalid = errOutOfRange(instantOf(v))
 		}

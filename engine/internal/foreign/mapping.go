@@ -23,20 +23,47 @@ const metaPrefix = "kpq?"
 // IsMeta reports whether a file's meta is one that Meta made.
 func IsMeta(meta []byte) bool { return bytes.HasPrefix(meta, []byte(metaPrefix)) }
 
+// Two keys of a meta are no part of the mapping. Earlier releases wrote neither, and pass over both.
+const (
+	// checkedKey says that the adoption has read every value.
+	checkedKey = "read"
+	// boundsKey says that it has found the footer's statistics of the tags to be true.
+	boundsKey = "bounds"
+)
+
 // Meta returns what the catalog keeps of a mapping.
 func Meta(m model.Mapping) []byte {
-	values := url.Values{"time": {m.Time}, "tag": m.Tags, "ignore": m.Ignored}
+	values := url.Values{"time": {m.Time}, "tag": m.Tags, "ignore": m.Ignored, checkedKey: {""}}
 	if m.TimeUnit != 0 {
 		values.Set("unit", m.TimeUnit.String())
 	}
 	return []byte(metaPrefix + values.Encode())
 }
 
-func parseMeta(meta []byte) (model.Mapping, error) {
-	values, err := url.ParseQuery(string(bytes.TrimPrefix(meta, []byte(metaPrefix))))
-	m := model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
+// AddTo completes a meta, once every column of every group has been checked.
+func (f *Findings) AddTo(meta []byte) []byte {
+	if f.LooseTags {
+		return meta
+	}
+	return append(slices.Clip(meta), "&"+boundsKey...)
+}
+
+// meta is the parsed form of one.
+type meta struct {
+	model.Mapping
+	checked, tagsBounded bool
+	erased               []model.Delete
+}
+
+func parseMeta(text []byte) (meta, error) {
+	values, err := url.ParseQuery(string(bytes.TrimPrefix(text, []byte(metaPrefix))))
+	m := meta{checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey)}
+	m.Mapping = model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
 	if err == nil && values.Has("unit") {
 		m.TimeUnit, err = time.ParseDuration(values.Get("unit"))
+	}
+	if err == nil {
+		m.erased, err = parseErased(values[erasedKey])
 	}
 	switch {
 	case err != nil:
@@ -47,15 +74,26 @@ func parseMeta(meta []byte) (model.Mapping, error) {
 	return m, nil
 }
 
-// nullFolder is how Hive, Spark, pyarrow and DuckDB spell a null in a folder's name.
+// nullFolder is how Hive, Spark, pyarrow and DuckDB from 1.5 spell a null in a folder's name.
 const nullFolder = "__HIVE_DEFAULT_PARTITION__"
 
+// olderDuckDB matches the footers of DuckDB before 1.5, which spells it "NULL".
+var olderDuckDB = regexp.MustCompile(`^DuckDB($| version v(0|1\.[0-4])\.)`)
+
+// nullSpellings leaves a file that an earlier release adopted with the series that its rollups and deletes know.
+func (m meta) nullSpellings(writer string) []string {
+	if m.checked && olderDuckDB.MatchString(writer) {
+		return []string{nullFolder, "NULL"}
+	}
+	return []string{nullFolder}
+}
+
 // foldersOf returns the values of the folders of a key that are named "name=value". The innermost of a name counts.
-func foldersOf(key string) map[string]string {
+func foldersOf(key string, nulls ...string) map[string]string {
 	folders := map[string]string{}
 	directory, _ := path.Split(key)
 	for folder := range strings.SplitSeq(directory, "/") {
-		if name, value, ok := strings.Cut(folder, "="); ok && value == nullFolder {
+		if name, value, ok := strings.Cut(folder, "="); ok && slices.Contains(nulls, value) {
 			folders[unescape(name)] = ""
 		} else if ok {
 			folders[unescape(name)] = unescape(value)

@@ -182,7 +182,7 @@ func TestDamageNeverPanics(t *testing.T) {
 }
 
 func TestFoldersAreReadAsHiveWritesThem(t *testing.T) {
-	got := foldersOf("a=outer/x/a=1%2F2 %c3%A9+/b%3Dc=100%/d=" + nullFolder + "/e=/f=x=y/g=NULL/name=file.parquet")
+	got := foldersOf("a=outer/x/a=1%2F2 %c3%A9+/b%3Dc=100%/d="+nullFolder+"/e=/f=x=y/g=NULL/name=file.parquet", nullFolder)
 	if want := (map[string]string{"a": "1/2 é+", "b=c": "100%", "d": "", "e": "", "f": "x=y", "g": "NULL"}); !maps.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}

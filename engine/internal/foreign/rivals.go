@@ -41,7 +41,7 @@ func (f *File) mayShareRows(a, b *Group) bool {
 	if !a.Span.Overlaps(b.Span) {
 		return false
 	}
-	for i := 1; i < f.keys; i++ {
+	for i := 1; i < f.keys && f.tagsBounded; i++ {
 		if tag := &f.Columns[i]; tag.leaf >= 0 && apart(a.chunk(tag), b.chunk(tag)) {
 			return false
 		}

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/foreign"
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -75,74 +72,6 @@ func (o *object) fetchUnsealedFooter(ctx context.Context, size int64) error {
 	return err
 }
 
-// Describe returns what the catalog must know of a file that is to be adopted. Its span is not known yet, and must be all
-// time. If the footer does not bound the times, they are read.
-func Describe(ctx context.Context, fetch Fetch, pool model.Cores, file *model.File, sample bool) (model.Original, error) {
-	const footerFraction = 512
-	o := object{fetch: fetch, lead: min(blockBytes+int64(file.Bytes)/footerFraction, TailBytes)}
-	if err := o.fetchUnsealedFooter(ctx, int64(file.Bytes)); err != nil {
-		return model.Original{}, err
-	}
-	r, err := cores.Do(ctx, pool, func() (*Reader, error) { return parseAdopted(o, file) })
-	if err != nil {
-		return model.Original{}, err
-	}
-	found := model.Original{Description: model.Description{Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}, Rows: r.Rows(), Meta: file.Meta}}
-	for number := range r.groups {
-		span, err := r.exactSpan(ctx, pool, number)
-		if err != nil {
-			return model.Original{}, err
-		}
-		found.Span = model.Span{Min: min(found.Span.Min, span.Min), Max: max(found.Span.Max, span.Max)}
-	}
-	for _, c := range r.columns[1:] {
-		found.Columns = append(found.Columns, points.ColumnName(c.Name, c.kind()))
-	}
-	found.TagValues = r.foreign.FolderValues()
-	found.Remarks, err = r.remarks(ctx, pool, sample)
-	return found, err
-}
-
-// remarks help an operator to see that a tag is missing, which would make series overwrite each other.
-func (r *Reader) remarks(ctx context.Context, pool model.Cores, sample bool) (remarks []string, _ error) {
-	for _, c := range r.columns {
-		if c.kind() != 0 {
-			remarks = append(remarks, fmt.Sprintf("the column %q becomes a field of the type %s", c.Name, c.Role))
-		}
-	}
-	for _, name := range r.foreign.OtherFolders {
-		remarks = append(remarks, fmt.Sprintf("the folder %q is no tag, so any rows that differ only in it overwrite each other", name))
-	}
-	if !sample || len(r.groups) == 0 {
-		return remarks, nil
-	}
-	first := r.Group(0, Projection{NoCells: true})
-	if err := first.Fetch(ctx); err != nil {
-		return nil, err
-	}
-	_, err := cores.Do(ctx, pool, func() (any, error) { return nil, first.DecodeRows(new(points.Vectors)) })
-	if 3*first.adopted.Repeated() >= first.rows {
-		remarks = append(remarks, "MANY ROWS REPEAT THE TAGS AND TIME OF ANOTHER, and only the last counts: check that no --tag is missing")
-	}
-	return remarks, err
-}
-
-func (r *Reader) exactSpan(ctx context.Context, pool model.Cores, number int) (model.Span, error) {
-	g := &r.foreign.Groups[number]
-	if g.Bounded {
-		return g.Span, nil
-	}
-	source, err := r.object.sourceWith(ctx, []byteRange{r.groups[number].chunks[0].bytes})
-	if err != nil {
-		return model.Span{}, err
-	}
-	times, err := cores.Do(ctx, pool, func() ([]int64, error) { return r.foreign.Times(source, number) })
-	if err != nil {
-		return model.Span{}, err
-	}
-	return model.Span{Min: slices.Min(times), Max: slices.Max(times)}, nil
-}
-
 // Prepare is for a caller that is about to read some groups. It may read through an adopted file first, so that
 // each group need not read all the others. The memory may be nil.
 func (r *Reader) Prepare(ctx context.Context, groups []int, only Projection, pool model.Cores, memory model.Memory) error {
@@ -160,13 +89,18 @@ func (r *Reader) Prepare(ctx context.Context, groups []int, only Projection, poo
 		}
 		defer held.Release()
 	}
-	return survey.Run(func(chunks []foreign.Chunk, work func(foreign.Source) error) error {
+	return survey.Run(r.step(ctx, pool))
+}
+
+// step holds no core while it fetches.
+func (r *Reader) step(ctx context.Context, pool model.Cores) foreign.Step {
+	return func(chunks []foreign.Chunk, work func(foreign.Source) error) error {
 		source, err := r.object.sourceWith(ctx, withRanges(nil, chunks))
 		if err == nil {
 			_, err = cores.Do(ctx, pool, func() (any, error) { return nil, work(source) })
 		}
 		return err
-	})
+	}
 }
 
 // adoptedGroup is what a Group of an adopted file has in the place of its extents.

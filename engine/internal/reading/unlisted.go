@@ -46,6 +46,15 @@ func (u *Unlisted) Fetch(ctx context.Context, offset, length int64) (data []byte
 	return data, u.unread
 }
 
+// FetchRows is a parquetfile.Fetch for a caller that has its own memory for the range.
+func (u *Unlisted) FetchRows(ctx context.Context, offset, length int64) ([]byte, error) {
+	data, err := u.objects.GetRange(ctx, u.key, offset, length)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.unread = cmp.Or(u.unread, err)
+	return data, err
+}
+
 // Blame makes a refusal of an error that is the object's fault, as it can be only if that was read.
 func (u *Unlisted) Blame(ctx context.Context, err error) error {
 	if err == nil {

@@ -1,0 +1,106 @@
+package executor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// withFooter writes groups of two rows, and changes what the footer says of one column.
+func withFooter[Row any](t *testing.T, rows []Row, column int, change func(*format.ColumnMetaData)) []byte {
+	var file bytes.Buffer
+	if err := parquet.Write(&file, rows, parquet.MaxRowsPerRowGroup(2)); err != nil {
+		t.Fatal(err)
+	}
+	body, end := file.Bytes(), file.Len()-8
+	start := end - int(binary.LittleEndian.Uint32(body[end:]))
+	var footer format.FileMetaData
+	if err := thrift.Unmarshal(new(thrift.CompactProtocol), body[start:end], &footer); err != nil {
+		t.Fatal(err)
+	}
+	for _, g := range footer.RowGroups {
+		change(&g.Columns[column].MetaData)
+	}
+	changed, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Concat(body[:start], binary.LittleEndian.AppendUint32(changed, uint32(len(changed))), []byte("PAR1"))
+}
+
+func newAdopter() *fakeNode {
+	n := newFakeNode()
+	n.Unversioned, n.AtLevel = false, 5
+	return n
+}
+
+func TestAnOriginalThatWouldFailOrMisleadALaterReadIsRefused(t *testing.T) {
+	rows := []foreignRow{{1, "a", new(1.0), nil}, {1, "b", new(1.0), nil}, {1, "c", new(1.0), nil}, {9, "d", new(1.0), nil}}
+	var values int64
+	damaged := withFooter(t, rows, 2, func(c *format.ColumnMetaData) { values = c.DataPageOffset + c.TotalCompressedSize - 1 })
+	damaged[values] ^= 1
+	for reason, body := range map[string][]byte{
+		"outside the bounds": withFooter(t, rows, 0, func(c *format.ColumnMetaData) { c.Statistics.MaxValue = c.Statistics.MinValue }),
+		"not UTF-8":          withFooter(t, append(rows, foreignRow{Turbine: "\xff"}), 0, func(*format.ColumnMetaData) {}),
+		`column "kw"`:        damaged,
+	} {
+		if _, err := adoptBody(newAdopter(), body); !strings.Contains(fmt.Sprint(err), reason) {
+			t.Errorf("got %v, want a refusal with %q", err, reason)
+		}
+	}
+}
+
+func TestWrongStatisticsOfATagChangeNoAnswer(t *testing.T) {
+	type row struct {
+		Time    int64   `parquet:"at,timestamp(nanosecond)"`
+		Turbine *string `parquet:"turbine"`
+		KW      float64 `parquet:"kw"`
+	}
+	rows := []row{{1, new("a"), 1}, {1, nil, 1}, {1, new("b"), 1}, {1, nil, 1}, {2, new("a"), 1}, {2, new("z"), 1}}
+	for name, change := range map[string]func(*format.ColumnMetaData){
+		"a bound that is too low": func(c *format.ColumnMetaData) { c.Statistics.MaxValue = c.Statistics.MinValue },
+		"no count of nulls":       func(c *format.ColumnMetaData) { c.Statistics.NullCount = 0 },
+	} {
+		n := newAdopter()
+		if _, err := adoptBody(n, withFooter(t, rows, 1, change)); err != nil {
+			t.Fatal(err)
+		}
+		for want, tags := range map[uint64]map[string]string{5: nil, 1: {"turbine": "z"}} {
+			if got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw", Tags: tags}); err != nil || len(got) != 1 || got[0].Count != want {
+				t.Errorf("%s, for %v: got %v and %v, want a count of %d", name, tags, got, err, want)
+			}
+		}
+	}
+}
+
+func TestValuesThatGiveNoPointAreRemarkedOn(t *testing.T) {
+	found, err := adoptBody(newAdopter(), withFooter(t, []foreignRow{{KW: new(math.Inf(1))}}, 0, func(*format.ColumnMetaData) {}))
+	if err != nil || !strings.Contains(fmt.Sprint(found.Remarks), `"kw" holds NaN or infinite`) {
+		t.Errorf("got %q and %v", found.Remarks, err)
+	}
+}
+
+func TestRowsThatWereErasedStayOutOfANewAdoption(t *testing.T) {
+	n := newAdopter()
+	body := withFooter(t, []foreignRow{{1, "a b&c", new(1.0), nil}, {5, "a b&c", new(2.0), nil}, {1, "d", new(4.0), nil}, {1, "e", new(8.0), nil}}, 0, func(*format.ColumnMetaData) {})
+	_, err := adoptBody(n, body,
+		model.Delete{Span: model.Span{Min: -3, Max: 4}, Tags: map[string]string{"turbine": "a b&c", "site": "north"}},
+		model.Delete{Span: model.AllTime(), Tags: map[string]string{"turbine": "e"}})
+	if got, queryErr := n.Query(&api.QueryRequest{Table: "m", Field: "kw"}); err != nil || len(got) != 1 || got[0].Sum != 6 {
+		t.Errorf("got %v, %v and %v, want a sum of 6", got, err, queryErr)
+	}
+	if _, err := adoptBody(n, body, model.Delete{Span: model.AllTime(), Tags: map[string]string{"rpm": "1"}}); !strings.Contains(fmt.Sprint(err), "--tag rpm") {
+		t.Errorf("a mapping without the tag of a delete gave %v", err)
+	}
+}
