@@ -39,7 +39,9 @@ type AdoptRequest struct {
 	// Reads the objects, and saves nothing.
 	DryRun bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Goes on behind the cursor of an earlier call.
-	After         string `protobuf:"bytes,9,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,9,opt,name=after,proto3" json:"after,omitempty"`
+	// Says that rows which repeat a series and a time are meant, and that the last counts. Otherwise their objects are refused.
+	AllowRepeats  bool `protobuf:"varint,10,opt,name=allow_repeats,json=allowRepeats,proto3" json:"allow_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *AdoptRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *AdoptRequest) GetAllowRepeats() bool {
+	if x != nil {
+		return x.AllowRepeats
+	}
+	return false
 }
 
 // AdoptResponse is one batch of objects.
@@ -318,7 +327,7 @@ var File_keelson_v1_adoption_proto protoreflect.FileDescriptor
 const file_keelson_v1_adoption_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/adoption.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8e\x02\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb3\x02\n" +
 	"\fAdoptRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -328,7 +337,9 @@ const file_keelson_v1_adoption_proto_rawDesc = "" +
 	"\x06ignore\x18\x06 \x03(\tR\x06ignore\x12)\n" +
 	"\x10delete_originals\x18\a \x01(\bR\x0fdeleteOriginals\x12\x17\n" +
 	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05after\x18\t \x01(\tR\x05after\"\x9e\x02\n" +
+	"\x05after\x18\t \x01(\tR\x05after\x12#\n" +
+	"\rallow_repeats\x18\n" +
+	" \x01(\bR\fallowRepeats\"\x9e\x02\n" +
 	"\rAdoptResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aadopted\x18\x02 \x01(\x04R\aadopted\x12\x12\n" +

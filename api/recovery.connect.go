@@ -84,7 +84,7 @@ type RecoveryServiceClient interface {
 	MarkState(context.Context, *connect.Request[MarkStateRequest]) (*connect.Response[MarkStateResponse], error)
 	// GetStateHash returns what the answering node noted at a recent mark, waiting until it has.
 	GetStateHash(context.Context, *connect.Request[GetStateHashRequest]) (*connect.Response[GetStateHashResponse], error)
-	// AuditBucket lists the whole bucket and compares it with the catalog. It changes nothing.
+	// AuditBucket lists the whole bucket and compares it with the catalog. It changes nothing, but notes the copies of adopted originals.
 	AuditBucket(context.Context, *connect.Request[AuditBucketRequest]) (*connect.Response[AuditBucketResponse], error)
 }
 
@@ -247,7 +247,7 @@ type RecoveryServiceHandler interface {
 	MarkState(context.Context, *connect.Request[MarkStateRequest]) (*connect.Response[MarkStateResponse], error)
 	// GetStateHash returns what the answering node noted at a recent mark, waiting until it has.
 	GetStateHash(context.Context, *connect.Request[GetStateHashRequest]) (*connect.Response[GetStateHashResponse], error)
-	// AuditBucket lists the whole bucket and compares it with the catalog. It changes nothing.
+	// AuditBucket lists the whole bucket and compares it with the catalog. It changes nothing, but notes the copies of adopted originals.
 	AuditBucket(context.Context, *connect.Request[AuditBucketRequest]) (*connect.Response[AuditBucketResponse], error)
 }
 

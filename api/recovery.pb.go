@@ -1016,6 +1016,11 @@ type AuditBucketResponse struct {
 	Strays     []string `protobuf:"bytes,14,rep,name=strays,proto3" json:"strays,omitempty"`
 	// Where the sweep deletes: the cluster's folder, and the prefixes that were declared.
 	SweptPrefixes []string `protobuf:"bytes,15,rep,name=swept_prefixes,json=sweptPrefixes,proto3" json:"swept_prefixes,omitempty"`
+	// Adopted originals that have another ETag or version id, and in which this audit has found the adopted bytes.
+	RecognizedCount uint64   `protobuf:"varint,16,opt,name=recognized_count,json=recognizedCount,proto3" json:"recognized_count,omitempty"`
+	Recognized      []string `protobuf:"bytes,17,rep,name=recognized,proto3" json:"recognized,omitempty"`
+	// Adopted files whose key holds an object of their size that is not known to have the adopted bytes. They are among the missing.
+	Unrecognized  []string `protobuf:"bytes,18,rep,name=unrecognized,proto3" json:"unrecognized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1156,27 @@ func (x *AuditBucketResponse) GetStrays() []string {
 func (x *AuditBucketResponse) GetSweptPrefixes() []string {
 	if x != nil {
 		return x.SweptPrefixes
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetRecognizedCount() uint64 {
+	if x != nil {
+		return x.RecognizedCount
+	}
+	return 0
+}
+
+func (x *AuditBucketResponse) GetRecognized() []string {
+	if x != nil {
+		return x.Recognized
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetUnrecognized() []string {
+	if x != nil {
+		return x.Unrecognized
 	}
 	return nil
 }
@@ -1349,7 +1375,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
 	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
-	"\x12AuditBucketRequest\"\x87\x04\n" +
+	"\x12AuditBucketRequest\"\xf6\x04\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x18\n" +
@@ -1370,7 +1396,12 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\vstray_bytes\x18\r \x01(\x04R\n" +
 	"strayBytes\x12\x16\n" +
 	"\x06strays\x18\x0e \x03(\tR\x06strays\x12%\n" +
-	"\x0eswept_prefixes\x18\x0f \x03(\tR\rsweptPrefixes\"\xfd\x01\n" +
+	"\x0eswept_prefixes\x18\x0f \x03(\tR\rsweptPrefixes\x12)\n" +
+	"\x10recognized_count\x18\x10 \x01(\x04R\x0frecognizedCount\x12\x1e\n" +
+	"\n" +
+	"recognized\x18\x11 \x03(\tR\n" +
+	"recognized\x12\"\n" +
+	"\funrecognized\x18\x12 \x03(\tR\funrecognized\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +

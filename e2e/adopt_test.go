@@ -83,7 +83,6 @@ func TestKeptOriginalsAreAdoptedOnceAndNeverDeleted(t *testing.T) {
 	early, late := readings(hoursAgo(5), 60), readings(hoursAgo(3), 60)
 	earlyKey, lateKey := "old/wind/a b+é/"+model.NewIDAt(hoursAgo(900)).String()+".parquet", "old/wind/part-00000.snappy.parquet"
 	c.upload(earlyKey, c.parquetOf(early))
-	c.upload("old/wind/overwritten.parquet", c.parquetOf(readings(hoursAgo(3), 30)))
 	c.upload(lateKey, c.parquetOf(late))
 	for _, key := range []string{"wind/_SUCCESS", "wind/.part-00000.snappy.parquet.crc", "wind/notes.txt"} {
 		c.upload("old/"+key, []byte("no rows"))
@@ -93,14 +92,16 @@ func TestKeptOriginalsAreAdoptedOnceAndNeverDeleted(t *testing.T) {
 	}
 
 	c.adopt("wind", "old/wind").expect(t, 1, `"power" becomes a field of the type float`, "--yes")
-	c.try("adopt", "wind", "old/wind", "--time", "at").expect(t, 1, `"turbine" becomes a field`, "no --tag is missing")
-	c.adopt("wind", "old/wind", "--dry-run").expect(t, 3, "Would adopt 3 files (600 rows", "Without rows: 3", "old/wind/notes.txt: it is not Parquet")
+	c.try("adopt", "wind", "old/wind", "--time", "at").expect(t, 1, "would overwrite each other", "--tag turbine")
+	c.upload("old/wind/overwritten.parquet", c.parquetOf(readings(hoursAgo(3), 30)))
+	c.adopt("wind", "old/wind", "--dry-run").expect(t, 3, "Would adopt 1 file ", "--allow-repeats", "Refused: 3")
+	c.adopt("wind", "old/wind", "--dry-run", "--allow-repeats").expect(t, 3, "Would adopt 3 files (600 rows", "Without rows: 3", "old/wind/notes.txt: it is not Parquet")
 	c.adopt("wind", "old/wnid", "--yes").expect(t, 1, "no object lies under")
 	if len(c.files("wind")) > 0 {
 		t.Fatal("files were adopted without a yes")
 	}
 	c.check(c.objects().Delete(c.ctx(), []string{"old/wind/notes.txt"}))
-	c.adopt("wind", c.Store.Location()+"/old/wind/", "--yes", "--url", reader.URL()).expect(t, 0, "Adopted 3 files")
+	c.adopt("wind", c.Store.Location()+"/old/wind/", "--yes", "--allow-repeats", "--url", reader.URL()).expect(t, 0, "Adopted 3 files")
 	c.check(holdsExactly(c.ctx(), c.client(reader), "wind", time.Second, slices.Concat(early, late)))
 	c.try("files", "wind", "--json").expect(t, 0, `"`+lateKey+`"`)
 	c.adopt("other", "old/wind", "--yes").expect(t, 3, "adopted into another table")
@@ -131,7 +132,9 @@ func TestKeptOriginalsAreAdoptedOnceAndNeverDeleted(t *testing.T) {
 
 	// A drop frees the originals, as after a wrong choice of tags.
 	dropped := c.dropWind()
-	c.eventually("they are adopted again", func(context.Context) error { return c.adopt("wind", "old/wind", "--yes").is(0, "Adopted 2 files") })
+	c.eventually("they are adopted again", func(context.Context) error {
+		return c.adopt("wind", "old/wind", "--yes", "--allow-repeats").is(0, "Adopted 2 files")
+	})
 	c.check(holdsExactly(c.ctx(), c.client(reader), "wind", time.Second, late))
 	c.awaitDelete(c.deleteTurbine("nobody", hoursAgo(3), hoursAgo(2)), "is erased")
 	if told := c.try("job", "deletes", dropped).expect(t, 0, "is removed", "adopted again"); strings.Contains(told.out, "Kept original") {
@@ -179,7 +182,7 @@ func TestOriginalsThatAreHandedOverAreMergedAndDeletedOnceNoBackupHoldsThem(t *t
 	first, second := readings(hoursAgo(3), 60), readings(hoursAgo(3).Add(30*time.Second), 60)
 	c.upload("old/1.parquet", c.parquetOf(first))
 	c.upload("old/2.parquet", c.parquetOf(second))
-	c.adopt("wind", "old", "--yes", "--delete-originals").expect(t, 0, "handed over for good")
+	c.adopt("wind", "old", "--yes", "--delete-originals", "--allow-repeats").expect(t, 0, "handed over for good")
 	originals := c.files("wind")
 	c.keelson("backup", t.TempDir()+"/backup", "--keep", "15s")
 	_, err := c.Add(model.Compactor)

@@ -1,17 +1,19 @@
 // Package adoption adds objects that another program wrote to the catalog, where they lie.
 //
-// It lists a folder, has the executor describe each object, and saves each page of the listing in small changes. A few
-// pages are under way at once, so its memory does not grow with the folder. It keeps no record of its own: what has been
-// adopted is in the replicated state, so a run can be broken off anywhere and made again on any writer.
+// It lists a folder, and first judges what only the whole of it shows: which files another program's log counts, and which
+// would overwrite each other. It then has the executor read each object, and saves them a page at a time, in small changes.
+// It keeps no record of its own: what has been adopted is in the replicated state, so a run can be broken off anywhere and
+// made again on any writer.
 package adoption
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -41,6 +43,8 @@ type Adoption struct {
 	Node     Node
 	Store    bucket.Store
 	Executor model.Adopter
+	// Memory, while it has room, saves passes over objects that are compared.
+	Memory model.Memory
 
 	Table string
 	// Prefix is what ParsePrefix has returned, and After a key behind which to begin.
@@ -48,6 +52,8 @@ type Adoption struct {
 	Mapping       model.Mapping
 	// Owned hands the originals over, to be deleted.
 	Owned, DryRun bool
+	// AllowRepeats lets the rows of the run overwrite each other.
+	AllowRepeats bool
 }
 
 // Run reports each page once it has been saved and archived.
@@ -59,20 +65,35 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if view.Level() < level.Five {
 		return model.Refuse(model.Precondition, "adoption needs level 5 and the cluster is at level %d: upgrade every node, and run `keelson upgrade finish`", view.Level())
 	}
-	if err := checkPlainFolder(ctx, a.Store, a.Prefix); err != nil {
+	if isBeingEmptied(view, a.Table) {
+		return model.Refuse(model.Overloaded, "table %q is still being emptied by a drop or a delete: see `keelson job deletes`", a.Table)
+	}
+	r := a.newRun(view)
+	objects, err := r.survey(ctx)
+	if err != nil {
 		return err
 	}
-	r := run{Adoption: a, ownFolder: ownFolder(view), known: newKnown(view, a), remarked: map[string]bool{}}
+	return r.adopt(ctx, objects, report)
+}
+
+func (a *Adoption) newRun(view *state.View) *run {
+	r := &run{
+		Adoption: a, level: view.Level(), ownFolder: ownFolder(view), known: newKnown(view, a), remarked: map[string]bool{},
+		pace: pace{rate: mostRate}, reading: semaphore.NewWeighted(readingBytes),
+	}
+	if !a.AllowRepeats {
+		r.locator, _ = a.Executor.(model.Locator)
+	}
+	return r
+}
+
+func (r *run) adopt(ctx context.Context, objects []*listed, report func(*api.AdoptResponse) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	listed, reading, saved, work := make(chan *page), make(chan *page, pagesAhead), make(chan *page, pagesAhead), make(chan *candidate)
-	tasks.Go(func() error {
-		defer close(listed)
-		return r.list(ctx, listed)
-	})
+	reading, saved, work := make(chan *page, pagesAhead), make(chan *page, pagesAhead), make(chan *candidate)
 	tasks.Go(func() error {
 		defer close(work)
 		defer close(reading)
-		return r.dispatch(ctx, listed, reading, work)
+		return r.dispatch(ctx, objects, reading, work)
 	})
 	for range readers {
 		tasks.Go(func() error {
@@ -121,44 +142,31 @@ func send(ctx context.Context, to chan<- *page, p *page) error {
 // run is an Adoption that is under way.
 type run struct {
 	*Adoption
+	level level.Level
 	// ownFolder is where the cluster writes, which a run over its whole prefix passes.
 	ownFolder string
 	known     *known
 	batches   batching
+	pace      pace
+	reading   *semaphore.Weighted
+	// locator is nil unless repeats are refused.
+	locator model.Locator
 	// remarked holds the remarks that have been reported.
 	remarked map[string]bool
 	// readsVersions is set once the store has let an object be read by its version id.
 	readsVersions atomic.Bool
 }
 
-func (r *run) list(ctx context.Context, pages chan<- *page) error {
-	for after := r.After; ; {
-		objects, more, err := r.Store.List(ctx, r.Prefix, after)
-		if err != nil {
-			return bucketFailure(fmt.Errorf("list %q: %w", r.Prefix, err))
-		}
-		if len(objects) == 0 {
-			return nil
-		}
-		if err := send(ctx, pages, newPage(objects)); err != nil || !more {
-			return err
-		}
-		after = objects[len(objects)-1].Key
-	}
-}
-
 // dispatch passes each page on to be saved, and then hands each of its objects that has to be read to a reader.
-func (r *run) dispatch(ctx context.Context, listed <-chan *page, reading chan<- *page, work chan<- *candidate) error {
-	pace := pace{rate: mostRate}
-	for p := range listed {
+func (r *run) dispatch(ctx context.Context, objects []*listed, reading chan<- *page, work chan<- *candidate) error {
+	for some := range slices.Chunk(objects, bucket.MaxBatch) {
+		p := newPage(some)
 		if err := send(ctx, reading, p); err != nil {
 			return err
 		}
-		sampled := false
 		for i := range p.candidates {
-			if c := &p.candidates[i]; r.screen(c) {
-				c.sample, sampled = !sampled, true
-				pace.await(ctx)
+			if c := &p.candidates[i]; c.outcome == adoptable {
+				r.pace.await(ctx)
 				work <- c
 			} else {
 				c.reading.Done()

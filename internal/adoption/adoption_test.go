@@ -111,8 +111,13 @@ func (r *rig) adoption(owned bool) *Adoption {
 // expect runs an adoption, of whose refusals each must hold its phrase.
 func (r *rig) expect(owned bool, adopted, known uint64, refusals ...string) {
 	r.t.Helper()
+	r.expectOf(r.adoption(owned), adopted, known, refusals...)
+}
+
+func (r *rig) expectOf(a *Adoption, adopted, known uint64, refusals ...string) {
+	r.t.Helper()
 	var got api.AdoptResponse
-	err := r.adoption(owned).Run(r.t.Context(), func(batch *api.AdoptResponse) error {
+	err := a.Run(r.t.Context(), func(batch *api.AdoptResponse) error {
 		batch.Adopted, batch.Known = batch.Adopted+got.Adopted, batch.Known+got.Known
 		proto.Merge(&got, batch)
 		return nil
@@ -183,7 +188,7 @@ func TestWhatCannotBeUsedIsNamedAndTheRestGoOn(t *testing.T) {
 	}
 }
 
-func TestAKeyIsAdoptedAgainOnlyIfItWasKeptAndHasOtherBytes(t *testing.T) {
+func TestAKeyWhoseRowsLiveOnIsNotAdoptedAgain(t *testing.T) {
 	for _, owned := range []bool{false, true} {
 		r := newRig(t, 1)
 		r.expect(owned, 1, 0)
@@ -196,7 +201,7 @@ func TestAKeyIsAdoptedAgainOnlyIfItWasKeptAndHasOtherBytes(t *testing.T) {
 		}
 		r.expect(false, 0, 1)
 		r.upload("old/0000", "1")
-		r.expect(false, 1, 0)
+		r.expect(false, 0, 0, "could bring those back")
 	}
 }
 
@@ -212,13 +217,13 @@ func TestARestoreKeepsTheKeysThatTheLostHistoryCondemned(t *testing.T) {
 }
 
 func TestAnOlderVersionIsNotAdoptedOnceTheNewerIsDeleted(t *testing.T) {
-	c := claim{content: 2, adopted: 1000, standing: condemnedVersion}
+	c := claim{content: 2, file: model.NewIDAt(time.Unix(1000, 0)), standing: condemnedVersion, home: thisTable}
 	for _, o := range []struct {
 		version  uint64
 		modified int64
 		want     outcome
 	}{{1, 900, refused}, {2, 990, adoptedBefore}, {3, 1000, adoptable}} {
-		if got := c.judge(0, o.version, time.Unix(o.modified, 0)); got.outcome != o.want {
+		if got := c.judge(sighting{o.version == c.content, true, time.Unix(o.modified, 0)}); got.outcome != o.want {
 			t.Errorf("version %d: got %v, want %v", o.version, got, o.want)
 		}
 	}

@@ -3,60 +3,75 @@ package adoption
 import (
 	"context"
 	"errors"
-	"strings"
-	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// screen judges an object by its listing, and reports whether it has to be read.
-func (r *run) screen(c *candidate) bool {
-	switch {
-	case holdsNoRows(c.Object, r.Prefix) || strings.HasPrefix(c.Key, r.ownFolder):
-		c.outcome = skipped
-	case c.Size == 0:
-		c.verdict = refusal("it is empty")
-	case c.ETag == "":
-		c.verdict = refusal("the store lists it with no ETag, so a change of it could not be noticed")
-	default:
-		if c.verdict = r.known.judge(c); c.outcome == adoptable {
-			c.verdict = r.validate(c)
-		}
-	}
-	return c.outcome == adoptable
-}
+// The reads that are under way hold about readingBytes between them, and each counts for at most a large object's share.
+const readingBytes, largeObjectBytes = 128 << 20, 8 << 20
 
 // describe reads an object. It returns an error only if that is not the object's fault.
 func (r *run) describe(ctx context.Context, c *candidate) error {
-	objects := &versionReader{client: bucket.ClientOf(r.Store)}
-	err := guard.Call(func() (err error) {
-		c.original, err = r.Executor.DescribeOriginal(ctx, objects, model.OriginalTask{Key: r.fileOf(c, 0).Key, Size: c.Size, Mapping: r.Mapping, Sample: c.sample})
-		return err
-	})
-	c.versionID, _ = objects.versionID.Load().(string)
-	switch reason, isRefusal := errors.AsType[*model.Refusal](err); {
-	case isRefusal && reason.Reason == model.Invalid:
-		c.verdict = refusal(reason.Message)
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange):
-		c.verdict = refusal("it was changed or deleted while it was being read")
-	case errors.Is(err, bucket.ErrDenied): // as for one that is archived, or is encrypted with another key
-		c.verdict = refusal("the store refuses to read it: " + err.Error())
-	case err != nil:
-		return bucketFailure(err)
-	case c.original.Rows == 0:
-		c.outcome = skipped
-	default:
-		if c.verdict = r.validate(c); c.outcome == adoptable && c.versionID != "" && !r.readsVersions.Load() {
-			return r.checkReadsVersions(ctx, c)
+	reader := r.readerOf(c.listed)
+	for _, step := range []func(context.Context, *candidate, *objectReader) error{r.readValues, r.checkReadsVersions, r.refuseOwnRepeats, r.digest} {
+		if err := step(ctx, c, reader); err != nil || c.outcome != adoptable {
+			return err
 		}
 	}
 	return nil
 }
 
+func (r *run) readValues(ctx context.Context, c *candidate, reader *objectReader) error {
+	task := reader.task
+	task.Erased = r.known.erasedFrom(c.Key)
+	err := r.read(ctx, c.listed, c.Size, func() (err error) {
+		c.original, err = r.Executor.DescribeOriginal(ctx, reader, task)
+		return err
+	})
+	c.versionID = reader.versionID
+	switch {
+	case err != nil || c.outcome != adoptable:
+	case c.original.Rows == 0:
+		c.outcome = skipped
+	case len(task.Erased) > 0 && r.level < level.Six: // A node of the last release would read them.
+		c.verdict = refusal("rows were deleted from it since it was first adopted, and only level 6 can keep them out: run `keelson upgrade finish` first")
+	case len(task.Erased) > 0 && (!c.original.HidesErased || len(c.original.Meta) > model.MaxMetaBytes):
+		c.verdict = refusal("rows were deleted from it since it was first adopted, and cannot be kept out: copy it to another key, adopt it there, and repeat those deletes")
+	default:
+		c.verdict = r.validate(c)
+	}
+	return err
+}
+
+// read does some work on an object within the run's memory, and refuses the object for an error that is its own.
+func (r *run) read(ctx context.Context, o *listed, bytes int64, work func() error) error {
+	bytes = min(bytes, largeObjectBytes)
+	if err := r.reading.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	defer r.reading.Release(bytes)
+	err := guard.Call(work)
+	switch reason, isRefusal := errors.AsType[*model.Refusal](err); {
+	case isRefusal && reason.Reason == model.Invalid:
+		o.verdict = refusal(reason.Message)
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange):
+		o.verdict = refusal("it was changed or deleted while it was being read")
+	case errors.Is(err, bucket.ErrDenied), errors.Is(err, bucket.ErrBadRequest), errors.Is(err, bucket.ErrEncoded):
+		o.verdict = refusal("the store refuses to read it, as it does if an object is archived, encoded or encrypted with another key: " + err.Error())
+	case err != nil:
+		return bucketFailure(err)
+	}
+	return nil
+}
+
 // checkReadsVersions keeps a missing right from failing every later query of the table.
-func (r *run) checkReadsVersions(ctx context.Context, c *candidate) error {
+func (r *run) checkReadsVersions(ctx context.Context, c *candidate, _ *objectReader) error {
+	if c.versionID == "" || r.readsVersions.Load() {
+		return nil
+	}
 	switch _, err := r.Store.GetRange(ctx, r.fileOf(c, 0).Key, 0, 1); {
 	case errors.Is(err, bucket.ErrDenied):
 		return model.Refuse(model.Precondition, "%q has versions, so every node needs the right s3:GetObjectVersion to it, as in deploy/iam/read-originals.json: %v", c.Key, err)
@@ -65,6 +80,17 @@ func (r *run) checkReadsVersions(ctx context.Context, c *candidate) error {
 	}
 	r.readsVersions.Store(true)
 	return nil
+}
+
+// digest works out what a copy of the object will be recognized by.
+func (r *run) digest(ctx context.Context, c *candidate, reader *objectReader) error {
+	if r.DryRun {
+		return nil
+	}
+	return r.read(ctx, c.listed, c.Size, func() (err error) {
+		c.digest, err = bucket.NeededDigest(ctx, reader, reader.task.Key, c.Size)
+		return err
+	})
 }
 
 // validate refuses an object whose key, or whose mapping, no catalog could hold.
@@ -80,19 +106,4 @@ func (r *run) validate(c *candidate) verdict {
 func (r *run) fileOf(c *candidate, rank uint64) model.File {
 	alias := model.Alias{Object: c.Key, ID: model.NewIDAt(r.Node.Now()), ETag: c.ETag, VersionID: c.versionID, Rank: rank, Again: c.again, Owned: r.Owned}
 	return model.File{ID: alias.ID, Key: alias.Key(), Table: r.Table, Span: c.original.Span, Rows: c.original.Rows, Bytes: uint64(c.Size), Meta: c.original.Meta}
-}
-
-// versionReader learns an object's version id from the reads of its footer, since a listing has none.
-type versionReader struct {
-	client    bucket.Client
-	versionID atomic.Value
-}
-
-func (v *versionReader) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	reply, err := v.client.Do(ctx, bucket.Request{Op: bucket.GetRange, Key: key, Offset: offset, Length: length})
-	if err != nil {
-		return nil, err
-	}
-	v.versionID.Store(reply.VersionID)
-	return reply.Body, nil
 }

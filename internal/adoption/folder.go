@@ -1,7 +1,6 @@
 package adoption
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -47,20 +46,4 @@ func holdsNoRows(o bucket.Object, prefix string) bool {
 		return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_") && !strings.Contains(name, "=")
 	}
 	return slices.ContainsFunc(strings.Split(rest, "/"), hidden) || o.Size == 0 && !strings.HasSuffix(o.Key, ".parquet")
-}
-
-// checkPlainFolder refuses a table whose log says which of its files count. The others hold rows that were replaced or deleted.
-func checkPlainFolder(ctx context.Context, store bucket.Store, prefix string) error {
-	for _, format := range []struct{ name, folder, suffix string }{
-		{"Delta Lake", prefix + "_delta_log/", ""}, {"Hudi", prefix + ".hoodie/", ""}, {"Iceberg", strings.TrimSuffix(prefix, "data/") + "metadata/", ".avro"},
-	} {
-		found, _, err := store.List(ctx, format.folder, "")
-		if err != nil {
-			return bucketFailure(err)
-		}
-		if slices.ContainsFunc(found, func(o bucket.Object) bool { return strings.HasSuffix(o.Key, format.suffix) }) {
-			return model.Refuse(model.Precondition, "%q is a table of %s, whose files may hold replaced rows: export it as plain Parquet first", prefix, format.name)
-		}
-	}
-	return nil
 }

@@ -2,20 +2,22 @@ package adoption
 
 import (
 	"cmp"
+	"context"
 	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// known holds the claims that a state has on the keys under a prefix, in 24 bytes each. The hashes are seeded anew for
+// known holds the claims that a state has on the keys under a prefix, in 40 bytes each. The hashes are seeded anew for
 // each run, and a collision can only refuse an object.
 type known struct {
 	prefix, table string
@@ -25,47 +27,18 @@ type known struct {
 
 	mu     sync.Mutex
 	claims []claim // by key
+	// copies holds the noted ones, of the files for which it has asked.
+	copies map[model.ID]bucket.Copy
+	// erased holds, by the hash of its key, the deletes that have taken rows of each freed original.
+	erased map[uint64][]*logpb.RowDelete
 	// through is an index up to which it has every adoption but the run's own.
 	through uint64
-	// last is the index of the last adoption that it has learnt of.
-	last uint64
+	// last is the index of the last adoption that it has learnt of, and highestRank that of any claim.
+	last, highestRank uint64
 }
-
-// claim is a reason not to adopt what lies at a key.
-type claim struct {
-	// content is the hash of the ETag, or of the version id once that version is condemned.
-	key, content uint64
-	// adopted is in Unix seconds.
-	adopted    uint32
-	standing   standing
-	otherTable bool
-}
-
-type standing uint8
-
-const (
-	// dropped was handed over, and is about to be deleted with its table.
-	dropped standing = iota
-	// condemnedKey may be reached by a late DELETE whatever it holds, and condemnedVersion only in that version.
-	condemnedKey
-	condemnedVersion
-	// ordinary is the key of a file that was not adopted, live or waiting to be deleted.
-	ordinary
-	live
-	// liveForGood cannot be replaced by another upload to its key, since it was handed over or is known by its version.
-	liveForGood
-	// held has left the catalog, and a backup still lists it.
-	held
-	// kept has left the catalog. Its rows have expired, or live on in other files, corrected and erased.
-	kept
-	// erased is kept, and a delete waits for its key to be gone.
-	erased
-	// freed is kept, but its rows were dropped or lost. It may be adopted again.
-	freed
-)
 
 func newKnown(view *state.View, a *Adoption) *known {
-	k := &known{prefix: a.Prefix, table: a.Table, owned: a.Owned, seed: maphash.MakeSeed()}
+	k := &known{prefix: a.Prefix, table: a.Table, owned: a.Owned, seed: maphash.MakeSeed(), copies: map[model.ID]bucket.Copy{}}
 	dead, _ := view.Jobs().DeadKeys()
 	for key := range dead {
 		if !model.IsAlias(key) {
@@ -102,27 +75,22 @@ func (k *known) lastOfOthers() uint64 {
 	return k.last
 }
 
+// outranks reports whether another run has given an object of the folder a higher rank.
+func (k *known) outranks(rank uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.highestRank > rank
+}
+
 func (k *known) learn(view *state.View) {
-	k.last = view.Jobs().LastAdoption()
-	before, own := len(k.claims), ownFolder(view)
-	for file := range view.Catalog().Outside(own, k.through) {
+	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]*logpb.RowDelete{}
+	before := len(k.claims)
+	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)
 	}
-	erasures, emptied := finishedDeletes(view)
+	deletes := deletesIn(view)
 	for t := range view.Jobs().Released() {
-		table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
-		switch alias, _ := model.ParseAlias(t.Key); {
-		case alias.Owned:
-			if k.add(t.Key, k.table, condemnedKey); emptied[table] > alias.Rank {
-				k.add(t.Key, table, dropped)
-			}
-		case original.GetLost() || emptied[table] > original.GetSeen():
-			k.add(t.Key, table, freed)
-		case strings.HasPrefix(alias.Object, k.prefix) && slices.ContainsFunc(erasures[table], t.MayHoldRowsOf):
-			k.add(t.Key, table, erased)
-		default:
-			k.add(t.Key, table, kept)
-		}
+		k.addReleased(t, deletes[t.Burial.GetTable()])
 	}
 	for t := range view.Jobs().Held(jobs.Clock(view.Clock())) {
 		if model.IsKept(t.Key) && k.owned {
@@ -130,25 +98,65 @@ func (k *known) learn(view *state.View) {
 		}
 	}
 	if k.through = view.Position().Index; len(k.claims) > before {
-		slices.SortFunc(k.claims, func(a, b claim) int {
-			return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.standing, b.standing), cmp.Compare(a.content, b.content))
-		})
+		slices.SortFunc(k.claims, compareClaims)
 		k.claims = slices.Compact(k.claims)
+	}
+}
+
+func (k *known) addReleased(t garbage.Tombstone, deletes tableDeletes) {
+	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
+	switch alias, _ := model.ParseAlias(t.Key); {
+	case !strings.HasPrefix(alias.Object, k.prefix):
+	case alias.Owned:
+		k.add(t.Key, table, condemnedKey)
+		if deletes.emptied > alias.Rank {
+			k.add(t.Key, table, dropped)
+		}
+	case original.GetLost() || deletes.emptied > original.GetSeen():
+		k.add(t.Key, table, freed)
+		key := k.hash(alias.Object)
+		for _, d := range deletes.partial {
+			if d.Index > alias.Rank && spans.Of(d).Overlaps(spans.Of(original)) && !slices.Contains(k.erased[key], d) {
+				k.erased[key] = append(k.erased[key], d)
+			}
+		}
+	default:
+		k.add(t.Key, table, kept)
 	}
 }
 
 func ownFolder(view *state.View) string { return garbage.Folder(view.Roster().Cluster) }
 
-// finishedDeletes returns those of each table, and the index of the last that emptied it.
-func finishedDeletes(view *state.View) (erasures map[string][]*logpb.Erasure, emptied map[string]uint64) {
-	erasures, emptied = map[string][]*logpb.Erasure{}, map[string]uint64{}
-	for erasure := range view.Jobs().Erased() {
-		erasures[erasure.Table] = append(erasures[erasure.Table], erasure)
-		if d := erasure.Delete; garbage.Empties(d) {
-			emptied[erasure.Table] = max(emptied[erasure.Table], d.Index)
+// tableDeletes holds those of a table that are remembered.
+type tableDeletes struct {
+	// emptied is the index of the last that has taken all of it, and partial has the others that reach adopted files.
+	emptied uint64
+	partial []*logpb.RowDelete
+}
+
+func deletesIn(view *state.View) map[string]tableDeletes {
+	all := map[string]tableDeletes{}
+	for erasure := range view.Jobs().Erasures() {
+		deletes := all[erasure.Table]
+		switch d := erasure.Delete; {
+		case !garbage.Empties(d) && d.GetShard() == "":
+			deletes.partial = append(deletes.partial, d)
+		case garbage.Empties(d) && erasure.Finished != 0:
+			deletes.emptied = max(deletes.emptied, d.Index)
+		}
+		all[erasure.Table] = deletes
+	}
+	return all
+}
+
+// isBeingEmptied reports whether the table's files are listed, though their rows are gone.
+func isBeingEmptied(view *state.View, table string) bool {
+	for erasure := range view.Jobs().Erasures() {
+		if erasure.Table == table && erasure.Finished == 0 && garbage.Empties(erasure.Delete) {
+			return true
 		}
 	}
-	return erasures, emptied
+	return false
 }
 
 func (k *known) add(key, table string, s standing) {
@@ -163,54 +171,83 @@ func (k *known) add(key, table string, s standing) {
 		s = liveForGood
 	}
 	if strings.HasPrefix(alias.Object, k.prefix) {
-		k.claims = append(k.claims, claim{k.hash(alias.Object), k.hash(content), uint32(alias.ID.Timestamp().Unix()), s, table != k.table})
+		k.claims = append(k.claims, claim{k.hash(alias.Object), k.hash(content), alias.ID, s, k.homeOf(table)})
+		k.highestRank = max(k.highestRank, alias.Rank)
 	}
+}
+
+func (k *known) homeOf(table string) home {
+	switch table {
+	case "":
+		return noTable
+	case k.table:
+		return thisTable
+	}
+	return otherTable
 }
 
 func (k *known) hash(text string) uint64 { return maphash.String(k.seed, text) }
 
-// judge gives a verdict on an object that a claim bars. It has to be asked again once the object's version id is known.
-func (k *known) judge(c *candidate) verdict {
+func (k *known) claimsOn(key string) []claim {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	key := k.hash(c.Key)
-	i, _ := slices.BinarySearchFunc(k.claims, key, func(c claim, key uint64) int { return cmp.Compare(c.key, key) })
-	for ; i < len(k.claims) && k.claims[i].key == key; i++ {
+	hash := k.hash(key)
+	from, _ := slices.BinarySearchFunc(k.claims, hash, func(c claim, hash uint64) int { return cmp.Compare(c.key, hash) })
+	to := from
+	for to < len(k.claims) && k.claims[to].key == hash {
+		to++
+	}
+	return slices.Clone(k.claims[from:to])
+}
+
+// learnCopies asks the bucket for the noted copies of the files that have had a key.
+func (k *known) learnCopies(ctx context.Context, store bucket.Store, key string) error {
+	for _, c := range k.claimsOn(key) {
+		noted, err := bucket.NotedCopy(ctx, store, c.file)
+		if err != nil {
+			return err
+		}
+		k.mu.Lock()
+		k.copies[c.file] = noted
+		k.mu.Unlock()
+	}
+	return nil
+}
+
+// erasedFrom returns the deletes whose rows a new adoption of a key must leave out.
+func (k *known) erasedFrom(key string) (deletes []model.Delete) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, d := range k.erased[k.hash(key)] {
+		tags := map[string]string{}
+		for _, tag := range d.Tags {
+			tags[tag.Name] = tag.Value
+		}
+		deletes = append(deletes, model.Delete{Index: d.Index, Span: spans.Of(d), Tags: tags})
+	}
+	return deletes
+}
+
+// judge gives a verdict on an object that a claim bars. It has to be asked again once the object's version id is known.
+func (k *known) judge(c *candidate) verdict {
+	for _, claim := range k.claimsOn(c.Key) {
 		c.again = true
-		if k.claims[i].standing == condemnedVersion && c.original.Rows == 0 { // It has not been read yet.
+		if claim.standing == condemnedVersion && c.original.Rows == 0 { // It has not been read yet.
 			continue
 		}
-		if v := k.claims[i].judge(k.hash(c.ETag), k.hash(c.versionID), c.Modified); v.outcome != adoptable {
+		if v := claim.judge(sighting{k.isSame(claim, c), c.versionID != "", c.Modified}); v.outcome != adoptable {
 			return v
 		}
 	}
 	return verdict{}
 }
 
-func (c claim) judge(etag, versionID uint64, modified time.Time) verdict {
-	switch {
-	case c.standing == ordinary:
-		return refusal("it is, or lately was, a file of this cluster")
-	case c.standing == freed, c.content != etag && (c.standing == kept || c.standing == held || c.standing == dropped):
-		return verdict{}
-	case c.standing == dropped:
-		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: `keelson undo` the drop now, or copy it to another key")
-	case c.standing == erased && c.content != etag:
-		return refusal("it has replaced an original from which rows were deleted, and could bring those back: move it to another key, and adopt it there")
-	case c.standing == held:
-		return refusal("a backup lists it as kept, so it cannot be handed over until that backup has ended or been released")
-	case c.standing == condemnedKey && (c.content != etag || modified.Unix() > int64(c.adopted)+1):
-		return refusal("its key was handed over with --delete-originals and has been condemned, so a late delete may still reach it: upload it under another key")
-	case c.standing == condemnedVersion && c.content != versionID && modified.Unix() < int64(c.adopted):
-		return refusal("it is an older version than one that was adopted and has been deleted")
-	case c.standing == condemnedVersion && c.content != versionID:
-		return verdict{}
-	case c.standing == live && c.content != etag:
-		return refusal("it has changed since it was adopted: take the old file out with `keelson drop-file`, and adopt it again")
-	case c.standing == liveForGood && c.content != etag:
-		return refusal("an earlier upload to its key is still listed, and cannot be replaced: move this one to another key, and adopt it there")
-	case c.otherTable:
-		return refusal("it has been adopted into another table")
+func (k *known) isSame(claim claim, c *candidate) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	noted := k.copies[claim.file]
+	if claim.standing == condemnedVersion {
+		return claim.content == k.hash(c.versionID) || noted == bucket.Copy{ETag: c.ETag, VersionID: c.versionID}
 	}
-	return verdict{outcome: adoptedBefore}
+	return claim.content == k.hash(c.ETag) || noted.ETag == c.ETag
 }

@@ -2,6 +2,7 @@ package adoption
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -18,11 +19,15 @@ const (
 
 // pace decides when the next object is read.
 type pace struct {
+	// mu is held through a pause, so those who wait go in turn.
+	mu   sync.Mutex
 	rate float64
 	next time.Time
 }
 
 func (p *pace) await(ctx context.Context) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if pause := p.admit(time.Now()); pause > 0 && machine.Sleep(ctx, pause) {
 		p.woke(time.Now())
 	}

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,19 +19,16 @@ type page struct {
 
 // candidate is a listed object. It is adopted unless it is given a verdict.
 type candidate struct {
-	bucket.Object
-	verdict
+	*listed
 	// reading ends once it has been read, or need not be.
 	reading sync.WaitGroup
-	// sample is set for the first of its page that is read.
-	sample bool
-	// again is as in model.Alias.
-	again bool
 
 	// These are set once it has been read. A failure is the bucket's, and ends the run.
 	original  model.Original
 	versionID string
 	failure   error
+	// digest is what bucket.NeededDigest has returned.
+	digest string
 	// rank is as in model.Alias.
 	rank uint64
 }
@@ -56,10 +52,10 @@ const (
 
 func refusal(reason string) verdict { return verdict{refused, reason} }
 
-func newPage(objects []bucket.Object) *page {
+func newPage(objects []*listed) *page {
 	p := &page{candidates: make([]candidate, len(objects))}
 	for i, o := range objects {
-		p.candidates[i].Object = o
+		p.candidates[i].listed = o
 		p.candidates[i].reading.Add(1)
 	}
 	return p
@@ -85,10 +81,16 @@ const maxRemarks = 2000
 func (r *run) summarise(p *page) *api.AdoptResponse {
 	text := func(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
 	res := &api.AdoptResponse{Cursor: text(p.candidates[len(p.candidates)-1].Key), Index: p.index}
+	remark := func(s string) {
+		if s != "" && !r.remarked[s] && len(r.remarked) < maxRemarks {
+			r.remarked[s], res.Remarks = true, append(res.Remarks, text(s))
+		}
+	}
 	for i := range p.candidates {
 		switch c := &p.candidates[i]; c.outcome {
 		case skipped:
 			res.Skipped++
+			remark(c.reason)
 		case adoptedBefore:
 			res.Known++
 		case refused:
@@ -98,10 +100,8 @@ func (r *run) summarise(p *page) *api.AdoptResponse {
 			if c.versionID != "" {
 				res.Versioned++
 			}
-			for _, remark := range c.original.Remarks {
-				if !r.remarked[remark] && len(r.remarked) < maxRemarks {
-					r.remarked[remark], res.Remarks = true, append(res.Remarks, text(remark))
-				}
+			for _, s := range c.original.Remarks {
+				remark(s)
 			}
 		}
 	}

@@ -2,12 +2,16 @@ package adoption
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,7 +32,7 @@ func (r *run) save(ctx context.Context, p *page) error {
 				return err
 			}
 		}
-		index, err := r.saveBatch(ctx, batch)
+		index, err := r.saveBatch(ctx, batch, &ranks)
 		if err != nil {
 			return err
 		}
@@ -49,11 +53,21 @@ func (r *run) awaitArchived(ctx context.Context, p *page) error {
 	return nil
 }
 
+// errOutranked says that another run has saved a file of the folder, with a rank that it reserved later. That file is
+// listed earlier, and would still win over those of the batch.
+var errOutranked = model.Refuse(model.Conflict, "another adoption of the folder is under way")
+
 // saveBatch adds some objects in one change, and returns its index.
-func (r *run) saveBatch(ctx context.Context, batch []*candidate) (index uint64, err error) {
+func (r *run) saveBatch(ctx context.Context, batch []*candidate, ranks *ranking) (index uint64, err error) {
 	for range maxAttempts {
 		if index, err = r.attempt(ctx, batch); model.ReasonOf(err) != model.Conflict && model.ReasonOf(err) != model.Precondition {
 			return index, err
+		}
+		if errors.Is(err, errOutranked) {
+			*ranks = ranking{} // New indexes are above those of the page's earlier batches, too.
+			if err := ranks.extend(ctx, r.Node, batch); err != nil {
+				return 0, err
+			}
 		}
 	}
 	if model.ReasonOf(err) == model.Conflict {
@@ -70,6 +84,7 @@ func (r *run) attempt(ctx context.Context, batch []*candidate) (uint64, error) {
 	}
 	r.known.catchUp(view)
 	policy, columns := policyOf(view, r.Table), map[string]bool{}
+	digests := map[string]string{}
 	change := model.Change{ID: model.NewIDAt(r.Node.Now()), AsOf: view.Position().Index, Durability: model.Replicated}
 	for _, c := range batch {
 		if c.verdict = r.known.judge(c); c.outcome == adoptable {
@@ -78,7 +93,14 @@ func (r *run) attempt(ctx context.Context, batch []*candidate) (uint64, error) {
 		if c.outcome != adoptable {
 			continue
 		}
-		change.Add = append(change.Add, r.fileOf(c, c.rank))
+		if !r.DryRun && r.known.outranks(c.rank) {
+			return 0, errOutranked
+		}
+		file := r.fileOf(c, c.rank)
+		change.Add = append(change.Add, file)
+		if c.digest != "" {
+			digests[file.Key] = c.digest
+		}
 		for _, name := range c.original.Columns {
 			columns[name] = true
 		}
@@ -88,6 +110,12 @@ func (r *run) attempt(ctx context.Context, batch []*candidate) (uint64, error) {
 	}
 	if schema, fits := policy.Schema.Describe(columns); fits {
 		change.Schemas = map[string]model.SchemaChange{r.Table: schema}
+	}
+	err = each(ctx, slices.Collect(maps.Keys(digests)), readers, func(ctx context.Context, key string) error {
+		return bucket.NoteDigest(ctx, r.Store, key, digests[key])
+	})
+	if err != nil {
+		return 0, bucketFailure(err)
 	}
 	at, err := r.Node.CommitAdoption(ctx, change)
 	if err == nil {

@@ -19,6 +19,7 @@ type adoptCommand struct {
 	TimeUnit        string   `enum:",s,ms,us,ns" default:"" placeholder:"UNIT" help:"What that column counts since 1970, if it holds plain integers: s, ms, us or ns."`
 	Tag             []string `placeholder:"NAME" help:"A column, or a folder of the form NAME=VALUE, that tells series apart. Repeat it for each."`
 	Ignore          []string `placeholder:"COLUMN" help:"A column that is never read. Every other becomes a field."`
+	AllowRepeats    bool     `help:"Say that rows with the same tags and time are meant, and that the last counts. Otherwise their files are refused."`
 	DeleteOriginals bool     `help:"Let the cluster merge the files, and delete each one that has expired or been rewritten. In a bucket without versions, this hands their keys over for good."`
 	DryRun          bool     `short:"n" help:"Read the files, report what would be adopted, and change nothing."`
 	Yes             bool     `short:"y" help:"Do not ask."`
@@ -36,7 +37,7 @@ const (
 )
 
 func (c *adoptCommand) request(dryRun bool) *api.AdoptRequest {
-	request := &api.AdoptRequest{Table: c.Table, Prefix: c.Prefix, Time: c.Time, Tags: c.Tag, Ignore: c.Ignore, DeleteOriginals: c.DeleteOriginals, DryRun: dryRun}
+	request := &api.AdoptRequest{Table: c.Table, Prefix: c.Prefix, Time: c.Time, Tags: c.Tag, Ignore: c.Ignore, AllowRepeats: c.AllowRepeats, DeleteOriginals: c.DeleteOriginals, DryRun: dryRun}
 	if unit, err := time.ParseDuration("1" + c.TimeUnit); err == nil {
 		request.TimeUnit = durationpb.New(unit)
 	}
@@ -51,8 +52,9 @@ func (c *adoptCommand) fate() string {
 }
 
 func (c *adoptCommand) Run(ctx context.Context, s *session) error {
+	shown := shownRemarks{}
 	if !c.DryRun && !c.Yes {
-		if err := c.ask(ctx, s); err != nil {
+		if err := c.ask(ctx, s, shown); err != nil {
 			return unchanged(err)
 		}
 	}
@@ -61,7 +63,7 @@ func (c *adoptCommand) Run(ctx context.Context, s *session) error {
 	progress.Do(func() {}) // A short run shows none.
 	err := s.Adopt(ctx, c.request(c.DryRun), func(batch *api.AdoptResponse) {
 		total.add(batch)
-		_ = s.show(batch, func() { printBatch(s.Out, batch, c.Yes || c.DryRun) }) // The adoption matters more than its report.
+		_ = s.show(batch, func() { printBatch(s.Out, batch, shown) }) // The adoption matters more than its report.
 		progress.Do(func() { fmt.Fprintf(s.Err, "So far: %s\n", total.describe(c.Table, c.DryRun)) })
 	})
 	switch {
@@ -99,7 +101,7 @@ func (c *adoptCommand) printTotal(out io.Writer, total adoptionTotal) {
 }
 
 // ask shows how the first batch would be read. A whole dry run would take as long as the adoption.
-func (c *adoptCommand) ask(ctx context.Context, s *session) error {
+func (c *adoptCommand) ask(ctx context.Context, s *session, shown shownRemarks) error {
 	var first *api.AdoptResponse
 	sampling, enough := context.WithCancel(ctx)
 	defer enough()
@@ -117,14 +119,18 @@ func (c *adoptCommand) ask(ctx context.Context, s *session) error {
 	}
 	var sample adoptionTotal
 	sample.add(first)
-	printBatch(s.Err, first, true)
+	printBatch(s.Err, first, shown)
 	fmt.Fprintf(s.Err, "Of the first %s: %s\n", count(sample.listed(), "object"), sample.describe(c.Table, true))
 	return s.confirm(ctx, false, c.fate(), c.Table)
 }
 
-func printBatch(out io.Writer, batch *api.AdoptResponse, withRemarks bool) {
+// shownRemarks keeps the run from repeating those of its sample.
+type shownRemarks map[string]bool
+
+func printBatch(out io.Writer, batch *api.AdoptResponse, shown shownRemarks) {
 	for _, remark := range batch.Remarks {
-		if withRemarks {
+		if !shown[remark] {
+			shown[remark] = true
 			fmt.Fprintf(out, "Note: %s.\n", printable(remark))
 		}
 	}

@@ -121,6 +121,9 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	b := audit.Bucket
 	key := func(f *api.File) string { return printable(f.Key) }
 	fmt.Fprintf(out, "Compared %s with %s.\n", count(b.Files, "live file"), count(b.Objects, "object"))
+	if b.RecognizedCount > 0 {
+		printFindings(out, "Adopted originals that were recognized under a new ETag or version id", b.RecognizedCount, b.Recognized, printable)
+	}
 	printFindings(out, "Files with no object", b.MissingCount, b.Missing, key)
 	printFindings(out, "Files whose object has another size", b.WrongSizeCount, b.WrongSize, key)
 	fate := "which the sweep will delete"
@@ -130,13 +133,19 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	printFindings(out, fmt.Sprintf("Orphaned objects (%s), %s", formatBytes(b.OrphanBytes), fate), b.OrphanCount, b.Orphans, printable)
 	printFindings(out, fmt.Sprintf("Unlisted objects that may be another program's (%s), which nothing deletes", formatBytes(b.StrayBytes)), b.StrayCount, b.Strays, printable)
 	fmt.Fprintf(out, "The sweep deletes only under: %s\n", printable(cmp.Or(strings.Join(b.SweptPrefixes, ", "), "/")))
+	if n := uint64(len(b.Unrecognized)); n > 0 {
+		printFindings(out, "Adopted files whose key holds an object of their size, which is not known to have their bytes", n, b.Unrecognized, printable)
+		fmt.Fprintln(out, `Keep those objects, and see "If an original changes" in docs/operating/bring-your-own-data.md.`)
+	}
 	printDrops(out, b)
 }
 
 func printDrops(out io.Writer, b *api.AuditBucketResponse) {
 	var commands []string
 	for _, f := range b.Missing {
-		commands = append(commands, hint.Command("drop-file", f.Table, f.Key))
+		if !slices.Contains(b.Unrecognized, f.Key) {
+			commands = append(commands, hint.Command("drop-file", f.Table, f.Key))
+		}
 	}
 	for _, f := range b.WrongSize {
 		commands = append(commands, hint.Command("drop-file", f.Table, f.Key, "--damaged"))

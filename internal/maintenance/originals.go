@@ -2,7 +2,6 @@ package maintenance
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,11 +21,11 @@ const originalsAtOnce = 64
 func (l *leader) checkOriginals(ctx context.Context) time.Duration {
 	view := l.Replica.View()
 	rest := max(view.Settings().Horizon/leastRestShare, time.Second)
-	if len(l.goneAmong(ctx, sentinels(view))) == 0 {
+	if len(l.goneAmong(ctx, view, sentinels(view))) == 0 {
 		return rest
 	}
 	first := firstKept(view, garbage.MaxChecked)
-	check := &logpb.OriginalsCheck{Checked: uint32(len(first)), Gone: l.goneAmong(ctx, first)}
+	check := &logpb.OriginalsCheck{Checked: uint32(len(first)), Gone: l.goneAmong(ctx, view, first)}
 	if _, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Originals: check}}}); err != nil {
 		return rest
 	}
@@ -84,15 +82,14 @@ func originalsOf(view *state.View) iter.Seq[string] {
 }
 
 // goneAmong returns the ids of the originals that the bucket says it lacks. Any other failure proves nothing.
-func (l *leader) goneAmong(ctx context.Context, aliases []string) (ids [][]byte) {
+func (l *leader) goneAmong(ctx context.Context, view *state.View, aliases []string) (ids [][]byte) {
+	remains := NewRemains(view, l.Bucket)
 	for some := range slices.Chunk(aliases, originalsAtOnce) {
 		gone := make([]bool, len(some))
 		_ = machine.Each(l.Runtime, some, func(i int, key string) error {
-			if alias, _ := model.ParseAlias(key); alias.VersionID == "" { // Whatever has replaced it may hold the same rows.
-				key = alias.Object
-			}
-			_, err := l.Bucket.GetRange(ctx, key, 0, 1)
-			gone[i] = errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) // No original is empty.
+			alias, _ := model.ParseAlias(key)
+			remnant, _ := remains.Of(ctx, alias)
+			gone[i] = remnant.Gone
 			return nil
 		})
 		for i, key := range some {

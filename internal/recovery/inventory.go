@@ -27,6 +27,9 @@ const (
 type Inventory struct {
 	// Objects counts all that was listed.
 	Objects uint64
+	// Recognized has the keys of the live originals in whose place it has found a copy. Unrecognized has those of the absent
+	// ones in whose place is an object of the same size.
+	Recognized, Unrecognized []string
 
 	runtime machine.Runtime
 	view    *state.View
@@ -59,6 +62,9 @@ func TakeInventory(ctx context.Context, runtime machine.Runtime, store bucket.St
 	slices.SortFunc(v.keys, func(a, b known) int { return cmp.Compare(a.hash, b.hash) })
 
 	if err := v.list(ctx, store, "", unknown); err != nil {
+		return nil, err
+	}
+	if err := v.recognize(ctx, store); err != nil {
 		return nil, err
 	}
 	var absent []model.File

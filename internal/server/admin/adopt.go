@@ -42,7 +42,7 @@ func (s Adoption) Adopt(ctx context.Context, req *connect.Request[api.AdoptReque
 		return err
 	}
 	run := adoption.Adoption{
-		Node: s.Node, Store: s.Originals, Executor: adopter,
+		Node: s.Node, Store: s.Originals, Executor: adopter, Memory: s.Node.Budget().Memory(model.RewriteMemory), AllowRepeats: req.Msg.AllowRepeats,
 		Table: req.Msg.Table, Prefix: prefix, After: req.Msg.After, Mapping: mapping, Owned: req.Msg.DeleteOriginals, DryRun: req.Msg.DryRun,
 	}
 	return run.Run(ctx, func(batch *api.AdoptResponse) error {

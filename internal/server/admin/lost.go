@@ -31,14 +31,39 @@ func (s Maintenance) DropLostFile(ctx context.Context, req *connect.Request[api.
 	}
 	// A file that is not live is left to the log, which may have an earlier answer for the id.
 	if live && !req.Msg.Damaged {
-		switch _, err := s.store.GetRange(ctx, file.Key, 0, 1); {
-		case err == nil:
-			return nil, model.Refuse(model.Precondition, "the object %s is in the bucket; if it is damaged, say so, and it will be deleted", file.Key)
-		case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrRange):
-			return nil, model.Refuse(model.Unreachable, "the bucket does not say whether it has %s: %v", file.Key, err)
+		if err := s.checkLost(ctx, file); err != nil {
+			return nil, err
 		}
 	}
 	return ordered(s.order(ctx, req.Msg.Id, order))
+}
+
+// checkLost refuses to give up a file whose bytes are in the bucket, or whose end would delete an object that is sound.
+func (s Maintenance) checkLost(ctx context.Context, file model.File) error {
+	key := model.ObjectKey(file.Key)
+	found, err := s.lookFor(ctx, file)
+	switch {
+	case err != nil:
+		return model.Refuse(model.Unreachable, "the bucket does not say whether it has %s: %v", key, err)
+	case found == bucket.Readable:
+		return model.Refuse(model.Precondition, "the object %s is in the bucket; if it is damaged, say so, and it will be deleted", key)
+	case found == bucket.Recognized:
+		return model.Refuse(model.Precondition, "the object %s is a copy of the adopted bytes, and can now be read; `keelson audit` recognizes every such copy", key)
+	case found != bucket.Vacant && !model.IsKept(file.Key):
+		return model.Refuse(model.Precondition, "the key %s was handed over, so the object that is now there could be deleted with the file: move it to another key first", key)
+	}
+	return nil
+}
+
+func (s Maintenance) lookFor(ctx context.Context, file model.File) (bucket.Recognition, error) {
+	if alias, adopted := model.ParseAlias(file.Key); adopted {
+		return bucket.Recognize(ctx, s.store, alias, int64(file.Bytes))
+	}
+	_, err := s.store.GetRange(ctx, file.Key, 0, 1)
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
+		return bucket.Vacant, nil
+	}
+	return bucket.Readable, err
 }
 
 // lookup returns the live file that has the table, id and span of another.

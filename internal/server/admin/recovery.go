@@ -81,7 +81,9 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	if err != nil {
 		return nil, err
 	}
-	res.Objects = inventory.Objects
+	res.Objects, res.RecognizedCount = inventory.Objects, uint64(len(inventory.Recognized))
+	res.Recognized = inventory.Recognized[:min(len(inventory.Recognized), maxFindings)]
+	res.Unrecognized = inventory.Unrecognized[:min(len(inventory.Unrecognized), maxFindings)]
 	for file, size := range inventory.Mismatches() {
 		switch _, live := after.Catalog().Lookup(file.Table, file.ID, file.Span); {
 		case live && size == recovery.Absent:

@@ -145,11 +145,21 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 	return found
 }
 
+// Readopted yields the alias of each file that was adopted at a key which an earlier one has had.
+func (v *Bin) Readopted() iter.Seq[model.Alias] {
+	return func(yield func(model.Alias) bool) {
+		for t := range tombstonesIn(v.readopted) {
+			if alias, _ := model.ParseAlias(t.Key); !yield(alias) {
+				return
+			}
+		}
+	}
+}
+
 // lastRanks returns that of each original which has been adopted more than once.
 func (v *Bin) lastRanks() map[string]uint64 {
 	ranks := map[string]uint64{}
-	for t := range tombstonesIn(v.readopted) {
-		alias, _ := model.ParseAlias(t.Key)
+	for alias := range v.Readopted() {
 		ranks[alias.Original()] = alias.Rank
 	}
 	return ranks
@@ -190,4 +200,44 @@ func (s *State) InheritCondemned(later *Bin) {
 	if s.adoptions == nil && s.condemned.Len() > 0 {
 		s.adoptions = &logpb.Adoptions{Count: s.condemned.Len()}
 	}
+}
+
+// InheritErased remembers, in a restored state, the kept originals that the history which it ends has adopted and then deleted
+// rows from. The restore repeats those deletes, which must wait for them. Their other rows are lost, so they may be adopted
+// again. The files are each state's adopted ones, and the erasures are the later one's.
+func (s *State) InheritErased(files iter.Seq[model.File], later *Bin, laterFiles iter.Seq[model.File], erasures iter.Seq[*logpb.Erasure]) {
+	known, byTable := map[string]bool{}, map[string][]*logpb.Erasure{}
+	for t := range s.keptAmong(files) {
+		known[t.Key] = true
+	}
+	for erasure := range erasures {
+		byTable[erasure.Table] = append(byTable[erasure.Table], erasure)
+	}
+	for t := range later.keptAmong(laterFiles) {
+		if !known[t.Key] && slices.ContainsFunc(byTable[t.Burial.GetTable()], t.MayHoldRowsOf) {
+			t.Burial.Original.Lost = true
+			s.rememberOriginal(t)
+			s.adoptions = &logpb.Adoptions{Last: max(s.LastAdoption(), 1), Count: s.adoptions.GetCount() + 1}
+		}
+	}
+}
+
+// keptAmong yields the tombstone of each kept original that is remembered, and the one that each kept file would get.
+func (v *Bin) keptAmong(files iter.Seq[model.File]) iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
+		for t := range v.Released() {
+			if model.IsKept(t.Key) && !yield(t) {
+				return
+			}
+		}
+		for file := range files {
+			if model.IsKept(file.Key) && !yield(Tombstone{Key: file.Key, Burial: &logpb.Burial{Table: file.Table, Original: keptOriginal(&file, false)}}) {
+				return
+			}
+		}
+	}
+}
+
+func keptOriginal(file *model.File, lost bool) *logpb.KeptOriginal {
+	return &logpb.KeptOriginal{MinTime: file.Span.Min, MaxTime: file.Span.Max, Seen: file.Seen(), Lost: lost}
 }

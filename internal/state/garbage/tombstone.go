@@ -155,7 +155,7 @@ func (s *State) Bury(files []model.File, env jobs.Env) {
 			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest, Table: burial.GetTable(), Index: burial.GetIndex()}
 		}
 		if model.IsKept(files[i].Key) {
-			burial.Original = &logpb.KeptOriginal{MinTime: files[i].Span.Min, MaxTime: files[i].Span.Max, Seen: files[i].Seen(), Lost: env.Lost}
+			burial.Original = keptOriginal(&files[i], env.Lost)
 		}
 		s.buryKey(files[i].Key, burial, env.Clock)
 	}

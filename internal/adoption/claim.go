@@ -1,0 +1,103 @@
+package adoption
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// claim is a reason not to adopt what lies at a key.
+type claim struct {
+	// content is the hash of the ETag, or of the version id once that version is condemned.
+	key, content uint64
+	// file has the time of the adoption.
+	file     model.ID
+	standing standing
+	home     home
+}
+
+// A standing says what has become of a file. Of several claims on a key, the first in this order that has an objection decides.
+type standing uint8
+
+const (
+	// ordinary is the key of a file that was not adopted, live or waiting to be deleted.
+	ordinary standing = iota
+	live
+	// liveForGood cannot be replaced by another upload to its key, since it was handed over or is known by its version.
+	liveForGood
+	// dropped was handed over, and is about to be deleted with its table.
+	dropped
+	// condemnedKey may be reached by a late DELETE whatever it holds, and condemnedVersion only in that version.
+	condemnedKey
+	condemnedVersion
+	// held has left the catalog, and a backup still lists it.
+	held
+	// kept has left the catalog. Its rows have expired, or live on in other files, corrected and erased.
+	kept
+	// freed is kept, but its rows were dropped or lost. It may be adopted again.
+	freed
+)
+
+// A home says where the rows of a file went.
+type home uint8
+
+const (
+	// noTable is known to have them, as after a restore to before their adoption.
+	noTable home = iota
+	otherTable
+	thisTable
+)
+
+func compareClaims(a, b claim) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.standing, b.standing), cmp.Compare(a.home, b.home), a.file.Compare(b.file))
+}
+
+// sighting is how an object compares with a claim on its key.
+type sighting struct {
+	// same is set if it is what the claim names, or a recognized copy of that.
+	same      bool
+	versioned bool
+	modified  time.Time
+}
+
+const orIsCopy = "; if it is a copy of the adopted bytes, as after a move of the bucket, `keelson audit` recognizes it"
+
+func (c claim) judge(o sighting) verdict {
+	adopted := c.file.Timestamp().Unix()
+	switch {
+	case c.standing == ordinary:
+		return refusal("it is, or lately was, a file of this cluster")
+	case c.standing == freed, !o.same && (c.standing == held || c.standing == dropped):
+		return verdict{}
+	case c.standing == dropped:
+		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: `keelson undo` the drop now, or copy it to another key")
+	case c.standing == held:
+		return refusal("a backup lists it as kept, so it cannot be handed over until that backup has ended or been released")
+	case c.standing == condemnedKey && (!o.same || o.modified.Unix() > adopted+1), c.standing == condemnedVersion && !o.versioned:
+		return refusal("its key was handed over with --delete-originals and has been condemned, so a late delete may still reach it: upload it under another key")
+	case o.same:
+		return c.home.judge()
+	case c.standing == condemnedVersion && o.modified.Unix() < adopted:
+		return refusal("it is an older version than one that was adopted and has been deleted")
+	case c.standing == condemnedVersion:
+		return verdict{}
+	case c.standing == kept:
+		return refusal("it has replaced an original whose rows may since have been deleted or corrected, and could bring those back: if its rows are new, move it to another key, and adopt it there" + orIsCopy)
+	case c.standing == live:
+		return refusal("it has changed since it was adopted: if its rows are new, take the old file out with `keelson drop-file`, and adopt it again" + orIsCopy)
+	}
+	return refusal("an earlier upload to its key is still listed, and cannot be replaced: if its rows are new, move it to another key, and adopt it there" + orIsCopy)
+}
+
+// judge is for the very object that was adopted.
+func (h home) judge() verdict {
+	switch h {
+	case noTable:
+		return refusal("it was handed over with --delete-originals, so it may yet be deleted, and the table is not known to have its rows: if it lacks them, as after a restore, copy it to another key, and adopt it there")
+	case otherTable:
+		return refusal("it has been adopted into another table, which has its rows")
+	default:
+		return verdict{outcome: adoptedBefore}
+	}
+}

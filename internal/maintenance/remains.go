@@ -1,0 +1,87 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Remains asks the bucket what is left of kept originals.
+//
+// That the adopted version is gone shows little. Its deletion uncovers the version before it, and a move of the bucket gives
+// the same rows another id. So an original is gone only once its key is empty, or holds a version that another adoption answers for.
+type Remains struct {
+	client bucket.Client
+	// readopted holds, as model.Alias.Original names them, the versions that were adopted at a key with a past.
+	// reused holds their keys.
+	readopted, reused map[string]bool
+}
+
+// Remnant is what is left of an original.
+type Remnant struct {
+	Gone bool
+	// Name is that of the object to delete next. It is empty if the key holds one that may be wanted for its own sake.
+	Name string
+}
+
+// NewRemains does no I/O.
+func NewRemains(view *state.View, store bucket.Store) Remains {
+	r := Remains{bucket.ClientOf(store), map[string]bool{}, map[string]bool{}}
+	for alias := range view.Jobs().Readopted() {
+		if alias.VersionID != "" {
+			r.readopted[alias.Original()], r.reused[alias.Object] = true, true
+		}
+	}
+	return r
+}
+
+// MayDiffer reports whether the name of an original's remnant can be another than its own.
+func (r Remains) MayDiffer(alias model.Alias) bool {
+	return alias.VersionID != "" || r.reused[alias.Object]
+}
+
+// Of returns an error unless the store has answered plainly.
+func (r Remains) Of(ctx context.Context, alias model.Alias) (Remnant, error) {
+	adopted, readable, err := r.firstByte(ctx, alias.Key())
+	if err != nil || readable && adopted.VersionID == alias.VersionID {
+		return Remnant{Name: alias.Original()}, err
+	}
+	found, exists := adopted, readable
+	if !readable {
+		found, exists, err = r.firstByte(ctx, alias.Object)
+	}
+	name := model.Alias{Object: alias.Object, VersionID: found.VersionID}.Original()
+	switch {
+	case !exists:
+		return Remnant{Gone: err == nil}, err
+	case r.readopted[name] && alias.VersionID == "": // It lies beneath that version, whose key must not be deleted.
+		return r.beneath(ctx, alias)
+	case r.readopted[name]:
+		return Remnant{Gone: !readable}, nil
+	case readable, found.VersionID == "", found.Modified.Before(alias.ID.Timestamp()):
+		return Remnant{Name: name}, nil
+	}
+	return Remnant{}, nil
+}
+
+// beneath asks for an original from before versioning was turned on.
+func (r Remains) beneath(ctx context.Context, alias model.Alias) (Remnant, error) {
+	first := model.Alias{Object: alias.Object, ETag: alias.ETag, VersionID: "null"}
+	_, exists, err := r.firstByte(ctx, first.Key())
+	if exists {
+		return Remnant{Name: first.Original()}, nil
+	}
+	return Remnant{Gone: err == nil}, err
+}
+
+// firstByte takes an empty object for none, since it holds no rows.
+func (r Remains) firstByte(ctx context.Context, key string) (_ bucket.Reply, exists bool, _ error) {
+	reply, err := r.client.Do(ctx, bucket.Request{Op: bucket.GetRange, Key: key, Length: 1})
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
+		return bucket.Reply{}, false, nil
+	}
+	return reply, err == nil, err
+}
