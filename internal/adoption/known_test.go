@@ -13,9 +13,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func (r *rig) order(order *logpb.Order) uint64 {
+func (r *rig) order(order *logpb.Order) {
 	order.Table = "t"
-	return r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
 }
 
 func TestAMergedOriginalWasNotAdoptedBeforeIntoAnotherTable(t *testing.T) {

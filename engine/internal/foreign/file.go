@@ -61,7 +61,7 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 		return nil, err
 	}
 	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, erased: meta.erased}
-	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true)); err != nil {
+	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), sparkCodecs); err != nil {
 		return nil, err
 	}
 	folders := foldersOf(alias.Object, meta.nullSpellings(f.footer.Metadata().CreatedBy)...)

@@ -79,7 +79,8 @@ func (f *File) groupOf(stored parquet.RowGroup, described *format.RowGroup, whol
 			g.Chunks[i] = Chunk{Values: g.Rows, Least: c.folder, Most: c.folder}
 			continue
 		}
-		if g.Chunks[i], err = f.chunkOf(&described.Columns[c.leaf], g.Rows); err == nil && f.mayHaveWideDeltas(&described.Columns[c.leaf], g.chunk(c)) {
+		g.Chunks[i], err = f.chunkOf(&described.Columns[c.leaf], g.Rows)
+		if err == nil && f.mayHaveWideDeltas(&described.Columns[c.leaf], g.chunk(c)) {
 			err = errWideDeltas
 		}
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding"
@@ -73,7 +74,7 @@ func (v *vector[T]) read(source Source, g *Group, c *Column, convert func(value)
 			err = errors.New("the file is damaged: the pages end before their row group")
 		}
 		if err != nil {
-			return fmt.Errorf("column %q: %w", c.Name, err)
+			return fmt.Errorf("column %q: %w", c.Name, explainPadding(g.chunk(c), err))
 		}
 		end := min(row+int(page.NumValues()), g.Rows)
 		if end > 0 && page.NumNulls() < page.NumValues() {
@@ -83,6 +84,14 @@ func (v *vector[T]) read(source Source, g *Group, c *Column, convert func(value)
 		row = end
 	}
 	return nil
+}
+
+// explainPadding adds the likely cause to the failure of a page of fastparquet's.
+func explainPadding(stored *parquet.FileColumnChunk, err error) error {
+	if stored.Type().Kind() != parquet.Int96 || !strings.HasPrefix(stored.File().Metadata().CreatedBy, "fastparquet") {
+		return err
+	}
+	return fmt.Errorf(`%w: fastparquet pads its pages of INT96, so write the file with times="int64"`, err)
 }
 
 // converted is valuesOf for a page that may use a dictionary, of which the vector holds the entries that have been converted.
