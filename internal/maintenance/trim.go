@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -62,5 +63,9 @@ func (l *leader) trimArchive(ctx context.Context, view *state.View, epoch uint64
 	case err != nil:
 		return err
 	}
-	return archive.Chain{Runtime: l.Runtime, Store: l.Bucket, Cluster: view.Roster().Cluster, Epoch: epoch}.Trim(ctx, oldest)
+	recall := func(after, through uint64) ([]*logpb.Order, bool) {
+		// A restore may have gone back over the orders of an earlier epoch.
+		return archive.OrdersBetween(view, after, through), epoch == view.Roster().Epoch && archive.RemembersAfter(view, after)
+	}
+	return archive.Chain{Runtime: l.Runtime, Store: l.Bucket, Cluster: view.Roster().Cluster, Epoch: epoch}.Trim(ctx, oldest, recall)
 }

@@ -79,7 +79,7 @@ var basicPlants = []plant{
 		{"cluster/voter/archive.go", "end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.ArchivedAfter()", "end.Number > 0"},
 	}},
 	{"trimming the archive past its oldest checkpoint", "", []string{"TheArchiveIsTrimmedToItsOldestCheckpointAndKeepsItsOrders"}, []edit{
-		{"maintenance/trim.go", "Trim(ctx, oldest)", "Trim(ctx, max(oldest, view.Jobs().Checkpoint().GetIndex()))"},
+		{"maintenance/trim.go", "Trim(ctx, oldest, recall)", "Trim(ctx, max(oldest, view.Jobs().Checkpoint().GetIndex()), recall)"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
 		{"state/tables/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
@@ -268,7 +268,7 @@ var missingRules = []plant{
 // restorePlants each take out one of the rules on which a restore rests. The seeds of TestRestores must catch them.
 var restorePlants = []plant{
 	{"a restore skips a hole", Restored, nil, []edit{
-		{"storage/archive/read.go", "case isLost(err):\n				err = fmt.Errorf(\"%w: %w\", ErrHole, err)", "case isLost(err):\nprevious = nil\ncontinue"},
+		{"storage/archive/read.go", "hole = cmp.Or(hole, fmt.Errorf(\"%w: %w\", ErrHole, err))", "previous, hole = nil, cmp.Or(hole)"},
 		{"recovery/history.go", "err == nil && segment.Start().Index > at", "false"},
 		{"recovery/history.go", "if err := s.Replay(e.Logged); err != nil {", "if err := s.Replay(e.Logged); false {"},
 		{"recovery/history.go", "if e.hash == 0 {", "if true {"},

@@ -232,7 +232,7 @@ func TestTrimKeepsWhatIsNeededYoungOrLast(t *testing.T) {
 		if r.now = r.now.Add(c.age); c.lost != 0 {
 			r.replace(c.lost, []byte("x"))
 		}
-		err := r.Trim(t.Context(), c.index)
+		err := r.Trim(t.Context(), c.index, recallNone)
 		if got, _ := r.Numbers(t.Context()); err != nil || !slices.Equal(got, c.want) {
 			t.Errorf("%s: left %v, %v; want %v", name, got, err, c.want)
 		}
@@ -256,14 +256,23 @@ func TestNoSegmentGoesBeforeItsOrdersAreCopied(t *testing.T) {
 
 	denied := r.Chain
 	denied.Store = deniesOrders{r.Store}
-	err := denied.Trim(t.Context(), 1000)
+	err := denied.Trim(t.Context(), 1000, recallNone)
 	if left, _ := r.Numbers(t.Context()); err == nil || !slices.Contains(left, 2) {
 		t.Fatalf("with no copy made, it left %v, %v", left, err)
 	}
-	var copied logpb.Order
-	err = r.Trim(t.Context(), 1000)
-	body, _, _ := r.Store.Get(t.Context(), layout.OrderKey("c", 25, 7))
-	if err != nil || proto.Unmarshal(body, &copied) != nil || !proto.Equal(&copied, s.Orders[0]) {
-		t.Errorf("the copy is %v, %v", &copied, err)
+	if err := r.Trim(t.Context(), 1000, recallNone); err != nil {
+		t.Fatal(err)
+	}
+	r.expectCopy(s.Orders[0])
+}
+
+func (r *rig) expectCopy(order *logpb.Order) {
+	r.Helper()
+	copied, err := ReadOrder(r.Context(), r.Store, "c", layout.OrderKey("c", order.Index, order.At))
+	if err != nil || !proto.Equal(copied, order) {
+		r.Errorf("the copy is %v, %v", copied, err)
 	}
 }
+
+// recallNone is the Recall of a state that has had no order.
+func recallNone(_, _ uint64) ([]*logpb.Order, bool) { return nil, true }

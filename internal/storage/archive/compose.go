@@ -37,3 +37,14 @@ func OrdersBetween(view *state.View, after, through uint64) (orders []*logpb.Ord
 	slices.Reverse(orders)
 	return orders
 }
+
+// RemembersAfter reports whether a state remembers every order of its history that came after an index.
+func RemembersAfter(view *state.View, index uint64) bool {
+	for order := range view.Jobs().Orders() {
+		if order.Index <= index {
+			return true
+		}
+	}
+	_, forgotten := view.Jobs().OrderCount()
+	return forgotten == 0
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,24 +52,47 @@ func (c Chain) From(ctx context.Context, after uint64, end Cursor) iter.Seq2[*Se
 			yield(nil, err)
 			return
 		}
+		// A fence behind a segment that was damaged begins where that one does.
+		numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number > end.Number })
 		first, err := c.find(ctx, numbers, after)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
+		c.follow(ctx, first, end)(yield)
+	}
+}
+
+// follow is From, given the first segment's number.
+func (c Chain) follow(ctx context.Context, first uint64, end Cursor) iter.Seq2[*Segment, error] {
+	return func(yield func(*Segment, error) bool) {
 		var previous *Segment
+		var hole error
 		for s, err := range c.ReadEach(ctx, count(first, end.Number)) {
 			switch {
 			case isLost(err):
-				err = fmt.Errorf("%w: %w", ErrHole, err)
-			case err == nil && (previous != nil && s.After != previous.Cursor || s.Cursor.Number == end.Number && s.Cursor != end):
+				hole = cmp.Or(hole, fmt.Errorf("%w: %w", ErrHole, err))
+				continue
+			case err != nil:
+			case hole != nil && !s.mends(previous):
+				s, err = nil, hole
+			case hole == nil && previous != nil && s.After != previous.Cursor, s.Cursor.Number == end.Number && s.Cursor != end:
 				s, err = nil, fmt.Errorf("%w at %s", ErrFork, c.Key(s.Cursor.Number))
 			}
-			if previous = s; !yield(s, err) || err != nil {
+			previous, hole = s, nil
+			if !yield(s, err) || err != nil {
 				return
 			}
 		}
+		if hole != nil {
+			yield(nil, hole)
+		}
 	}
+}
+
+// mends reports whether a segment follows some that its writer could not read, and holds again all that came after an earlier one.
+func (s *Segment) mends(earlier *Segment) bool {
+	return earlier != nil && s.After.Sum == 0 && s.After.Last == earlier.Cursor.Last
 }
 
 func isLost(err error) bool { return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrDamaged) }
