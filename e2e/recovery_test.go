@@ -161,19 +161,21 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 		t.Errorf("the reader lists %v, want only %s", files, kept.Key)
 	}
 
-	// Maintenance works again and spares the newer object, until the sweep is released.
+	// Maintenance works again and spares the way forward, until the sweep is released.
 	c.keelson("job", "confirm-clock", "now")
 	c.try("history").expect(t, 0, "confirm the clock")
 	_, err = c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{kept}})
 	c.check(err)
-	c.awaitGone([]model.File{kept})
+	c.eventually("a collection has passed the file to the restore's hold", func(context.Context) error {
+		return c.try("backups", "--json").is(0, "what a restore gave up", `"objects":"1"`)
+	})
 	c.awaitCleanAudit("which nothing deletes: 1\n  " + newer.Key)
 	c.keelson("job", "sweep-prefix", "/", "--yes")
 	c.awaitCleanAudit("kept while the sweep is held: 1\n  " + newer.Key)
-	c.checkPresent([]model.File{newer})
+	c.checkPresent([]model.File{kept, newer})
 	c.try("job", "release-sweep").expect(t, 1, "1 object", "gave up", "--yes")
 	c.keelson("job", "release-sweep", "--yes")
-	c.awaitGone([]model.File{newer})
+	c.awaitGone([]model.File{kept, newer})
 }
 
 func TestAuditNamesWhatIsWrong(t *testing.T) {

@@ -73,6 +73,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Adopting Parquet in place](adoption.md): How can another program's files be used and deleted safely?
 - [Checkpoints in the bucket](checkpoints.md): How is a large state written every 30 s?
 - [Holding a backup's objects](holds.md): Why does a backup copy nothing?
+- [Evidence for a restore](restore-evidence.md): How does a restore know that it has everything, and that it is ours?
 - [Restoring a cluster](restore.md): How did restores work before the archive? The next entry replaces much of it.
 - [Restore by replay](replay.md): Why does a restore no longer guess from the objects?
 - [Undo on a live cluster](live-undo.md): How does a running cluster switch to another history?

@@ -25,6 +25,8 @@ func printPlan(out io.Writer, r recovery.Report) {
 	}
 	fmt.Fprintf(out, "Cluster %s is restored to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
 	switch {
+	case r.Lossless && len(r.Lost)+len(r.Missing) > 0:
+		fmt.Fprintf(out, "That is the end of its archive, but THE BUCKET LACKS THE OBJECTS OF %s.\n", strings.ToUpper(count(len(r.Lost)+len(r.Missing), "file")))
 	case r.Lossless:
 		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
 	case r.Copy:
@@ -42,7 +44,7 @@ func printPlan(out io.Writer, r recovery.Report) {
 	}
 	for _, gap := range r.DeleteGaps {
 		if gap.Before < r.Start.Index {
-			fmt.Fprintf(out, "An earlier restore may have lost any delete between index %d and %d, unless it has been repeated.\n", gap.After, gap.Before)
+			fmt.Fprintf(out, "Any delete between index %d and %d may be lost, since the bucket has no whole record of the orders there. Unless it has been repeated, its rows are back.\n", gap.After, gap.Before)
 		}
 	}
 	if r.RedoneFrom != 0 {
@@ -51,13 +53,12 @@ func printPlan(out io.Writer, r recovery.Report) {
 	printAny(out, "Later deletes, which are applied again unless --undo names them", r.Deletes, describeLaterDelete)
 	printAny(out, "Retentions that are changed, since they would take rows that the old cluster kept", r.Eased, describeEased)
 	printAny(out, "Prefixes that are not swept, since the old cluster had stopped that", r.Unswept, func(prefix string) string { return printable(cmp.Or(prefix, "/")) })
-	printAny(out, "Files that are left out, because their objects are gone", r.Missing, func(f recovery.MissingFile) string {
-		return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
-	})
+	printAny(out, "Files that are left out, because their objects are gone", r.Missing, describeMissing)
+	printAny(out, "Files whose objects are gone, so that their queries fail until you put those back or run `keelson drop-file`", r.Lost, describeMissing)
 	printAny(out, "Objects that the catalog will not list, which hold the rows written or compacted since", r.Unlisted, func(o recovery.Object) string {
 		return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
 	})
-	printAny(out, "Earlier times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
+	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
 		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
 	})
 }
@@ -66,6 +67,10 @@ func printAny[T any](out io.Writer, title string, findings []T, describe func(T)
 	if len(findings) > 0 {
 		printFindings(out, title, uint64(len(findings)), findings, describe)
 	}
+}
+
+func describeMissing(f recovery.MissingFile) string {
+	return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
 }
 
 func describeLaterDelete(d recovery.Delete) string {

@@ -36,7 +36,7 @@ func (c *jobReleaseSweep) warning(ctx context.Context, s *session) string {
 	case err != nil:
 		return fmt.Sprintf("It is not known whether a restore has left rows that would be deleted: %v.", err)
 	case left.Objects > 0:
-		return fmt.Sprintf("The last restore left %s whose rows it gave up, and they will be deleted.", count(left.Objects, "object"))
+		return fmt.Sprintf("A restore left %s whose rows it gave up, and they will be deleted.", count(left.Objects, "object"))
 	}
 	return ""
 }

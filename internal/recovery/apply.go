@@ -48,6 +48,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	r.Nonce = nonce
 	r.Start.Time, r.ConfirmedTime = r.now().UTC(), options.ConfirmedTime.UTC()
 	if err := r.begin(r.source, nonce); err != nil {
 		return err
@@ -55,6 +56,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	r.inheritHolds()
 	first := r.source.View()
 	r.Seed, r.SeedIndex, r.RetentionTime = checkpoint.SeedKey(r.newID()), first.Position().Index, instant(first.Clock().Now)
+	r.Start.Orders = pointOf(first).Orders
 	if err := r.uploadSeed(ctx); err != nil {
 		return err
 	}
@@ -85,7 +87,7 @@ func (r *Restore) fence(ctx context.Context) (nonce uint64, _ error) {
 	}
 	r.cfg.say("Ending epoch %d.", r.Ended.Epoch)
 	found := r.watcher.traces
-	if err := found.chain(r.cfg, found.epoch).Fence(ctx, found.end); errors.Is(err, archive.ErrGrown) {
+	if err := found.chain(r.cfg, found.epoch).Fence(ctx, found.end.Next); errors.Is(err, archive.ErrGrown) {
 		return 0, ErrAlive
 	} else if err != nil {
 		return 0, err

@@ -15,7 +15,6 @@ import (
 // begin turns a source into the first state of the report's epoch, and notes in the report what became of each delete.
 // It goes by the report alone, so that a redo can do the same again.
 func (r *Report) begin(s *state.State, nonce uint64) error {
-	s.Convert()
 	if at := s.Position(); s.Level() < r.Level {
 		s.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: state.EncodeRaise(r.Level)})
 	}
@@ -24,14 +23,8 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		Lossless: r.Lossless, Redone: r.RedoneFrom != 0,
 	}, r.missingIn(s.View()))
 	s.EndOldWork()
-	if r.DoubtsAll {
-		s.DoubtAll()
-	}
-	for _, rows := range r.Doubted {
-		s.Doubt(rows.Table, spanOf(rows.From, rows.To))
-	}
-	for _, rows := range r.Lapsed {
-		s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
+	if r.Level >= level.Four { // No older state has a place for doubts.
+		r.doubt(s)
 	}
 	first := repeater{s}
 	if err := first.ease(r.Eased); err != nil {
@@ -47,6 +40,18 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		return nil
 	}
 	return first.obey(ownOrder(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: r.ConfirmedTime.UnixNano()}}))
+}
+
+func (r *Report) doubt(s *state.State) {
+	if r.DoubtsAll {
+		s.DoubtAll()
+	}
+	for _, rows := range r.Doubted {
+		s.Doubt(rows.Table, spanOf(rows.From, rows.To))
+	}
+	for _, rows := range r.Lapsed {
+		s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
+	}
 }
 
 func ownOrder(order *logpb.Order) *logpb.Order {
@@ -77,6 +82,9 @@ func (r *Report) missingIn(view *state.View) (files []model.File) {
 
 // inheritHolds keeps every backup as good as it was in the old cluster.
 func (r *Restore) inheritHolds() {
+	if r.Level < level.Three { // It has no holds.
+		return
+	}
 	var placed []*logpb.Hold
 	newer := r.past.beyondLatest()
 	for _, order := range newer {
@@ -85,8 +93,9 @@ func (r *Restore) inheritHolds() {
 		}
 	}
 	// The new epoch merges and deletes the files that both histories have. Without them it could not go forward again.
-	// A backup has a hold of its own for them.
-	if latest := r.past.latest; r.Newer != nil && r.Archived && !r.ofBackup && r.Level >= level.Five {
+	// Below level 5 the release of the sweep would not end the hold, and there is no archive to go forward by.
+	if !r.Lossless && r.Level >= level.Five {
+		latest := r.past.latest
 		placed = append(placed, latest.Jobs().HoldForRestore(r.newID(), r.Ended.Index, jobs.Clock(latest.Clock())))
 	}
 	// A backup of the source's index is the source itself, unless that has been redone.
@@ -95,9 +104,27 @@ func (r *Restore) inheritHolds() {
 		index = 0
 	}
 	r.source.InheritHolds(index, r.past.latest, placed...)
+	r.coverHeld()
+	r.source.NoteAbsent(r.uncopied)
 	for _, order := range newer {
 		if order.GetReleaseHold() != nil {
 			_ = repeater{r.source}.obey(&logpb.Order{By: order.By, Action: order.Action}) // It may have ended already.
 		}
+	}
+}
+
+// coverHeld makes the inherited holds keep every key that the old history names, whichever clock made its id.
+func (r *Restore) coverHeld() {
+	if r.Lossless && r.RedoneFrom == 0 {
+		return
+	}
+	for _, view := range []*state.View{r.past.source, r.past.latest} {
+		r.source.CoverDead(view)
+		for file := range filesOf(view) {
+			r.source.Cover(file.Key, file.Index)
+		}
+	}
+	for _, object := range r.Unlisted {
+		r.source.Cover(object.Key, r.Ended.Index+1)
 	}
 }

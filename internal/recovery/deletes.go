@@ -165,8 +165,12 @@ func (p *past) deletes() []Delete {
 	for _, report := range p.reports {
 		for _, d := range report.Deletes {
 			d.NotApplied, d.TookBelow, d.Stands, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, nil, 0, false
-			if again, known := found[d.ID]; known && report.Format < 2 { // The earliest reports lack these.
-				d.Drop, d.Cut, d.Opaque = again.Drop, again.Cut, again.Opaque
+			ordered, known := found[d.ID]
+			if known && report.Format < 2 { // The earliest reports lack these.
+				d.Drop, d.Cut, d.Opaque = ordered.Drop, ordered.Cut, ordered.Opaque
+			}
+			if known && ordered.Index == d.Index { // It is no repeat, and the report of an earlier release has no checksum.
+				d.Table, d.From, d.To, d.Shard, d.Tags = ordered.Table, ordered.From, ordered.To, ordered.Shard, ordered.Tags
 			}
 			found[d.ID] = d
 		}

@@ -1,12 +1,12 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -47,31 +47,42 @@ type history struct {
 	found   traces
 	reports map[uint64]*Report
 	ends    map[uint64]archive.Cursor
+	// damaged holds the error of each report that is there and cannot be read.
+	damaged map[uint64]error
 }
 
 func newHistory(cfg Config, found traces) *history {
-	return &history{Config: cfg, found: found, reports: map[uint64]*Report{}, ends: map[uint64]archive.Cursor{found.epoch: found.end}}
+	return &history{
+		Config: cfg, found: found, reports: map[uint64]*Report{}, damaged: map[uint64]error{},
+		ends: map[uint64]archive.Cursor{found.epoch: found.end.Cursor},
+	}
 }
 
-// report returns that of the restore which began an epoch, or nil if there is none.
-func (h *history) report(ctx context.Context, epoch uint64) (report *Report, err error) {
+// report returns that of the restore which began an epoch, or nil if there is none or it is damaged.
+func (h *history) report(ctx context.Context, epoch uint64) (*Report, error) {
 	report, known := h.reports[epoch]
-	if !known && epoch > 1 {
-		if report, err = readReport(ctx, h.Store, epoch); err == nil {
-			h.reports[epoch] = report
-		}
+	if known || epoch <= 1 {
+		return report, nil
 	}
-	return report, err
+	report, err := readReport(ctx, h.Store, epoch)
+	if errors.Is(err, errReportDamaged) {
+		h.damaged[epoch] = err
+	} else if err != nil {
+		return nil, err
+	}
+	h.reports[epoch] = report
+	return report, nil
 }
 
-func (h *history) end(ctx context.Context, epoch uint64) (end archive.Cursor, err error) {
-	end, known := h.ends[epoch]
-	if !known {
-		if end, err = endOf(ctx, h.found.chain(h.Config, epoch)); err == nil {
-			h.ends[epoch] = end
-		}
+func (h *history) end(ctx context.Context, epoch uint64) (archive.Cursor, error) {
+	if end, known := h.ends[epoch]; known {
+		return end, nil
 	}
-	return end, err
+	end, err := h.found.chain(h.Config, epoch).End(ctx)
+	if err == nil {
+		h.ends[epoch] = end.Cursor
+	}
+	return end.Cursor, err
 }
 
 // lastEpochThat returns the newest epoch whose start passes a test, or the oldest that is known.
@@ -103,7 +114,11 @@ func (h *history) load(ctx context.Context, epoch, through uint64, held *state.V
 	case err != nil || s.Position().Index > through || s.View().Roster().Cluster != h.found.cluster:
 		return nil, snapshot.ErrNone
 	}
-	return s, nil
+	report, err := h.report(ctx, epoch)
+	if err == nil && !report.began(s.View()) {
+		err = fmt.Errorf("%w: a checkpoint of epoch %d follows another restore than the one in its report", errTwoHistories, epoch)
+	}
+	return s, err
 }
 
 // loadSeed returns the state with which a restore began an epoch.
@@ -217,7 +232,7 @@ func (h *history) stateAt(ctx context.Context, index uint64, held *state.View) (
 	}
 	s, err := h.load(ctx, epoch, index, held)
 	if errors.Is(err, snapshot.ErrNone) {
-		return nil, tooOld(fmt.Sprint("index ", index))
+		return nil, cmp.Or(h.damaged[epoch], tooOld(fmt.Sprint("index ", index)))
 	}
 	if err == nil {
 		err = h.replay(ctx, s, index)
@@ -230,53 +245,4 @@ func (h *history) stateAt(ctx context.Context, index uint64, held *state.View) (
 
 func tooOld(what string) error {
 	return fmt.Errorf("no checkpoint from before %s is left: %w", what, errTooOld)
-}
-
-// indexAt returns the last index that the cluster had reached by a time. Ticks tell the time four times a second, and
-// between two of them the ids of requests do.
-func (h *history) indexAt(ctx context.Context, when time.Time) (uint64, error) {
-	epoch, err := h.lastEpochThat(ctx, func(start Point) bool { return !start.Time.After(when) })
-	if err != nil {
-		return 0, err
-	}
-	after, err := h.checkpointBefore(ctx, epoch, when)
-	if err != nil {
-		return 0, err
-	}
-	// last is the answer if no later tick is in time, and settled is set once a request has come too late.
-	last, settled := after, false
-	for e, err := range h.entries(ctx, epoch, after, endOfLog) {
-		if err != nil {
-			return 0, err
-		}
-		switch at, isTick := state.TimeOf(e.Data); {
-		case isTick && at.After(when):
-			return last, nil
-		case isTick:
-			last, settled = e.Index, false
-		case at.After(when):
-			settled = true
-		case !settled:
-			last = e.Index
-		}
-	}
-	return last, nil
-}
-
-// checkpointBefore returns the index of an epoch's newest checkpoint that is from before a time.
-func (h *history) checkpointBefore(ctx context.Context, epoch uint64, when time.Time) (uint64, error) {
-	keys, err := checkpoint.Keys(ctx, h.Store, epoch)
-	if err != nil {
-		return 0, err
-	}
-	for _, key := range keys {
-		switch manifest, err := checkpoint.ReadManifest(ctx, h.Store, key); {
-		case isGone(err):
-		case err != nil:
-			return 0, err
-		case manifest.Summary().GetWall() <= when.UnixNano():
-			return manifest.Position().Index, nil
-		}
-	}
-	return 0, tooOld(when.UTC().Format(time.RFC3339))
 }

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -106,6 +104,9 @@ func (r *Restore) readEarlierRestores(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if damage := r.history.damaged[epoch]; damage != nil && epoch > r.Source.Epoch {
+			return damage // Without it, a delete that was undone would be applied again.
+		}
 		if report == nil {
 			r.addCaveat("The report of the restore that began epoch %d is lost, and with it what that restore undid or could not delete.", epoch)
 			epoch--
@@ -124,47 +125,6 @@ func (r *Restore) readEarlierRestores(ctx context.Context) error {
 			}
 		}
 		epoch = min(report.Ended.Epoch, epoch-1)
-	}
-	return nil
-}
-
-// readLaterOrders joins the latest state's memory, the archives and the receipts. It reads the archives before the
-// receipts, since an order gets its receipt before its segment is trimmed.
-func (r *Restore) readLaterOrders(ctx context.Context) error {
-	p, after := &r.past, r.Source.Index
-	p.orders = ordersAfter(p.latest, after)
-	if r.Archived && r.Source.Epoch == r.Ended.Epoch && remembersAll(p.latest, p.orders) {
-		return nil
-	}
-	r.cfg.say("Reading the orders that came after index %d.", after)
-	for epoch := r.Source.Epoch; epoch <= r.Ended.Epoch; epoch++ {
-		if err := r.readArchivedOrders(ctx, r.watcher.traces.chain(r.cfg, epoch)); err != nil {
-			return err
-		}
-	}
-	receipts, err := readReceipts(ctx, r.cfg, p.latest, after)
-	p.orders = slices.DeleteFunc(append(p.orders, receipts...), func(order *logpb.Order) bool { return order.Index <= after })
-	slices.SortStableFunc(p.orders, func(a, b *logpb.Order) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.At, b.At)) })
-	p.orders = slices.CompactFunc(p.orders, func(a, b *logpb.Order) bool { return a.Index == b.Index && a.At == b.At })
-	return err
-}
-
-// readArchivedOrders goes on past a hole, since the deletes behind one were confirmed too.
-func (r *Restore) readArchivedOrders(ctx context.Context, chain archive.Chain) error {
-	numbers, err := chain.Numbers(ctx)
-	if err != nil {
-		return err
-	}
-	for segment, err := range chain.ReadEach(ctx, slices.Values(numbers)) {
-		switch {
-		case errors.Is(err, archive.ErrDamaged):
-			r.addCaveat("Any delete that it held is unknown: %v.", err)
-		case errors.Is(err, bucket.ErrNotFound): // It has been trimmed meanwhile.
-		case err != nil:
-			return err
-		default:
-			r.past.orders = append(r.past.orders, segment.Orders...)
-		}
 	}
 	return nil
 }
@@ -195,8 +155,11 @@ func (r *Restore) findDoubts() {
 		return
 	}
 	recordsNoLoss := latest.Level() < level.Four && r.Source.Index != r.Ended.Index
-	r.DoubtsAll = recordsNoLoss || !r.Archived && (r.Ended.Index < r.watcher.traces.end.Last.Index || r.hasObjectsBeyondLatest())
+	end := r.watcher.traces.end
+	r.DoubtsAll = recordsNoLoss || !r.Archived && (r.Ended.Index < end.Last.Index || end.Unread != nil || r.hasObjectsBeyondLatest())
+	known := spans.Through(max(r.Ended.Time.UnixNano(), r.now().UnixNano()))
 	if r.DoubtsAll {
+		r.Doubted = slices.Concat(r.addedAfter(r.now().UnixNano()), r.missedBySlowClock())
 		return
 	}
 	// Each table gets up to two ranges, since new files and expired rows lie at opposite ends of it.
@@ -223,9 +186,47 @@ func (r *Restore) findDoubts() {
 			gone.add(source.Jobs().Root(d.Table), d.span())
 		}
 	}
-	known := spans.Through(max(r.Ended.Time.UnixNano(), r.now().UnixNano()))
-	r.Doubted, r.Lapsed = slices.Concat(gone.within(known), added.within(known)), expired.within(known)
+	r.Doubted, r.Lapsed = slices.Concat(gone.within(known), added.within(known), r.addedAfter(known.Max), r.missedBySlowClock()), expired.within(known)
 	slices.SortStableFunc(r.Doubted, func(a, b Range) int { return cmp.Compare(a.Table, b.Table) })
+}
+
+// missedBySlowClock returns, for each raw table, the time between the restore's and the bucket's. The epoch doubts only
+// what precedes its start, which goes by the earlier clock, and unarchived points may be from up to the later one.
+func (r *Restore) missedBySlowClock() (ranges []Range) {
+	now, reached := r.now(), r.cfg.Store.Time()
+	if r.Archived || reached.Sub(now) < leastJump {
+		return nil
+	}
+	for _, table := range r.past.source.Jobs().SortedTables() {
+		if table.Rollup == nil {
+			ranges = append(ranges, Range{table.Name, now.UTC(), reached.UTC()})
+		}
+	}
+	return ranges
+}
+
+// addedAfter returns where the files that are given up have rows later than a time, as a forecast has. It takes no hull
+// of them, or one stray point would put centuries in doubt.
+func (r *Restore) addedAfter(present int64) (ranges []Range) {
+	latest, future := r.past.latest, model.Span{Min: present + 1, Max: model.AllTime().Max}
+	added := map[string]spans.Timeline{}
+	for table := range latest.Tables() {
+		root := latest.Jobs().Root(table)
+		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
+			if file.Span.Overlaps(future) {
+				times := added[root]
+				times.Add(spans.Clip(file.Span, future))
+				added[root] = times
+			}
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(added)) {
+		times := added[table]
+		for span := range times.Spans(future) {
+			ranges = append(ranges, Range{table, instant(span.Min), instant(span.Max)})
+		}
+	}
+	return ranges
 }
 
 // hasObjectsBeyondLatest reports whether an unlisted object may have been committed after the latest state.
@@ -264,10 +265,4 @@ func (h hulls) within(bounds model.Span) (ranges []Range) {
 // ordersAfter returns, oldest first, the orders that a state remembers from after an index.
 func ordersAfter(view *state.View, index uint64) []*logpb.Order {
 	return archive.OrdersBetween(view, index, endOfLog)
-}
-
-// remembersAll reports whether ordersAfter returned every order that came after its index.
-func remembersAll(view *state.View, orders []*logpb.Order) bool {
-	all, forgotten := view.Jobs().OrderCount()
-	return forgotten == 0 || uint64(len(orders)) < all-forgotten
 }

@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,11 +15,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// AbsentError refuses a restore to the end of the archive, since the bucket lacks objects that are live there. A copy
-// of a bucket is made in no order, so it may have a merge without its output. To drop that would lose its inputs' rows.
+// AbsentError refuses to restore what may be a copy, since it lacks objects that are live in the state. A copy of a
+// bucket is made in no order, so it may have a merge without its output. To drop that would lose its inputs' rows.
 type AbsentError struct {
 	Files []MissingFile
-	// Whole is the last index before the first of them was added, and End that of the archive.
+	// Whole is the last index before that state whose objects are all there, or zero if none can be rebuilt.
+	// End is the last that can be restored at all.
 	Whole, End uint64
 }
 
@@ -25,47 +28,129 @@ func (e *AbsentError) Error() string {
 	return fmt.Sprintf("the bucket lacks the objects of %d live files, such as %q", len(e.Files), e.Files[0].Key)
 }
 
-// checkObjects makes sure that the restored catalog lists only objects that are there and will stay.
-//
-// The cluster deletes nothing before that intent is archived, so the state at the archive's end needs no check in the
-// cluster's own bucket. That spares the usual restore a listing, which takes minutes for millions of objects.
+// checkObjects finds the files of the source whose objects are absent or may be going, and the objects that it does not list.
 func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	source := r.past.source
-	r.Files = source.Catalog().Len()
 	if r.RedoneFrom != 0 {
 		if err := r.checkNoneDeleted(ctx); err != nil {
 			return err
 		}
 	}
-	if r.Lossless && r.watcher.usedThisPlace() {
-		return nil
-	}
-	r.cfg.say("Listing the bucket, which takes one request for each thousand objects.")
-	inventory, err := TakeInventory(ctx, r.cfg.Runtime, r.cfg.Store, source, func(o bucket.Object) error {
+	inventory, err := r.takeInventory(ctx, source, func(o bucket.Object) {
 		if !r.Lossless && !source.Jobs().Barred(o.Key, jobs.Clock(source.Clock())) {
 			r.Unlisted = append(r.Unlisted, Object{o.Key, o.Size, o.Modified.UTC()})
 		}
-		return nil
 	})
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
-	r.UnlistedCount = uint64(len(r.Unlisted))
-	dead, whole := deadKeysOf(r.past.latest), r.Source.Index
-	for file := range filesOf(source) {
-		if inventory.sizeOf(file.Key) == Absent || dead[file.Key] == mayBeDeleted && !isLive(r.past.latest, file) {
-			r.Missing, whole = append(r.Missing, missingFile(file)), min(whole, file.Index-1)
-		}
+	if r.Copy {
+		r.uncopied = absentDeadKeys(inventory, source)
 	}
-	if r.Files -= len(r.Missing); len(r.Missing) > 0 && r.isAtEndOfArchive() && request.To == 0 {
-		return &AbsentError{r.Missing, whole, r.Source.Index}
+	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
+	began, err := r.history.report(ctx, r.Source.Epoch)
+	if err != nil {
+		return err
+	}
+	r.UnlistedCount = uint64(len(r.Unlisted)) + began.untakenIn(source)
+	r.Files = source.Catalog().Len()
+	lacking := lackingIn(inventory, source, r.past.latest)
+	switch {
+	case len(lacking) == 0:
+	case r.Lossless && r.watcher.usedThisPlace(): // The old cluster lacked them too, so the restore makes nothing worse.
+		r.Lost = missingFiles(lacking)
+	case (r.Lossless || r.Copy && r.watcher.traces.end.Number > 0) && !r.ofBackup && !r.asksForEnd(request):
+		return r.refuseAbsent(ctx, source, r.past.latest, lacking)
+	default:
+		r.Missing = missingFiles(lacking)
+		r.Files -= len(lacking)
 	}
 	return nil
 }
 
-func (r *Restore) isAtEndOfArchive() bool {
-	return r.Lossless || r.Copy && r.Source.Index == r.Ended.Index && r.watcher.traces.end.Number > 0
+// asksForEnd reports whether the operator has named the last index, which is the consent to leave out what that lacks.
+func (r *Restore) asksForEnd(request Request) bool {
+	return request.To == r.Ended.Index && request.ToTime.IsZero()
+}
+
+func (r *Restore) takeInventory(ctx context.Context, view *state.View, unlisted func(bucket.Object)) (*Inventory, error) {
+	r.cfg.say("Listing the bucket, which takes one request for each thousand objects.")
+	return TakeInventory(ctx, r.cfg.Runtime, r.cfg.Store, view, func(o bucket.Object) error {
+		unlisted(o)
+		return nil
+	})
+}
+
+// lackingIn returns the files of an inventory's view that no restored state may list, given the old cluster's last.
+func lackingIn(inventory *Inventory, view, latest *state.View) (lacking []model.File) {
+	isGoing := goingIn(latest)
+	for file := range filesOf(view) {
+		if inventory.sizeOf(file.Key) == Absent || isGoing(file) {
+			lacking = append(lacking, file)
+		}
+	}
+	return lacking
+}
+
+func absentDeadKeys(inventory *Inventory, view *state.View) map[string]bool {
+	absent := map[string]bool{}
+	keys, _ := view.Jobs().DeadKeys()
+	for key := range keys {
+		if inventory.sizeOf(key) == Absent {
+			absent[key] = true
+		}
+	}
+	return absent
+}
+
+// goingIn returns a test of whether a state may have begun to delete the object of a file.
+func goingIn(view *state.View) func(model.File) bool {
+	dead := deadKeysOf(view)
+	return func(file model.File) bool { return dead[file.Key] == mayBeDeleted && !isLive(view, file) }
+}
+
+// refuseBroken returns the error of a tip that stops short of the archive's end. If that state lacks objects, it is an AbsentError too.
+func (r *Restore) refuseBroken(ctx context.Context, last tip) error {
+	view := last.state.View()
+	inventory, err := r.takeInventory(ctx, view, func(bucket.Object) {})
+	if err != nil {
+		return err
+	}
+	lacking := lackingIn(inventory, view, view)
+	if len(lacking) == 0 {
+		return last.broken
+	}
+	return fmt.Errorf("%w, and %w", last.broken, r.refuseAbsent(ctx, view, view, lacking))
+}
+
+// refuseAbsent returns the AbsentError of a view that lacks some files. The state before those were added may lack the
+// files that they replaced, so it goes back until one lacks none.
+func (r *Restore) refuseAbsent(ctx context.Context, view, latest *state.View, lacking []model.File) error {
+	refusal, isGoing := &AbsentError{Files: missingFiles(lacking), End: latest.Position().Index}, goingIn(latest)
+	for len(lacking) > 0 {
+		first := slices.MinFunc(lacking, func(a, b model.File) int { return cmp.Compare(a.Index, b.Index) })
+		earlier, err := r.history.stateAt(ctx, first.Index-1, view)
+		if _, broken := errors.AsType[*BrokenError](err); broken || errors.Is(err, errTooOld) {
+			return refusal
+		}
+		if err != nil {
+			return err
+		}
+		var replaced []model.File
+		for file := range filesOf(earlier.View()) {
+			if !isLive(view, file) {
+				replaced = append(replaced, file)
+			}
+		}
+		there, gone, err := askFor(ctx, r.cfg.Runtime, r.cfg.Store, replaced)
+		if err != nil {
+			return err
+		}
+		view = earlier.View()
+		lacking = slices.Concat(gone, slices.DeleteFunc(there, func(file model.File) bool { return !isGoing(file) }))
+	}
+	refusal.Whole = view.Position().Index
+	return refusal
 }
 
 // checkNoneDeleted refuses a redo that brings a file back whose object is gone, or may be going.
@@ -74,12 +159,14 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 		return fmt.Errorf("it is too late to undo that, since the delete grace of %s has ended; restore a backup, or copy a table out of one", file.Key)
 	}
 	dead := deadKeysOf(r.past.latest)
+	// A state that went back has never known the later files. It deletes none before the sweep has given it a tombstone.
+	goesForward := r.Source.Epoch != r.Ended.Epoch
 	var returning []model.File
 	for file := range filesOf(r.past.source) {
 		if isLive(r.past.latest, file) {
 			continue
 		}
-		neverListed := dead[file.Key] == 0 && r.redone != nil && r.redone.MayBeUnlisted(file.Key)
+		neverListed := dead[file.Key] == 0 && (goesForward || r.redone != nil && r.redone.MayBeUnlisted(file.Key))
 		if dead[file.Key] != kept && !neverListed {
 			return tooLate(file)
 		}
@@ -93,16 +180,21 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 	return err
 }
 
-// Untaken counts the objects whose rows the last restore gave up, while only the sweep's hold keeps them.
+// Untaken counts the objects whose rows the restores have given up, while only the sweep's hold keeps them.
 func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64, error) {
 	if view.Roster().Epoch <= 1 || !view.Jobs().Sweep().Held {
 		return 0, nil
 	}
 	report, err := readReport(ctx, store, view.Roster().Epoch)
-	if report == nil || report.Format < reportFormat && !view.Jobs().AwaitsTakeBack() {
-		return 0, err
+	return report.untakenIn(view), err
+}
+
+// untakenIn is Untaken for a state of the report's epoch. The report may be nil.
+func (r *Report) untakenIn(view *state.View) uint64 {
+	if r == nil || !view.Jobs().Sweep().Held || r.Format < reportFormat && !view.Jobs().AwaitsTakeBack() {
+		return 0
 	}
-	return report.UnlistedCount, nil
+	return r.UnlistedCount
 }
 
 // fate says what a state has decided for the object of a file that has left its catalog. It is zero for any other key.

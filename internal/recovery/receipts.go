@@ -2,15 +2,15 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
@@ -26,35 +26,33 @@ func receiptKey(view *state.View, order *logpb.Order) string {
 	return layout.OrderKey(view.Roster().Cluster, order.Index, order.At)
 }
 
-// readReceipts returns, in no order, those of the orders after an index that a state does not remember.
-func readReceipts(ctx context.Context, cfg Config, view *state.View, after uint64) (orders []*logpb.Order, _ error) {
-	remembered := map[string]bool{}
-	for _, order := range ordersAfter(view, after) {
-		remembered[receiptKey(view, order)] = true
+// readReceipts returns, in no order, those of the orders after an index, but for some that are known.
+func readReceipts(ctx context.Context, cfg Config, view *state.View, after uint64, known []*logpb.Order) ([]*logpb.Order, error) {
+	isKnown := map[string]bool{}
+	for _, order := range known {
+		isKnown[receiptKey(view, order)] = true
 	}
 	var keys []string
 	for o, err := range bucket.Objects(ctx, cfg.Store, receiptPrefix(view)) {
 		if err != nil {
 			return nil, err
 		}
-		digits, _, _ := strings.Cut(strings.TrimPrefix(o.Key, receiptPrefix(view)), "-")
-		if index, _ := strconv.ParseUint(digits, 10, 64); index > after && !remembered[o.Key] {
+		var named logpb.Order
+		_, _ = fmt.Sscanf(strings.TrimPrefix(o.Key, receiptPrefix(view)), "%d-%d", &named.Index, &named.At)
+		if o.Key == receiptKey(view, &named) && named.Index > after && !isKnown[o.Key] { // A key of another form is not Keelson's.
 			keys = append(keys, o.Key)
 		}
 	}
-	bodies := make([][]byte, len(keys))
+	orders := make([]*logpb.Order, len(keys))
 	err := each(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
-		bodies[i], _, err = cfg.Store.Get(ctx, key)
+		orders[i], err = archive.ReadOrder(ctx, cfg.Store, view.Roster().Cluster, key)
 		return err
 	})
+	if errors.Is(err, archive.ErrOrderDamaged) {
+		return nil, fmt.Errorf("%w, and it may be a delete; put it back from the bucket's versions, or delete that object to do without it", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the receipts of later orders: %w", err)
 	}
-	for i, body := range bodies {
-		// Anything else is not Keelson's.
-		if order := new(logpb.Order); proto.Unmarshal(body, order) == nil && keys[i] == receiptKey(view, order) && tables.ValidateOrder(order) == nil {
-			orders = append(orders, order)
-		}
-	}
-	return orders, nil
+	return slices.DeleteFunc(orders, func(order *logpb.Order) bool { return order.GetUndo() == nil && tables.ValidateOrder(order) != nil }), nil
 }

@@ -32,6 +32,8 @@ func (s repeater) repeatAll(deletes []Delete) {
 
 func (s repeater) repeat(d *Delete) error {
 	switch {
+	case s.Level().NeedsConversion():
+		return s.repeatUnconverted(d)
 	case d.Drop:
 		return s.drop(d)
 	case d.root() != "":

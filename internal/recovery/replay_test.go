@@ -220,26 +220,38 @@ func TestARestoreOfACopyNamesTheLastIndexWhoseObjectsAreAllThere(t *testing.T) {
 	r.restore(t, recovery.Request{To: absent.Whole}).shows(t, 1, 2)
 }
 
-// unlistable fails a listing of the whole bucket.
-type unlistable struct{ bucket.Store }
-
-func (u unlistable) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	if prefix == "" {
-		return nil, false, errThrottled
-	}
-	return u.Store.List(ctx, prefix, after)
+// leaveWitness stores that of a writer which has used the bucket named prod.
+func (r ruin) leaveWitness(t *testing.T) {
+	cluster := discovery.Cluster{ID: "test", Epoch: r.State.View().Roster().Epoch}
+	witness := discovery.Witness{Cluster: cluster, Writer: 1, Bucket: placeOf("prod").String()}
+	check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
 }
 
-func TestOnlyARestoreOfWhatMayBeACopyListsTheBucket(t *testing.T) {
-	r, here := newRuin(t), bucket.Place{Location: bucket.Location{Bucket: "prod"}}
+func placeOf(name string) bucket.Place { return bucket.Place{Location: bucket.Location{Bucket: name}} }
+
+// planAt is plan, for a bucket that has a name.
+func (r ruin) planAt(t *testing.T, name string, request recovery.Request) (*recovery.Restore, error) {
+	r.archive(t)
+	return recovery.Plan(t.Context(), watching(r.store, recovery.Watch{Place: placeOf(name), Ask: nothingListens}), request)
+}
+
+func TestTheUsualRestoreNamesALostObjectAndKeepsItsFile(t *testing.T) {
+	r := newRuin(t)
 	r.checkpoint(t)
-	witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: here.String()}
-	check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
-	for endpoint, want := range map[string]error{"": nil, "http://mirror": errThrottled} {
-		watch := recovery.Watch{Place: bucket.Place{Location: here.Location, Endpoint: endpoint}, Ask: nothingListens}
-		if _, err := recovery.Plan(t.Context(), watching(unlistable{r.store}, watch), toTheEnd); !errors.Is(err, want) {
-			t.Errorf("at %q: %v", endpoint, err)
-		}
+	r.leaveWitness(t)
+	lost := r.save(t, at(1))
+	r.lose(t, lost.Key)
+	r = r.apply(t, must(r.planAt(t, "prod", toTheEnd)), recovery.Options{})
+	if r.shows(t, 1); len(r.report.Lost) != 1 || r.report.Lost[0].Key != lost.Key {
+		t.Errorf("the report is %+v", r.report)
+	}
+}
+
+func TestABucketWithAnArchiveAndNoWitnessCountsAsACopy(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	if plan := must(r.planAt(t, "standby", toTheEnd)); plan.Lossless || !plan.Copy {
+		t.Errorf("the report is %+v", plan.Report)
 	}
 }
 
@@ -426,7 +438,7 @@ func TestADeleteOnDisksThatWereRolledBackIsRepeated(t *testing.T) {
 	}
 }
 
-func TestABucketWithNoArchiveRestoresWholeToItsCheckpoint(t *testing.T) {
+func TestABucketWithNoArchiveRestoresToItsCheckpointOnlyIfThatIsNamed(t *testing.T) {
 	for stored, want := range map[level.Level]level.Level{level.Two: level.Newest, level.Three: level.Newest, level.Four: level.Four} {
 		r := newRuinAt(t, stored)
 		r.save(t, at(1))
@@ -435,12 +447,27 @@ func TestABucketWithNoArchiveRestoresWholeToItsCheckpoint(t *testing.T) {
 		}
 		r.checkpoint(t)
 		later := r.save(t, at(2))
-		r = r.restore(t, toTheEnd)
+		_, err := r.plan(t, toTheEnd)
+		r = r.restore(t, recovery.Request{To: refusal[*recovery.UnarchivedError](t, err).Last})
 		if r.shows(t, 1); r.State.Level() != want || must(discovery.ReadClaim(t.Context(), r.store)).Level != want || r.isWhole("hours", firstHour) {
 			t.Errorf("level %d is restored at level %d, and the hour is whole: %v", stored, r.State.Level(), r.isWhole("hours", firstHour))
 		}
 		if r.report.Archived || len(r.report.Unlisted) != 1 || r.report.Unlisted[0].Key != later.Key {
 			t.Errorf("the report is %+v", r.report)
 		}
+	}
+}
+
+func TestAWitnessShowsThatTheArchiveHasLostItsEnd(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	good := r.State.Position().Index
+	r.save(t, at(1))
+	r.archive(t)
+	witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: placeOf("prod").String()}
+	check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{Term: 9, Segment: 2}))
+	r.lose(t, r.chain().Key(2))
+	if _, err := r.planAt(t, "prod", toTheEnd); refusal[*recovery.BrokenError](t, err).Good != good {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,8 +1,8 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -55,7 +55,7 @@ type Report struct {
 	// Deletes are those that came after the source, and those that an earlier restore could not apply to it.
 	Deletes []Delete `json:"deletes"`
 	// DeletesKnown is an index up to which every confirmed delete is known. DeleteGaps say where one may be lacking, since
-	// this restore or an earlier one had no archive.
+	// this restore or an earlier one had no archive, or lacked the record of an order.
 	DeletesKnown uint64 `json:"deletesKnownUpTo"`
 	DeleteGaps   []Gap  `json:"deleteGaps,omitempty"`
 	// Eased are the retentions that are not restored as they were, since the old cluster later kept more.
@@ -70,15 +70,19 @@ type Report struct {
 	Lapsed []Range `json:"lapsed,omitempty"`
 	// Missing are the source's files whose objects have been deleted, or may be being deleted. They are left out.
 	Missing []MissingFile `json:"missing"`
+	// Lost are the files that stay in the catalog although their objects are absent, so that those can be put back.
+	Lost []MissingFile `json:"lost,omitempty"`
 	// Unlisted are the objects that may have been committed after the source. Only a restore that is not Lossless
 	// looks for them, and the report in the bucket leaves them out.
 	Unlisted []Object `json:"unlisted"`
-	// UnlistedCount is their number.
+	// UnlistedCount is their number, with that of earlier restores for which the sweep is still held.
 	UnlistedCount uint64 `json:"unlistedCount,omitempty"`
 
 	// Start is where the new epoch begins, and Level its level.
 	Start Point       `json:"start"`
 	Level level.Level `json:"level"`
+	// Nonce tells this restore from one that began an epoch of the same number on a copy. Earlier releases record none.
+	Nonce uint64 `json:"nonce,string,omitempty"`
 	// ConfirmedTime is one that the operator has said has come. Retention goes on from there.
 	ConfirmedTime time.Time `json:"confirmedTime,omitzero"`
 	// RetentionTime is the time from which retention goes on.
@@ -94,10 +98,13 @@ type Point struct {
 	Index uint64    `json:"index"`
 	Term  uint64    `json:"term"`
 	Time  time.Time `json:"time,omitzero"`
+	// Orders counts those that the history had obeyed by then. Earlier releases record no count.
+	Orders *uint64 `json:"orders,omitempty"`
 }
 
 func pointOf(view *state.View) Point {
-	return Point{view.Roster().Epoch, view.Position().Index, view.Position().Term, instant(view.Clock().Wall)}
+	orders, _ := view.Jobs().OrderCount()
+	return Point{view.Roster().Epoch, view.Position().Index, view.Position().Term, instant(view.Clock().Wall), &orders}
 }
 
 // Gap is the indexes between two, without either.
@@ -126,8 +133,12 @@ type MissingFile struct {
 	Rows    uint64    `json:"rows"`
 }
 
-func missingFile(f model.File) MissingFile {
-	return MissingFile{f.Key, f.Table, instant(f.Span.Min), instant(f.Span.Max), f.Rows}
+func missingFiles(files []model.File) []MissingFile {
+	missing := make([]MissingFile, len(files))
+	for i, f := range files {
+		missing[i] = MissingFile{f.Key, f.Table, instant(f.Span.Min), instant(f.Span.Max), f.Rows}
+	}
+	return missing
 }
 
 // Object is an object in the bucket.
@@ -141,19 +152,21 @@ func (r *Report) addCaveat(format string, args ...any) {
 	r.Caveats = append(r.Caveats, fmt.Sprintf(format, args...))
 }
 
-// readReport returns that of the restore which began an epoch, or nil if the bucket has none.
+var errReportDamaged = errors.New("the report is damaged; put it back from the bucket's versions, or delete it to do without what that restore undid")
+
+// readReport returns that of the restore which began an epoch, or nil if the bucket has none, or errReportDamaged.
 func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report, error) {
 	key, report := layout.ReportKey(epoch), new(Report)
 	body, _, err := store.Get(ctx, key)
-	if err == nil && (json.Unmarshal(body, report) != nil || report.Start.Epoch != epoch) {
-		report, err = nil, bucket.Confirm(ctx, store, key, body)
+	if err == nil && (bucket.UnmarshalRecord(body, report) != nil || report.Start.Epoch != epoch) {
+		err = cmp.Or(bucket.Confirm(ctx, store, key, body), errReportDamaged)
 	}
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil, nil //nolint:nilnil // An epoch need not have a report.
 	case err != nil:
 		return nil, fmt.Errorf("read %s: %w", key, err)
-	case report != nil && report.Format < reportFormat:
+	case report.Format < reportFormat:
 		report.SeedIndex, report.Ended.Epoch, report.UnlistedCount = report.Start.Index, epoch-1, uint64(len(report.Unlisted))
 		if len(report.DeleteGaps) == 0 {
 			report.DeleteGaps = []Gap{{report.DeletesKnown, report.Start.Index}}
@@ -171,7 +184,7 @@ func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report,
 func (r Report) write(ctx context.Context, store bucket.Store) error {
 	key := layout.ReportKey(r.Start.Epoch)
 	r.Unlisted = nil // They can be millions, and an audit lists them.
-	body, err := json.MarshalIndent(r, "", "  ")
+	body, err := bucket.MarshalRecord(r)
 	if err == nil {
 		_, etag, _ := store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.
 		_, err = bucket.Replace(ctx, store, key, body, etag)

@@ -66,6 +66,8 @@ type Restore struct {
 	redone *state.Redo
 	// ofBackup is set if the source is a backup to go back to.
 	ofBackup bool
+	// uncopied holds the dead keys of the source whose objects a copy lacks.
+	uncopied map[string]bool
 }
 
 // Plan works out a restore, and then waits until the cluster has stood still for as long as the watch asks. So a request
@@ -83,16 +85,21 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 		cfg: cfg, watcher: watcher, history: newHistory(cfg, found),
 		Report: Report{Format: reportFormat, Cluster: found.cluster, Deletes: []Delete{}, Missing: []MissingFile{}, Unlisted: []Object{}},
 	}
+	if err := r.history.checkLineage(ctx); err != nil {
+		return nil, err
+	}
 	if request.Undo, err = r.history.firstIndexes(ctx, request.Undo); err != nil {
 		return nil, err
 	}
-	if err := r.chooseSource(ctx, request); err != nil {
+	request, err = r.chooseSource(ctx, request)
+	if err != nil {
 		return nil, err
 	}
-	if err := r.chooseLevel(request.KeepLevel); err != nil {
-		return nil, err
-	}
+	r.chooseLevel(request.KeepLevel)
 	if err := r.checkObjects(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := r.checkConsent(request); err != nil {
 		return nil, err
 	}
 	if err := r.carryOver(ctx, request.Undo); err != nil {
@@ -109,11 +116,9 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 
 // chooseLevel raises the source to the level that the cluster had reached. It finishes no upgrade that is under way,
 // since some nodes may be unable to follow.
-func (r *Restore) chooseLevel(keep bool) error {
+func (r *Restore) chooseLevel(keep bool) {
 	stored := r.past.source.Level()
 	switch {
-	case keep && stored.NeedsConversion():
-		return fmt.Errorf("the state is of level %d, which this build must raise; only its own release can restore it at that level", stored)
 	case keep:
 		r.Level = stored
 	case stored.NeedsConversion():
@@ -121,7 +126,6 @@ func (r *Restore) chooseLevel(keep bool) error {
 	default:
 		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
 	}
-	return nil
 }
 
 // recallIDs keeps a reader's state, from a cluster whose clocks have been ahead, from putting the id horizon ahead too.

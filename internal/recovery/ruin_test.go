@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -39,6 +40,16 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// refusal returns the error of a type that err must be.
+func refusal[E error](t *testing.T, err error) E {
+	t.Helper()
+	found, ok := errors.AsType[E](err)
+	if !ok {
+		t.Fatalf("got %v, want a %T", err, found)
+	}
+	return found
 }
 
 // ruin is a cluster that is about to be lost, and its bucket. The head says that it reached index 5,000 and term 9.

@@ -26,45 +26,41 @@ type tip struct {
 	broken *BrokenError
 }
 
-// chooseSource rebuilds the old cluster's last state, and the state that the request asks for.
-func (r *Restore) chooseSource(ctx context.Context, request Request) error {
-	last, err := r.findTip(ctx)
+// chooseSource rebuilds the old cluster's last state, and the state that the request asks for. It returns the request
+// with an index in place of any time.
+func (r *Restore) chooseSource(ctx context.Context, request Request) (Request, error) {
+	last, backup, err := r.findLatest(ctx, request)
 	if err != nil {
-		return err
+		return request, err
 	}
-	backup := request.From
-	if backup != nil && isSurvivor(backup, request, last) {
-		if last, err = r.extendTip(ctx, last, backup.State, request.To != 0); err != nil {
-			return err
-		}
-		backup = nil
-	}
-	if backup == nil && request.To == 0 {
-		if last, err = r.dropIdleTail(ctx, last); err != nil {
-			return err
+	if last.state != nil && !request.ToTime.IsZero() {
+		request.To, err = r.indexAt(ctx, request.ToTime, pointOf(last.state.View()))
+		if err != nil {
+			return request, err
 		}
 	}
 	switch {
 	case last.state == nil && backup == nil:
-		return errNoCheckpoint
+		return request, errNoCheckpoint
 	case last.state == nil:
 		r.addCaveat("No checkpoint can be loaded, so what came after the backup is known only as far as the bucket has copies of its orders.")
 		last.state = backup.State
-	case last.broken != nil && backup == nil && request.To == 0 && request.ToTime.IsZero():
-		return last.broken
+	case last.broken != nil && backup == nil && request.To == 0:
+		return request, r.refuseBroken(ctx, last)
 	case last.broken != nil:
-		r.addCaveat("The archive goes on to index %d, but %v.", r.watcher.traces.end.Last.Index, last.broken)
+		r.addCaveat("The archive goes on to at least index %d, but %v.", r.watcher.traces.end.Last.Index, last.broken)
 	default:
 		r.Archived = r.isArchived(last.state.View())
 	}
-	if r.Copy = r.watcher.isSurelyCopy(); r.Copy { // The original may have gone on for any time after the last segment was copied.
+	r.Copy = r.watcher.countsAsCopy()
+	if r.Copy { // The original may have gone on for any time after the last segment was copied.
 		r.Archived = false
 	}
 	r.past.latest, r.source = last.state.View(), last.state
 	if backup != nil {
 		r.source, r.ofBackup = backup.State, true
 	} else if err := r.rebuild(ctx, request); err != nil {
-		return err
+		return request, err
 	}
 	r.past.source = r.source.View()
 	r.Source, r.Ended = pointOf(r.past.source), pointOf(r.past.latest)
@@ -73,18 +69,37 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) error {
 		r.Newer = new(r.Ended)
 	}
 	r.Lossless = r.Archived && r.Source.Index == r.Ended.Index
-	return nil
+	return request, nil
+}
+
+// findLatest returns the last state that the bucket or a survivor has, and the request's backup unless that is a survivor's.
+func (r *Restore) findLatest(ctx context.Context, request Request) (tip, *Backup, error) {
+	backup := request.From
+	last, err := r.findTip(ctx)
+	if err == nil && backup != nil {
+		err = r.history.checkBackup(ctx, backup.State, last.state)
+	}
+	if err == nil && backup != nil && isSurvivor(backup, request, last) {
+		last, err = r.extendTip(ctx, last, backup.State, request.To != 0)
+		backup = nil
+	}
+	if err != nil {
+		return last, nil, err
+	}
+	// Nothing shows how far a segment that cannot be read went, so no state is known to have all of it.
+	if unread := r.watcher.traces.end.Unread; unread != nil && last.state != nil && last.broken == nil {
+		last.broken = &BrokenError{last.state.Position().Index, unread}
+	}
+	if backup == nil && request.To == 0 && last.broken == nil {
+		last, err = r.dropIdleTail(ctx, last)
+	}
+	return last, backup, err
 }
 
 // rebuild makes the source from a checkpoint and the archive, unless the request is for the latest state.
 func (r *Restore) rebuild(ctx context.Context, request Request) (err error) {
 	end := r.past.latest.Position().Index
 	to := cmp.Or(request.To, end)
-	if !request.ToTime.IsZero() && request.ToTime.UnixNano() < r.past.latest.Clock().Wall {
-		if to, err = r.history.indexAt(ctx, request.ToTime); err != nil {
-			return err
-		}
-	}
 	undone := slices.DeleteFunc(slices.Clone(request.Undo), func(index uint64) bool { return index > to })
 	switch {
 	case to > end:
@@ -153,6 +168,8 @@ func (r *Restore) extendTip(ctx context.Context, last tip, survivor *state.State
 	view := survivor.View()
 	if last.state != nil {
 		switch index, lags := view.Position().Index, view.Position().Index <= last.state.Position().Index; {
+		case lags && view.Jobs().Halt() == "" && r.history.passedOver(view):
+			return last, fmt.Errorf("the backup has commits that an earlier restore lacked. To go back to it, and give up all that was written since that restore, add --to %d", index)
 		case lags && view.Jobs().Halt() == "":
 			r.addCaveat("The backup is of index %d. The bucket has all of that, so the backup is not needed.", index)
 			return last, nil

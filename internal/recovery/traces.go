@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -29,9 +30,9 @@ type traces struct {
 	// reached holds the highest index and the highest term anywhere.
 	reached model.Position
 
-	// epoch is the one that the restore ends, and end the last segment of its archive that is no fence.
+	// epoch is the one that the restore ends, and end that of its archive.
 	epoch uint64
-	end   archive.Cursor
+	end   archive.End
 	// newest describes the newest checkpoint. It is nil if that cannot be read.
 	newest *logpb.Summary
 }
@@ -89,13 +90,20 @@ func (t *traces) findEpoch(ctx context.Context, cfg Config, from *Backup) error 
 				return fmt.Errorf("the state is of cluster %s, but the bucket belongs to cluster %s", members.Cluster, owner)
 			}
 		}
+		if shown := cmp.Or(t.claim.Epoch, max(t.epoch, t.highestEpoch)); shown != 0 && members.Epoch > shown {
+			return fmt.Errorf("%w: it is of epoch %d, and the bucket has reached only epoch %d", errOtherHistory, members.Epoch, shown)
+		}
 		t.cluster, t.epoch = members.Cluster, max(t.epoch, members.Epoch)
 	}
-	// With the claim lost, only its report shows an epoch that has no checkpoint yet.
+	// With the claim lost, only its report shows an epoch that has no checkpoint yet. That restore may never have
+	// finished, so one that gave something up counts only if a writer has run after it.
 	for epoch := t.highestEpoch; t.claim.ID == "" && epoch > max(t.epoch, 1); epoch-- {
-		if report, err := readReport(ctx, cfg.Store, epoch); err != nil {
+		report, err := readReport(ctx, cfg.Store, epoch)
+		if err != nil && !errors.Is(err, errReportDamaged) {
 			return err
-		} else if report != nil {
+		}
+		ran := slices.ContainsFunc(t.witnesses, func(w discovery.Witness) bool { return w.Epoch == epoch })
+		if report != nil && (ran || report.Newer == nil) {
 			t.epoch = epoch
 		}
 	}
@@ -103,8 +111,19 @@ func (t *traces) findEpoch(ctx context.Context, cfg Config, from *Backup) error 
 		return errNoCheckpoint
 	}
 	var err error
-	t.end, err = endOf(ctx, t.chain(cfg, t.epoch))
+	t.end, err = t.chain(cfg, t.epoch).EndBeyond(ctx, t.witnessedSegment(cfg.Watch.Place))
 	return err
+}
+
+// witnessedSegment returns the number of the newest segment that a writer has seen in this very place, or zero. A copy is
+// expected to lack its last ones. Writers that restart write a lost end again, so only those of the last term count.
+func (t *traces) witnessedSegment(place bucket.Place) (number uint64) {
+	for _, w := range t.witnesses {
+		if w.Epoch == t.epoch && w.Bucket == place.String() && w.Term == t.reached.Term {
+			number = max(number, w.Segment)
+		}
+	}
+	return number
 }
 
 // hasOnlySeed reports whether a restore has begun the epoch, and that has written no checkpoint yet.
@@ -114,18 +133,4 @@ func (t *traces) hasOnlySeed() bool {
 
 func (t *traces) chain(cfg Config, epoch uint64) archive.Chain {
 	return archive.Chain{Runtime: cfg.Runtime, Store: cfg.Store, Cluster: t.cluster, Epoch: epoch}
-}
-
-// endOf returns the last segment of a chain, less any fence.
-func endOf(ctx context.Context, chain archive.Chain) (archive.Cursor, error) {
-	switch last, err := chain.Last(ctx); {
-	case errors.Is(err, archive.ErrDamaged):
-		return archive.Cursor{}, fmt.Errorf("%w; put that object back from the bucket's versions, or delete it to give up what it held", err)
-	case err != nil || last == nil:
-		return archive.Cursor{}, err
-	case last.Fence:
-		return last.After, nil
-	default:
-		return last.Cursor, nil
-	}
 }

@@ -24,9 +24,9 @@ func (r *Restore) InDoubt() (ranges []Range) {
 		if r.DoubtsAll {
 			skipped.Min = model.AllTime().Min
 		}
-		for _, earlier := range r.Doubted {
-			if earlier.Table == t.Name && earlier.From.UnixNano() < skipped.Min {
-				ranges = append(ranges, earlier)
+		for _, rows := range r.Doubted {
+			if rows.Table == t.Name && !skipped.Covers(spanOf(rows.From, rows.To)) {
+				ranges = append(ranges, rows)
 			}
 		}
 		ranges = append(ranges, Range{t.Name, instant(skipped.Min), instant(skipped.Max)})

@@ -122,12 +122,12 @@ func (w *watcher) checkStill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	end, err := endOf(ctx, w.traces.chain(w.Config, w.traces.epoch))
+	grown, err := w.traces.chain(w.Config, w.traces.epoch).HasGrown(ctx, w.traces.end)
 	if err != nil {
 		return err
 	}
 	answers := w.askAll(ctx)
-	if end != w.traces.end || now.reached.Index != w.traces.reached.Index || now.headETag != w.traces.headETag || answers.movedSince(w.answers, w.traces.cluster) {
+	if grown || now.reached.Index != w.traces.reached.Index || now.headETag != w.traces.headETag || answers.movedSince(w.answers, w.traces.cluster) {
 		return ErrAlive
 	}
 	w.unheard = []string{}
@@ -159,9 +159,13 @@ func (w *watcher) usedThisPlace() bool {
 	return slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == w.Watch.Place.String() })
 }
 
-// isSurelyCopy is also true of a bucket with the original's name at another endpoint, whose writers the operator ignores.
-func (w *watcher) isSurelyCopy() bool {
-	return w.isCopy() || w.Watch.Ask == nil && len(w.traces.witnesses) > 0 && !w.usedThisPlace()
+// countsAsCopy is isCopy, and is also true of a bucket with the original's name at another endpoint, whose writers the operator ignores.
+// And it is true of one that has an archive and no witness. Those sort last, so a copy that was cut short lacks them.
+func (w *watcher) countsAsCopy() bool {
+	if len(w.traces.witnesses) == 0 {
+		return w.Watch.Place != (bucket.Place{}) && w.traces.end.Number > 0
+	}
+	return w.isCopy() || w.Watch.Ask == nil && !w.usedThisPlace()
 }
 
 // writerAddresses adds the newest checkpoint's writers to the witnesses', which may be out of date.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // Logged is an entry that the cluster has applied, and what became of it there.
@@ -27,17 +29,17 @@ func (s *State) Replay(e Logged) error {
 	return outcome.Halt
 }
 
-// TimeOf returns the time of a tick, or else that in the id of a request. It is zero for any other command.
-func TimeOf(data []byte) (at time.Time, isTick bool) {
+// TimeOf returns the time of a tick, with the tick, or else that in the id of a request. It is zero for any other command.
+func TimeOf(data []byte) (time.Time, *logpb.Tick) {
 	if change, ok := cutChange(data); ok {
-		return change.id.Timestamp(), false
+		return change.id.Timestamp(), nil
 	}
 	cmd, _ := decode(data) // A malformed command has no time.
 	switch {
 	case cmd.GetTick() != nil:
-		return time.Unix(0, cmd.GetTick().GetWall()), true
+		return time.Unix(0, cmd.GetTick().GetWall()), cmd.GetTick()
 	case len(cmd.GetId()) > 0:
-		return idOf(cmd.GetId()).Timestamp(), false
+		return idOf(cmd.GetId()).Timestamp(), nil
 	}
-	return time.Time{}, false
+	return time.Time{}, nil
 }

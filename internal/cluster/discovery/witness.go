@@ -40,6 +40,9 @@ type Witness struct {
 type Progress struct {
 	Term   uint64         `json:"term"`
 	Commit model.Position `json:"commit"`
+	// Segment is the number of the newest that the writer has seen in this bucket's archive. By that a restore can
+	// tell a chain that has lost its end from one that ends there.
+	Segment uint64 `json:"segment,string,omitempty"`
 }
 
 // Mark is how far a witness has come. Neither part ever falls, so a store that is behind in either is an older copy.
@@ -193,4 +196,5 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 
 func (p *Progress) raise(to Progress) {
 	p.Term, p.Commit = max(p.Term, to.Term), trust.Newest(p.Commit, to.Commit)
+	p.Segment = to.Segment // Writers that restart on a shorter chain write its end again, perhaps in fewer segments.
 }

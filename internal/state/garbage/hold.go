@@ -217,10 +217,12 @@ func (v *Bin) HoldForRestore(id model.ID, index uint64, clock jobs.Clock) *logpb
 	return h
 }
 
+func isGivenUp(h *logpb.Hold) bool { return h.By == givenUpBy && h.Name == givenUpName }
+
 // ReleaseGivenUp ends the holds of HoldForRestore.
 func (s *State) ReleaseGivenUp(clock jobs.Clock) {
 	for i, h := range s.holds {
-		if h.By == givenUpBy && h.Name == givenUpName {
+		if isGivenUp(h.Hold) {
 			s.endHold(i, clock)
 		}
 	}
@@ -246,8 +248,58 @@ func (s *State) InheritHolds(index uint64, later *Bin, newer []*logpb.Hold, late
 	for _, h := range append(holds, newer...) {
 		if Stands(h, next) && s.findHold(h.Id) < 0 {
 			h = proto.CloneOf(h)
-			h.Lost, h.EndTombstone = h.Index != index, h.FirstTombstone
+			h.Lost = h.Index != index || isGivenUp(h) // What is given up may go on past the last state that could be rebuilt.
+			h.EndTombstone = h.FirstTombstone
 			s.holds = append(slices.Clip(s.holds), hold{Hold: h})
+		}
+	}
+}
+
+// Cover follows InheritHolds, for a key that the ended history had listed from an index on. A hold of that history knows
+// its keys only by a bound on the times in their ids, and no clock gives that bound, since a key may be from one that was ahead.
+func (s *State) Cover(key string, listedFrom uint64) {
+	earliest := earliestUse(key)
+	for i, h := range s.holds {
+		if h.Lost && listedFrom <= h.Index && earliest > h.At {
+			s.holds = slices.Clone(s.holds)
+			s.holds[i].Hold = proto.CloneOf(h.Hold)
+			s.holds[i].At = earliest
+		}
+	}
+}
+
+// CoverDead is Cover for the dead keys of a bin, whose state has the given index.
+func (s *State) CoverDead(from *Bin, index uint64, clock jobs.Clock) {
+	for t := range from.marked(clock) {
+		s.Cover(t.Key, cmp.Or(t.Burial.GetHeldFrom(), index))
+	}
+}
+
+// NoteAbsent marks as Late each hold that needs a dead key whose object is absent, as one may be from a copy of the bucket.
+func (s *State) NoteAbsent(absent map[string]bool, clock jobs.Clock) {
+	s.holds = slices.Clone(s.holds)
+	for t := range s.marked(clock) {
+		for i, h := range s.holds {
+			if !h.Late && fallsUnder(t.Burial, h.Hold) && absent[t.Key] {
+				s.holds[i].Hold = proto.CloneOf(h.Hold)
+				s.holds[i].Late = true
+			}
+		}
+	}
+}
+
+// marked yields every tombstone, with a burial that names all the holds which it falls under.
+func (v *Bin) marked(clock jobs.Clock) iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
+		for i, q := range v.deadQueues() {
+			for t := range tombstonesIn(q) {
+				if i == 0 { // A hold may keep it by its number alone.
+					_, t = v.keeperOf(t, &logpb.Collection{Now: clock.Now})
+				}
+				if !yield(t) {
+					return
+				}
+			}
 		}
 	}
 }

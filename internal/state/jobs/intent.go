@@ -138,6 +138,14 @@ func (v *Board) LatestIntent(term, nonce uint64) (index uint64, found bool) {
 	return 0, false
 }
 
+// FirstIntent returns the oldest intent that is remembered, or nil. In a restored epoch it begins as the restore's.
+func (v *Board) FirstIntent() *logpb.LastIntent {
+	if len(v.intents) == 0 {
+		return nil
+	}
+	return v.intents[0]
+}
+
 // HasIntent reports whether this history holds an intent, or may have forgotten it.
 func (v *Board) HasIntent(term, nonce, index uint64) bool {
 	if latest, found := v.LatestIntent(term, nonce); found {

@@ -1,0 +1,98 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+)
+
+// runFor gives an order a second, under clocks that are wrong by an offset, and returns the last one's index.
+func (r ruin) runFor(t *testing.T, seconds int, offset time.Duration) uint64 {
+	for range seconds {
+		r.Now = r.Now.Add(time.Second)
+		r.Apply(statetest.EncodeTick(r.State.Level(), state.Tick{Wall: r.Now.Add(offset), Vouched: r.Now, Elapsed: time.Second}))
+		r.retain(t, "wind", hour+int64(r.State.Position().Index))
+	}
+	return r.State.Position().Index
+}
+
+func TestATimeIsExactOrRefusedWhereTheClocksHaveJumped(t *testing.T) {
+	for name, c := range map[string]struct{ during, after time.Duration }{
+		"right":                 {},
+		"ahead, and put right":  {during: 10 * time.Minute},
+		"a little ahead":        {during: 4 * time.Second},
+		"behind, and put right": {during: -10 * time.Minute},
+		"ahead for good":        {10 * time.Minute, 10 * time.Minute},
+		"behind for good":       {-10 * time.Minute, -10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRuin(t)
+			r.checkpoint(t)
+			r.runFor(t, 3, 0)
+			want := r.runFor(t, 15, c.during)
+			when := r.Now.Add(time.Second / 2)
+			r.runFor(t, 2, c.during)
+			r.checkpoint(t)
+			r.runFor(t, 10, c.after)
+
+			plan, err := r.plan(t, recovery.Request{ToTime: when})
+			if c.during == 0 {
+				if err != nil || plan.Source.Index != want {
+					t.Errorf("got %+v, %v; want index %d", plan, err, want)
+				}
+			} else if inexact := refusal[*recovery.InexactError](t, err); want < inexact.Earliest || want > inexact.Latest {
+				t.Errorf("it names %+v, and the index is %d", inexact, want)
+			}
+		})
+	}
+}
+
+func TestATimeBeforeAnEpochsFirstCheckpointIsFoundFromItsSeed(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	r = r.restore(t, toTheEnd)
+	r.save(t, at(1))
+	when := r.Now.Add(time.Millisecond)
+	r.save(t, at(2))
+	r.checkpoint(t)
+	r.restore(t, recovery.Request{ToTime: when}).shows(t, 1)
+}
+
+func TestATimeThatNoArchiveCoversIsRefused(t *testing.T) {
+	r := newRuinAt(t, level.Four)
+	r.checkpoint(t)
+	r.save(t, at(1))
+	when := r.Now.Add(time.Millisecond)
+	r.Pass(time.Second)
+	r.checkpoint(t)
+	_, err := r.plan(t, recovery.Request{ToTime: when})
+	expectRefusal(t, err, "lacks the entries")
+}
+
+// slowClock is a machine whose clock is an hour behind.
+type slowClock struct{ machine.Runtime }
+
+func (s slowClock) Wall() time.Time { return s.Runtime.Wall().Add(-time.Hour) }
+
+func TestARestoreOnASlowClockDoubtsUpToTheBucketsTime(t *testing.T) {
+	r := newRuin(t)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "seconds", Window: int64(time.Second)}}})
+	r.checkpoint(t)
+	good, lost := r.State.Position().Index, at(r.Now.Add(30*time.Second).UnixNano())
+	r.Pass(30 * time.Second)
+	r.save(t, lost)
+	r.archive(t)
+	r.overwrite(t, r.chain().Key(2), flipABit)
+	slow := recovery.Config{Runtime: slowClock{machine.System()}, Store: r.store}
+	r = r.apply(t, must(recovery.Plan(t.Context(), slow, recovery.Request{To: good})), recovery.Options{})
+	if r.isWhole("seconds", lost) {
+		t.Errorf("the window of the lost point is whole, after %+v", r.report)
+	}
+}

@@ -1,0 +1,13 @@
+# A window was called whole without its forecast
+
+**Found** by a tester (a model): `restore-calls-a-window-whole-without-its-forecast`.
+
+**How it showed.** It counted 50 of 100 points, and no `vouch` command named it.
+
+**Cause.** Doubts were clipped to the present.
+
+**Fix.** The future part of each file that is given up is doubted and printed, as a range of its own.
+
+**Cost.** More ranges to vouch for. The times of points that no state shows, as behind a hole, are still doubted only up to the present.
+
+**Test.** `TestPointsAheadOfTheClockThatAreGivenUpAreDoubted`.

@@ -1,0 +1,36 @@
+# Evidence for a restore
+
+The usual restore was sound, and testers (models) found 25 bugs beside it, of which 11 lost points. Nearly all came from taking a sign for proof: a listing's first key, a clock, a cluster id, or the absence of an object.
+
+| Question | It went by | Options | Chosen |
+|---|---|---|---|
+| Is a hold needed? | Three conditions, one for each path | Add the missing paths; hold unless the restore is lossless | The second, which has no paths to forget. |
+| What does a hold of an ended history keep? | A clock | A new rule by index, behind a level; a bound from the keys themselves | The bound. Orphans have no index, so a bound is needed anyway, and it works at level 5. |
+| Where does the archive end? | The first key, and the first absent number | Refuse unordered stores; the whole listing, with the witnesses | The second. |
+| Are all later deletes known? | The segments that were there | Markers of gaps; the count of orders in each state | The count. It needs no write at the time of the loss, and notices every way of losing one. |
+| Is this state ours? | The cluster id | A new id for a restored copy; the nonce of the restore | The nonce. Keys are named after the id, and every state already had the nonce. |
+| Which index is that time? | The first later tick | The vouched time; every setting of the clocks | Every setting, with a refusal where they differ. The log cannot say which was right. |
+
+The options that lost were ruled out by argument, and not built. No fix needed a new level.
+
+## The seeded test
+
+`TestSeededRestoresGiveThePointsOfTheModel` runs 150 histories of 25 steps at levels 5 and 6, in a few seconds. It mixes writes under right and fast clocks, merges, erasures, collections, backups, undos by restore,
+going back and forward, damaged segments and partial copies. Its model is a list of points for each state that may be restored. It runs the state machine and the restore, with no nodes and no engine.
+
+| Planted bug | Seeds that found it |
+|---|---|
+| A backup places no hold | 14 |
+| A broken archive places no hold | 1 |
+| A hold goes by the clock | 5 |
+| A copy offers the index before its last merge | 111 |
+| A damaged last segment passes for the end | 120 |
+
+At first no seed found the first plant. It takes four steps in order, and the hold of any earlier restore hides it. So one step now makes the whole round trip, and another releases the sweep.
+The test also found [a bug in one of the fixes](bugs/restore-without-the-last-segment-says-it-has-everything.md).
+
+## What stays
+
+- **Plain commits that the archive lacks** are lost with the disks. They are confirmed before the bucket has them, which is what lets them go on without it. A shorter gap between segments would only narrow that, and was not tried again.
+- **Writers that run on through a restore** [cannot know of it](no-fix.md#writers-that-run-on-through-a-restore).
+- **A repeated delete from a rollup** takes the raw rows where the restored state has yet to make the window. A standing delete would spare them, but closes the raw table to writes there and is limited to 256. No fix was tried.
