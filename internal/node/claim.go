@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -62,6 +63,30 @@ func (n *Node) endedBy(restored discovery.Cluster) error {
 			"or start on an empty directory to join the copy", *n.home.Load(), n.cfg.Place)
 	}
 	return fmt.Errorf("%w that began epoch %d", errRestored, restored.Epoch)
+}
+
+// checkNotRemoved keeps a writer out of a restored cluster if an operator had removed it from the state that was restored.
+// The first state of an epoch still has the old members. If that cannot be read, the writer may be needed, and joins.
+func (n *Node) checkNotRemoved(ctx context.Context) error {
+	id, unknown := n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
+	members, unread := n.restoredMembers(ctx)
+	retired, left := members.Retirement(id.ID)
+	if unknown == nil && unread == nil && left && !retired.Replaced {
+		return errors.New("an operator removed this writer before the restore; to join again, start it with an empty directory")
+	}
+	return nil
+}
+
+func (n *Node) restoredMembers(ctx context.Context) (roster.Roster, error) {
+	claim, err := discovery.ReadClaim(ctx, n.records)
+	if err != nil || claim.Seed == "" {
+		return roster.Roster{}, err
+	}
+	seed, err := checkpoint.ReadManifest(ctx, n.records, claim.Seed)
+	if err != nil {
+		return roster.Roster{}, err
+	}
+	return roster.FromProto(seed.Summary().GetRoster())
 }
 
 // checkTraces is checkClaim for a bucket that has lost its claim.

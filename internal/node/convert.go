@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -43,10 +45,23 @@ func (n *Node) checkDirectoryLevel(ctx context.Context, id identity) error {
 			at = max(at, claim.Level)
 		}
 	}
-	if err := n.checkLevel(at); err != nil {
+	if err := cmp.Or(n.checkLevel(at), n.checkRoomToConvert(id)); err != nil {
 		return fmt.Errorf("%s is unchanged; %w", n.dir.path, err)
 	}
 	return nil
+}
+
+// checkRoomToConvert precedes the raising of a directory, after which the first release refuses it. Any other error
+// is left to the opening of the log, which knows what counts as damage.
+func (n *Node) checkRoomToConvert(id identity) error {
+	if id.Version > level.One {
+		return nil
+	}
+	err := n.logDir().CheckConversion()
+	if !errors.Is(err, disk.ErrNoRoom) {
+		return nil
+	}
+	return err
 }
 
 // awaitConversion resumes a reader or compactor once the bucket no longer shows a cluster that is too old to serve.

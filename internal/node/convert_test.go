@@ -1,8 +1,14 @@
 package node_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,5 +71,32 @@ func TestTheFlagToConvertFinishesNoRoll(t *testing.T) {
 		for _, name := range []string{"w1", "w2", "w3"} {
 			c.stop(name)
 		}
+	}
+}
+
+// tightDisk has room for small files, and not for the copy of a log.
+type tightDisk struct{ disk.OS }
+
+func (tightDisk) Free(string) (int64, error) { return 16 << 20, nil }
+
+func TestAConversionThatLacksRoomLeavesTheDirectoryToTheFirstRelease(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	dir := filepath.Join(c.dir, "w1")
+	path, log := filepath.Join(dir, "identity.json"), filepath.Join(dir, "log")
+	stored, err := os.ReadFile(path)
+	c.must(err)
+	var sealed struct{ Identity json.RawMessage }
+	c.must(json.Unmarshal(stored, &sealed))
+	identity := regexp.MustCompile(`"version":\d+`).ReplaceAll(sealed.Identity, []byte(`"version":1`))
+	stored = fmt.Appendf(nil, `{"identity":%s,"crc32":%d}`, identity, crc32.ChecksumIEEE(identity))
+	c.must(errors.Join(os.WriteFile(path, stored, 0o600), os.RemoveAll(log), os.Mkdir(log, 0o700)))
+
+	c.disk, c.converts = tightDisk{}, true
+	writer := c.start("w1", model.Writer)
+	c.await("it stops", func() bool { return len(writer.ended) > 0 })
+	err = <-writer.ended
+	if left, _ := os.ReadFile(path); !errors.Is(err, disk.ErrNoRoom) || !bytes.Equal(left, stored) {
+		t.Errorf("it ended with %v, and left %s", err, left)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // Writers that all start on one copy of the bucket see each other at work there, however old it is. So each
 // directory remembers how far its witness had come. A witness never falls, and is written every second.
 
-// recordInterval bounds how much older than a crash a copy can be, and still pass. A stop records at once.
+// recordInterval bounds how much older than a crash a copy can be, and be left to checkArrived. A stop records at once.
 const recordInterval = 10 * time.Second
 
 // movePatience is the time for a few writes of each witness.
@@ -32,8 +32,10 @@ func (w *writer) keepRecord(ctx context.Context) error {
 	return nil
 }
 
+// recordWitnessed records nothing in a place that may yet be refused, or a better copy of the old one would seem older.
 func (w *writer) recordWitnessed() {
-	if mark := w.witnessed.Load(); mark != nil {
+	mark := w.witnessed.Load()
+	if mark != nil && !w.node.away() {
 		if err := w.node.amendIdentity(func(id *identity) { id.Mark = id.Max(*mark) }); err != nil {
 			w.cfg.Logger.Warn("could not record the witness", "error", err)
 		}
@@ -41,9 +43,11 @@ func (w *writer) recordWitnessed() {
 }
 
 // recordMove records a new place, with a witness that the old one lacks, so that the next start refuses that. It
-// waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
+// waits until most writers are shown to use it: one that is alone on a copy must be free to go back. And
+// it ends the process if the place lacks an object.
 func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 	var users discovery.Users
+	arrived := false
 	mostAreShown := func() bool {
 		members := w.cfg.Replica.Roster()
 		return members.Voters().Quorum(func(id uint64) bool {
@@ -60,7 +64,15 @@ func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 			}
 		}
 		mark := w.witnessed.Load()
-		if mark != nil && mark.Index > found.Index && mostAreShown() && w.node.confirmed() && w.node.led() && w.node.recordPlace(*mark) {
+		inUse := mark != nil && mark.Index > found.Index && mostAreShown() && w.node.confirmed() && w.node.led()
+		if inUse && !arrived {
+			err := w.checkArrived(ctx)
+			if errors.Is(err, errPartialCopy) {
+				return err
+			}
+			arrived = err == nil
+		}
+		if inUse && arrived && w.node.recordPlace(*mark) {
 			w.tell(func(c *voter.Core) { c.Epoch.RecordedMove() })
 			return nil
 		}
@@ -107,7 +119,8 @@ func (n *Node) checkNotBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !mark.Covers(id.Mark) && !damaged { // A damaged witness proves nothing, and never will.
+	// A higher index is later whatever its count, which release 79c5c2f begins anew in each process.
+	if mark.Index <= id.Index && !mark.Covers(id.Mark) && !damaged { // A damaged witness proves nothing, and never will.
 		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d and write %d of its witness, and not %d and %d. "+
 			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, mark.Index, mark.Count, id.Index, id.Count)
 	}

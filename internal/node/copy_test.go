@@ -1,10 +1,18 @@
 package node_test
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,4 +42,99 @@ func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testin
 			}
 		})
 	}
+}
+
+func TestNoWriterServesOnACopyThatLacksAnObject(t *testing.T) {
+	c := newSettledCluster(t)
+	c.save("w1")
+	c.uploadSaved()
+	c.checkSaved()
+	c.stopAll()
+	partial, lacking := c.copyBucket(), "t/"+c.saved[1].String()
+	partial.sockets = c.sockets
+	c.must(partial.bucket.Delete(t.Context(), []string{lacking}))
+	for range 2 { // A supervisor starts them again.
+		partial.startWriters(threeWriters...)
+		partial.awaitMostToRefuse(lacking)
+		partial.stopAll()
+	}
+
+	whole := c.copyBucket()
+	whole.sockets = c.sockets
+	whole.startWriters(threeWriters...)
+	whole.save("w1")
+	whole.checkSaved()
+}
+
+func (c *cluster) awaitMostToRefuse(words string) {
+	refusals := 0
+	c.await("most writers have stopped", func() bool {
+		for name, n := range c.nodes {
+			if len(n.ended) == 0 {
+				continue
+			}
+			refusals++
+			if err := <-n.ended; err == nil || !strings.Contains(err.Error(), words) {
+				c.Errorf("%s ended with %v", name, err)
+			}
+		}
+		return 2*refusals > len(c.nodes)
+	})
+}
+
+// uploadSaved gives each saved file an object.
+func (c *cluster) uploadSaved() {
+	for _, id := range c.saved {
+		c.put("t/"+id.String(), []byte("rows"))
+	}
+}
+
+func TestAWitnessWithAHigherIndexAndALowerCountIsOfNoOlderCopy(t *testing.T) {
+	if err := moveAfterARollback(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWitnessWhoseCountAloneHasBegunAnewIsOfNoOlderCopy(t *testing.T) {
+	known.Bug(t, moveAfterARollback(t, 0))
+}
+
+// moveAfterARollback returns the error of a writer that starts on a sound copy, after release 79c5c2f has witnessed some
+// more entries. That release counts the writes of a witness from zero in each process.
+func moveAfterARollback(t *testing.T, entries uint64) error {
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	witnesses, err := discovery.AllWitnesses(t.Context(), machine.System(), moved.bucket)
+	c.must(err)
+	witness := slices.MinFunc(witnesses, func(a, b discovery.Witness) int { return cmp.Compare(a.Commit.Index, b.Commit.Index) })
+	witness.Count = 0
+	witness.Commit.Index += entries
+	c.must(moved.bucket.Delete(t.Context(), []string{layout.WitnessKey(witness.Writer)}))
+	c.must(discovery.NewKeeper(moved.bucket, witness).Raise(t.Context(), witness.Progress))
+	n := moved.start(witness.Name, model.Writer)
+	moved.await("it stops or runs", func() bool { return len(n.ended) > 0 || n.Status().Self.ID != 0 })
+	if len(n.ended) > 0 {
+		return <-n.ended
+	}
+	return nil
+}
+
+func TestNoWriterStartsOnAnOlderCopyInTheSamePlace(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.uploadSaved()
+	early := c.copyBucket()
+	c.save("w1")
+	c.uploadSaved()
+	c.stopAll()
+	early.place, early.sockets = c.place, c.sockets
+	early.startWriters(threeWriters...)
+	n := early.nodes["w1"]
+	early.await("it stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
+	var served error
+	if len(n.ended) == 0 {
+		served = errors.New("it serves on a copy that lacks a saved file")
+	}
+	known.Bug(t, served)
 }

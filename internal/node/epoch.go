@@ -117,7 +117,7 @@ func (w *writer) awaitsBucket() string {
 	switch {
 	case !w.node.confirmed():
 	case w.node.moving():
-		return "recording the move to another bucket, which must show most writers at work"
+		return "recording the move to another bucket, which must show most writers at work and have every file"
 	case !w.wasReady && !w.bucketFails.Load():
 		if _, label := w.cfg.Replica.Read(w.cfg.Runtime.Now()); label.Staleness == model.UnknownStaleness {
 			return "catching up with the bucket, which must show that no restore has begun"

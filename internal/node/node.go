@@ -126,6 +126,9 @@ func (n *Node) takePart(ctx context.Context) error {
 			}
 		}
 		if errors.Is(err, errRestored) && n.cfg.Role == model.Writer {
+			if err := n.checkNotRemoved(ctx); err != nil {
+				return err
+			}
 			if n.nameUnarchived(ctx); ctx.Err() != nil {
 				return nil // The next start names them.
 			}

@@ -133,7 +133,9 @@ func (w *writer) witnessable() discovery.Progress {
 	if !w.recordsRead.Load() || w.replaying.Load() {
 		return discovery.Progress{}
 	}
-	return *w.progress.Load()
+	progress := *w.progress.Load()
+	progress.Segment = w.archiver.seen.Load()
+	return progress
 }
 
 // dismissWitnesses has the leader delete the witnesses of writers that have left.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -155,9 +156,10 @@ func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
 }
 
 // endDoubt follows from a leader that was reached through users of the bucket alone. The directory
-// records the place, so that its next start needs no bucket.
+// records the place, so that its next start needs no bucket. A writer that has moved leaves that to recordMove, or
+// a restart would pass over its checks.
 func (n *Node) endDoubt() {
-	if n.doubt.Swap(nil) != nil {
+	if n.doubt.Swap(nil) != nil && n.epoch.Load().Place != epoch.Arrived {
 		n.recordPlace(discovery.Mark{})
 	}
 }

@@ -18,6 +18,8 @@ const bootFile = "boot.json"
 type bootTime struct {
 	Boot  string `json:"boot"`
 	Began int64  `json:"began,string"`
+	// Epoch is that of the clock. Only an operator vouches for the time across a restore. Earlier releases name none.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // keepBootTime tells the Core once a second what the machine's uptime vouches for. Without its file, destructive
@@ -31,11 +33,12 @@ func (n *Node) keepBootTime(ctx context.Context) error {
 		view, w := n.cfg.Replica.View(), n.writer.Load() // The view comes first, so that its time is no later than the uptime.
 		boot, up := n.cfg.Uptime()
 		at := n.cfg.Runtime.Now()
-		if boot == "" || w == nil || view == nil || view.Clock().Now <= 0 {
+		if boot == "" || w == nil || view == nil || view.Clock().Now <= 0 || view.Roster().Epoch != w.cluster.Epoch {
 			continue
 		}
-		if began := view.Clock().Now - int64(up); boot != known.Boot || began > known.Began+int64(timers.Clock/2) {
-			known = bootTime{boot, began}
+		began := view.Clock().Now - int64(up)
+		if boot != known.Boot || max(known.Epoch, 1) != w.cluster.Epoch || began > known.Began+int64(timers.Clock/2) {
+			known = bootTime{boot, began, w.cluster.Epoch}
 			data, _ := bucket.MarshalRecord(known) // A string and a number cannot fail.
 			_ = disk.WriteFile(n.dir.files, n.dir.join(bootFile), bytes.NewReader(data))
 		}

@@ -39,6 +39,15 @@ func (d Dir) convert() error {
 	return cmp.Or(draft.Publish(), draft.Close())
 }
 
+// CheckConversion returns the error with which Open would refuse to convert a log of level 1 for lack of room. It changes nothing.
+func (d Dir) CheckConversion() error {
+	converted, err := d.segments().Exists()
+	if err != nil || converted {
+		return err
+	}
+	return d.checkRoom()
+}
+
 // checkRoom refuses to begin a copy that could fill the disk.
 func (d Dir) checkRoom() error {
 	names, err := d.FS.List(d.Path)

@@ -1,0 +1,81 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAWriterThatWasRemovedStaysOutOfTheRestoredCluster(t *testing.T) {
+	c := newSettledCluster(t)
+	removed := c.follower()
+	if removed == "w1" { // The backup is that writer's.
+		removed = "w2"
+	}
+	c.stop(removed)
+	c.await("it is removed", func() bool {
+		_, _ = c.nodes["w1"].Remove(t.Context(), removed) // The roster tells.
+		members := c.nodes["w1"].replica.Roster()
+		return len(members.Retired) > 0
+	})
+	backup := c.backUp()
+	c.stopAll()
+	c.restore(backup, 1)
+	returned := c.start(removed, model.Writer)
+	c.await("it stops or is ready", func() bool { return len(returned.ended) > 0 || returned.Status().Waiting == "" })
+	if len(returned.ended) == 0 || !strings.Contains(fmt.Sprint(<-returned.ended), "removed") {
+		t.Error("it was not kept out")
+	}
+}
+
+func TestUptimeVouchesForNoTimeAcrossARestore(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := newSite(t, bucket.NewMemory(time.Now), 1)
+	booted := time.Now()
+	c.uptime = func() (string, time.Duration) { return "boot", time.Since(booted) }
+	c.startWriters("w1")
+	c.await("it has noted its boot", func() bool {
+		_, err := os.Stat(filepath.Join(c.dir, "w1", "boot.json"))
+		return err == nil
+	})
+	backup := c.backUp()
+	c.stopAll()
+	const gap = 4 * time.Second
+	time.Sleep(gap)
+	c.restore(backup, 1)
+	c.startWriters("w1")
+	c.awaitReady()
+	time.Sleep(2 * gap)
+	if lag := c.nodes["w1"].replica.View().Clock().Lag(); lag < gap/2 {
+		t.Errorf("retention is only %v late", lag)
+	}
+}
+
+func TestARestoredClusterFormsThoughItsFirstWriterLosesItsDisk(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	backup := c.backUp()
+	c.stopAll()
+	c.restore(backup, 3)
+	c.startWriters("w1")
+	c.awaitWaiting("w1", "waiting for 3 writers")
+	c.stop("w1")
+	c.must(os.RemoveAll(filepath.Join(c.dir, "w1")))
+	c.startWriters(threeWriters...)
+	time.Sleep(15 * time.Second)
+	var unformed error
+	if waiting := c.nodes["w2"].Status().Waiting; waiting != "" {
+		unformed = errors.New(waiting)
+	}
+	known.Bug(t, unformed)
+}
