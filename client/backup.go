@@ -54,8 +54,12 @@ func (c *Client) holdBackup(ctx context.Context, hold *api.HoldBackupRequest, st
 	switch {
 	case err == nil:
 		return held.Msg, nil
-	case stale:
+	case stale && api.RefusalIn(err) != nil:
 		return &api.BackupHold{Caveat: fmt.Sprintf("its objects could not be held: %v", err)}, nil
+	case stale:
+		return &api.BackupHold{Id: hold.Id, Caveat: fmt.Sprintf("its hold, %s, could not be confirmed: %v", hold.Id, err)}, nil
+	case api.RefusalIn(err) == nil: // It may have been placed, and the caller must release it.
+		return &api.BackupHold{Id: hold.Id}, err
 	}
 	return nil, err
 }

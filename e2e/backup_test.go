@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -85,7 +88,13 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, except(sold, points)))
 
 	c.keelson("job", "confirm-clock", "now")
-	c.eventually("the backup is still held", func(context.Context) error { return c.try("backups", "--json").is(0, id, `"objects":"1"`) })
+	c.keelson("job", "release-sweep", "--yes")
+	c.eventually("only the backup is still held", func(context.Context) error {
+		if c.holds("what a restore gave up") {
+			return errors.New("the way forward is held too")
+		}
+		return c.try("backups", "--json").is(0, id, `"objects":"1"`)
+	})
 	c.checkPresent(listed)
 	c.keelson("backups", "release", id, "--yes")
 	c.awaitGone(listed)
@@ -237,4 +246,39 @@ func (c cluster) checkRemovedDeletes(source string, reaches func() uint64) {
 			c.t.Errorf("%s reaches index %d, and the delete says %s", source, at, said)
 		}
 	}
+}
+
+// holds reports whether the cluster lists a backup of some name.
+func (c cluster) holds(name string) bool { return strings.Contains(c.keelson("backups"), name) }
+
+func TestAnOutageOfTheBucketLeavesNoHoldAndConfirmsNoRetry(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3})
+	c.write("wind", readings(hoursAgo(2), 1))
+	drop := []string{"drop-file", "wind", c.files("wind")[0].Key, "--damaged", "--id", model.NewID().String(), "--timeout", "10s"}
+	c.Bucket.Kill()
+	for range 2 {
+		c.try(drop...).expect(t, 1, "archive does not have it yet")
+	}
+	c.try("backup", filepath.Join(t.TempDir(), "failed.backup")).expect(t, 1, "no backup was made")
+	c.check(c.StartBucket(c.ctx()))
+	c.eventually("the hold is gone, and the retry is confirmed", func(context.Context) error {
+		if c.holds("failed.backup") {
+			return errors.New("it is still held")
+		}
+		return c.try(drop...).is(0, "Dropped the file")
+	})
+}
+
+func TestABackupThatIsKilledAfterItsLastByteHoldsNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	_, err := c.client().BackupWith(c.ctx(), io.Discard, &api.BackupRequest{Name: "killed.backup"})
+	c.check(err)
+	var held error
+	if c.holds("killed.backup") {
+		held = errors.New("it is held, and no file has it")
+	}
+	known.Bug(t, held)
 }

@@ -39,10 +39,12 @@ func TestADisasterInMidUpgradeLosesNoMoreThanTheReleaseWould(t *testing.T) {
 		c.check(w.Wipe())
 	}
 
-	c.tryRestore("--dry-run").expect(t, 0, "no whole archive", "Only release 79c5c2f")
+	c.tryRestore("--yes").expect(t, 1, "nothing was changed", "no whole archive", "Only release 79c5c2f")
 	run(t, c.Environ(), b.released, "restore", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL, "--from", backup, "--yes").expect(t, 0)
-	writers[0].Binary = b.released
 	c.check(c.Start(c.ctx()))
+	c.try("status").expect(t, 3, "take-back")
+	c.try("upgrade", "finish", "--yes").expect(t, 1, "take-back")
+	c.switchTo(b.released, writers[0])
 	c.leadWith(writers[1])
 	c.keelson("policy", "retention", "wind", "2d", "--yes")
 	c.try("job", "release-sweep", "--url", writers[1].URL()).expect(t, 1, "will be deleted")

@@ -69,6 +69,18 @@ func TestANewClusterIsAtTheNewestLevel(t *testing.T) {
 	c.awaitCheckpoint(level.Newest)
 }
 
+// Only a writer can wait for the archive, so a reader must not answer even if the level has risen.
+func TestAReaderLeavesTheFinishToAWriter(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1})
+	reader := c.Nodes(model.Reader)[0]
+	code, answer, err := c.post(c.ctx(), reader.URL()+api.ClusterServiceFinishUpgradeProcedure, "application/json", strings.NewReader("{}"))
+	if err != nil || !strings.Contains(answer, "only a writer") {
+		t.Errorf("the reader answers %d %s, %v", code, answer, err)
+	}
+	c.try("upgrade", "finish", "--url", reader.URL()).expect(t, 0, "already")
+}
+
 func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 	t.Parallel()
 	fromEachServedRelease(t, theFinishNamesWhoIsInItsWay)

@@ -108,10 +108,15 @@ func (u *unfinished) finish(from level.Level) {
 	u.awaitLevel(from)
 	u.check(holdsExactly(u.ctx(), u.client(), "wind", time.Second, u.raw))
 	u.awaitOpenJobs("rollup", "delete")
-	u.eventually("the upgrade is finished", func(context.Context) error { return u.try("upgrade", "finish", "--yes").is(0) })
+	// The held uploads hold up a new leader's seals, and with them the checkpoint that a first archive begins with.
+	u.eventually("the level has risen", func(context.Context) error {
+		u.try("upgrade", "finish", "--yes", "--timeout", "6s")
+		return u.try("upgrade").is(0, fmt.Sprint("is at level ", level.Newest))
+	})
 	u.awaitLevel(level.Newest)
 	u.checkSameState()
 	u.release()
+	u.eventually("the upgrade is finished", func(context.Context) error { return u.try("upgrade", "finish", "--yes").is(0) })
 	u.awaitRemoved(u.deleted)
 
 	u.keelson("policy", "retention", "wind", "30d")

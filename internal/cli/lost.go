@@ -5,9 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	archivePatience = 8 * time.Second
+	archiveInterval = 200 * time.Millisecond
 )
 
 type dropFileCommand struct {
@@ -49,8 +57,24 @@ func (c *dropFileCommand) findEarlierDrop(ctx context.Context, s *session) error
 	}
 	for _, o := range history.Orders {
 		if strings.HasSuffix(o.Action, file.String()) {
-			return s.showf(&api.OrderResponse{Index: o.Index}, "Dropped the file, at index %d.", o.Index)
+			return c.confirmDrop(ctx, s, o.Index)
 		}
 	}
 	return unlisted
+}
+
+// confirmDrop waits for the archive, as the attempt that gave the order did. The history shows an order as soon as it is saved.
+func (c *dropFileCommand) confirmDrop(ctx context.Context, s *session, index uint64) error {
+	for deadline := time.Now().Add(archivePatience); ; {
+		status, err := s.status(ctx)
+		if err != nil {
+			return err
+		}
+		if level.Level(status.Level) == level.Four || status.GetArchive().GetIndex() >= index {
+			return s.showf(&api.OrderResponse{Index: index}, "Dropped the file, at index %d.", index)
+		}
+		if time.Now().After(deadline) || !machine.Sleep(ctx, archiveInterval) {
+			return fmt.Errorf("the outcome is unknown: the order is saved at index %d, but the bucket's archive does not have it yet; repeat it with --id %s", index, c.ID)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	defaultBackupKeep = 7 * 24 * time.Hour
 	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
 	staleHoldPatience = 2 * time.Second
+	// releasePatience bounds the attempt to release the hold of a backup that has failed.
+	releasePatience = 2 * time.Second
 )
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
@@ -35,16 +38,33 @@ func (r Recovery) Backup(ctx context.Context, req *connect.Request[api.BackupReq
 	}
 	first, err := r.beginBackup(ctx, view, req.Msg)
 	if err == nil {
-		err = stream.Send(first)
+		err = r.sendBackup(ctx, view, req.Msg.Stale, first, stream)
 	}
-	if err != nil {
+	if err != nil && first.GetHeld().GetId() != "" {
+		return r.abandon(ctx, first.GetHeld().Id, err)
+	}
+	return err
+}
+
+// abandon releases the hold of a backup that has failed. Its caller may be gone, or may never have learnt the id.
+// The release counts once it is saved, so it does not wait for the archive, whose outage may be the cause.
+func (r Recovery) abandon(ctx context.Context, id string, cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
+	defer cancel()
+	request := &api.ReleaseBackupRequest{Id: model.NewIDAt(r.node.Now()).String(), Backup: id}
+	_, _ = r.ReleaseBackup(ctx, connect.NewRequest(request)) // The error names the hold in any case.
+	return fmt.Errorf("no backup was made, so take a new one; if `keelson backups` still lists %s as held, release it: %w", id, cause)
+}
+
+func (r Recovery) sendBackup(ctx context.Context, view *state.View, stale bool, first *api.BackupResponse, stream *connect.ServerStream[api.BackupResponse]) error {
+	if err := stream.Send(first); err != nil {
 		return err
 	}
 	pieces := bufio.NewWriterSize(pieceWriter{stream}, backupPieceBytes)
 	if err := r.node.WriteSnapshot(ctx, pieces, view); err != nil {
 		return err
 	}
-	if err := recovery.EndBackup(pieces, req.Msg.Stale); err != nil {
+	if err := recovery.EndBackup(pieces, stale); err != nil {
 		return err
 	}
 	return pieces.Flush()
@@ -58,6 +78,7 @@ func (w pieceWriter) Write(piece []byte) (int, error) {
 	return len(piece), w.stream.Send(&api.BackupResponse{Piece: piece})
 }
 
+// beginBackup returns the first message. After an error, that names any hold which may have been placed.
 func (r Recovery) beginBackup(ctx context.Context, view *state.View, req *api.BackupRequest) (*api.BackupResponse, error) {
 	keep := defaultBackupKeep
 	if req.Keep != nil {
@@ -87,8 +108,14 @@ func (r Recovery) beginBackup(ctx context.Context, view *state.View, req *api.Ba
 		defer cancel()
 	}
 	held, err := r.hold(ctx, id.String(), hold)
-	if err != nil && req.Stale {
+	_, refused := errors.AsType[*model.Refusal](err)
+	switch {
+	case refused && req.Stale:
 		return notHeld(jobs.Brief(fmt.Sprintf("its objects could not be held: %v", err)))
+	case err != nil && req.Stale:
+		held, err = &api.BackupHold{Id: id.String(), Caveat: jobs.Brief(fmt.Sprintf("its hold, %s, could not be confirmed: %v", id, err))}, nil
+	case err != nil && !refused:
+		held = &api.BackupHold{Id: id.String()}
 	}
 	return &api.BackupResponse{Hold: &api.BackupResponse_Held{Held: held}}, err
 }
@@ -145,11 +172,14 @@ func backupOf(hold *logpb.Hold, objects uint64, view *state.View) *api.BackupHol
 		Id: model.ID(hold.Id).String(), Name: hold.Name, Index: hold.Index, By: hold.By,
 		Time: api.TimeOf(hold.At), Until: api.TimeOf(hold.Until), Objects: objects,
 	}
+	if hold.Lost { // Its time has become a bound on its keys, which may be far later.
+		backup.Time = api.TimeOf(min(hold.At, model.ID(hold.Id).Timestamp().UnixNano()))
+	}
 	switch {
 	case !garbage.Stands(hold, view.Clock().Now+1): // one that is released stands until the next tick
 		backup.Caveat = "its hold has ended, and its objects are being deleted"
 	case hold.Late:
-		backup.Caveat = "its hold came after the delete grace, so some of its objects may be gone"
+		backup.Caveat = "its hold came after the delete grace, or the bucket is a partial copy, so some of its objects may be gone"
 	}
 	return backup
 }

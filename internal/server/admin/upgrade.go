@@ -25,10 +25,17 @@ const (
 
 // FinishUpgrade implements api.ClusterServiceHandler.
 func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.FinishUpgradeRequest]) (*connect.Response[api.FinishUpgradeResponse], error) {
+	// Only a writer can wait for the archive. This reason makes a client try its next node.
+	if self := s.node.Status().Self; self.Role != model.Writer {
+		return nil, model.Refuse(model.Unreachable, "%s is a %s, and only a writer can finish an upgrade", self.Name, self.Role)
+	}
 	view := s.node.Replica().View()
 	if view == nil || view.Level() < level.Newest {
 		if err := s.awaitSupport(ctx); err != nil {
 			return nil, err
+		}
+		if awaited := health.AwaitedTakeBack(s.node.Replica().View()); awaited != "" {
+			return nil, model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet. %s", level.Newest, awaited)
 		}
 		at, err := s.node.Propose(ctx, state.EncodeRaise(level.Newest))
 		if err != nil {
@@ -41,7 +48,7 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		view = s.node.Replica().View()
 	}
 	// No write is confirmed until the archive has begun, so the operator must hear at once if it cannot.
-	if raised := view.Roster().Raised; raised != 0 && s.node.Status().Self.Role == model.Writer {
+	if raised := view.Roster().Raised; raised != 0 {
 		if err := s.node.AwaitArchived(ctx, raised); err != nil {
 			return nil, fmt.Errorf("the cluster is at level %d, but its archive has not begun; `keelson status` says why: %w", view.Level(), err)
 		}
@@ -55,8 +62,6 @@ func (s Cluster) awaitSupport(ctx context.Context) error {
 		status := s.monitor.Status()
 		support, late := health.SupportIn(status), time.Now().After(deadline)
 		switch {
-		case status.Role != string(model.Writer): // This reason makes a client try its next node.
-			return model.Refuse(model.Unreachable, "%s is a %s, and only a writer can finish an upgrade", status.Name, status.Role)
 		case status.Level == 0:
 			return model.Refuse(model.NoMajority, "%s does not know the members yet", status.Name)
 		case support.Obstacles() == "" && (late || support.HeardAll()):
