@@ -34,6 +34,8 @@ var (
 	ErrAbandoned = errors.New("nothing was written: the client left")
 	// ErrTooLate says that the write's Timeout has passed.
 	ErrTooLate = fmt.Errorf("nothing was written: the write could not be saved within %v", Timeout)
+	// ErrHeldUp says that the write has waited through a pause of its node. It may be sent again.
+	ErrHeldUp = errors.New("nothing was written: the write has waited through a pause of this node, so send it again")
 	// ErrNotTogether is for a Build to say that its writes cannot share a change. They are then tried in halves.
 	ErrNotTogether = errors.New("the writes cannot share a change")
 )
@@ -86,6 +88,8 @@ type Client struct {
 	Arrived time.Time
 	// Recheck is set if another node has passed the request on. It returns nil if that node still sees the client.
 	Recheck func(context.Context) error
+	// HeldUp may be nil. It reports whether the node has stood still for so long that the client may have given up unseen.
+	HeldUp func() bool
 }
 
 // Write is one request's write. Once it has been refused it may be committed again, with other rows.
@@ -128,6 +132,8 @@ func (w *Write) unwanted(now time.Time) error {
 		return ErrAbandoned
 	case now.Sub(w.client.Arrived) > Timeout:
 		return ErrTooLate
+	case w.client.HeldUp != nil && w.client.HeldUp():
+		return ErrHeldUp
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Arrivals struct {
 	ran, cluster time.Time
 	// recent holds those whose requests may not all have been read, oldest first.
 	recent []pause
+	// The last pause of heldUp or more came between the beats at stopped and at woke.
+	stopped, woke time.Time
 }
 
 type pause struct {
@@ -56,6 +58,9 @@ func (a *Arrivals) note(now, cluster time.Time) (earliest time.Time, paused bool
 	a.recent = slices.DeleteFunc(a.recent, func(one pause) bool { return one.backlog <= 0 })
 	if gap > minPause && !a.ran.IsZero() {
 		a.recent = append(a.recent, pause{a.cluster, min(gap, maxBacklog)})
+		if gap >= heldUp {
+			a.stopped, a.woke = a.ran, now
+		}
 	}
 	if a.ran, a.cluster = now, cluster; len(a.recent) > 0 {
 		return a.recent[0].began, true
@@ -74,6 +79,13 @@ func (a *Arrivals) Watch(ctx context.Context) {
 // Call it once the body has been read. If the request has waited, so may its client's hang-up, and Arrived
 // gives that the time to end the request's context.
 func (a *Arrivals) Arrived(r *http.Request) time.Time {
+	arrived := a.earliest(r)
+	awaitFarewell(r)
+	return arrived
+}
+
+// earliest is Arrived without the wait for the client's link.
+func (a *Arrivals) earliest(r *http.Request) time.Time {
 	now := a.Now()
 	arrived, paused := a.note(time.Now(), now)
 	if first, err := strconv.ParseInt(r.Trailer.Get(arrivedTrailer), 10, 64); err == nil && first < arrived.UnixNano() {
@@ -83,4 +95,19 @@ func (a *Arrivals) Arrived(r *http.Request) time.Time {
 		machine.Sleep(r.Context(), hangUpLag)
 	}
 	return arrived
+}
+
+// HeldUp reports whether a request may have waited through so long a pause that its client has given it up unseen.
+func (a *Arrivals) HeldUp(r *http.Request) bool {
+	a.note(time.Now(), a.Now())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	seen, found := r.Context().Value(sightKey{}).(sight)
+	switch {
+	case !found:
+		return false
+	case seen.prompt:
+		return seen.at.Before(a.stopped.Add(minPause))
+	}
+	return seen.at.Before(a.woke.Add(maxBacklog))
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -48,4 +49,19 @@ func TestANodeThatKeepsPausingForgetsItsOldPauses(t *testing.T) {
 			t.Fatalf("a request is taken to be %v old", now.Sub(earliest))
 		}
 	}
+}
+
+func TestAWriteWaitsForAHangUpThatFollowsItByARoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 150 * time.Millisecond
+		began := time.Now()
+		far := inspector(func() (socketState, bool) {
+			return socketState{closed: time.Since(began) >= roundTrip, roundTrip: roundTrip}, true
+		})
+		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, far), http.MethodPost, "/", nil)
+		(&Arrivals{Now: time.Now}).Arrived(request)
+		if ClientContext(request).Err() == nil {
+			t.Error("its client is taken to be there")
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
+		body := vouchedBody{f, r.WithContext(ClientContext(r)), http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
 		attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
 		attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 		holdBack(attempt, body.begun)
@@ -111,7 +111,15 @@ func (b vouchedBody) Read(p []byte) (int, error) {
 		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is")
 	}
 	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.UnixNano(), 10))
-	return n, cmp.Or(b.request.Context().Err(), err)
+	return n, cmp.Or(b.unwanted(), err)
+}
+
+// unwanted returns an error if the client has left, or may have given up.
+func (b vouchedBody) unwanted() error {
+	if b.arrivals.HeldUp(b.request) {
+		return errors.New("the request has waited through a pause of this node, and its client may have given it up")
+	}
+	return b.request.Context().Err()
 }
 
 // fail answers 503, after which clients keep what they sent and try again.

@@ -73,9 +73,9 @@ func (b *answeringBody) fill(scratch []byte) error {
 	if b.body.trailer.Get(arrivedTrailer) != "" {
 		select {
 		case <-b.questions:
-			b.body.arrivals.Arrived(b.body.request) // A hang-up may have waited beside the question.
+			b.body.arrivals.earliest(b.body.request) // A hang-up may have waited beside the question.
 			b.rest = []byte{1}
-			return b.body.request.Context().Err()
+			return b.body.unwanted()
 		case <-b.over.Done():
 			return cmp.Or(b.body.request.Context().Err(), io.EOF)
 		}
@@ -106,6 +106,7 @@ func (b *answeringBody) Close() error {
 // Receive makes a framed request look like any other, and lets Recheck ask about it.
 func Receive(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = withSight(r)
 		length, err := strconv.ParseInt(r.Header.Get(framedHeader), 10, 64)
 		if err != nil || r.ProtoMajor != 2 {
 			next.ServeHTTP(w, r)

@@ -27,7 +27,10 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := s.gate.NewServer(s.guard.AgainstBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux)))))
-	httpServer.ConnContext = withLifetime(httpServer.ConnContext)
+	ofConn := withLifetime(httpServer.ConnContext)
+	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return relay.WithConn(ofConn(ctx, conn), conn)
+	}
 	httpServer.ErrorLog = log.New(httpLog{s.logger}, "", 0)
 	httpServer.Protocols.SetUnencryptedHTTP2(s.credentials == nil)
 	l = s.gate.Listener(l)

@@ -60,6 +60,9 @@ type visitor struct {
 	turn func()
 }
 
+// NetConn returns the connection underneath.
+func (v *visitor) NetConn() net.Conn { return v.Conn }
+
 func visitorOf(conn net.Conn) *visitor {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()

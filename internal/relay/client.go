@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+// net/http ends a request's context when its client hangs up, but it misses some hang-ups, and some clients give up
+// without one. So a write also goes by what the kernel knows of its connection.
+
+// heldUp is the shortest pause through which no write may wait. InfluxDB's JavaScript clients report a timeout, and
+// leave the connection open.
+const heldUp = time.Second
+
+// maxFarewell bounds the wait for a hang-up on a long link.
+const maxFarewell = 2 * time.Second
+
+// socketState is what the kernel says of a connection.
+type socketState struct {
+	// closed is set once the other end has closed it, even if some of its bytes are unread.
+	closed bool
+	// quiet is the time since its last bytes arrived.
+	quiet, roundTrip time.Duration
+}
+
+// inspector returns the present state of one connection.
+type inspector func() (_ socketState, known bool)
+
+type socketKey struct{}
+
+// WithConn returns the context of a connection's requests.
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		return context.WithValue(ctx, socketKey{}, inspector(func() (socketState, bool) { return inspect(conn) }))
+	case interface{ NetConn() net.Conn }:
+		return WithConn(ctx, conn.NetConn())
+	}
+	return ctx
+}
+
+func socketOf(ctx context.Context) (_ socketState, known bool) {
+	look, found := ctx.Value(socketKey{}).(inspector)
+	if !found {
+		return socketState{}, false
+	}
+	return look()
+}
+
+// sight is when a node first saw a request.
+type sight struct {
+	at time.Time
+	// prompt is set if its bytes are known not to have waited for that.
+	prompt bool
+}
+
+type sightKey struct{}
+
+// withSight must come before the body is read, since that lets more bytes in. Those of an HTTP/2 connection may be
+// another request's, and prove nothing.
+func withSight(r *http.Request) *http.Request {
+	seen := sight{at: time.Now()}
+	if r.ProtoMajor == 1 {
+		socket, known := socketOf(r.Context())
+		seen.prompt = known && socket.quiet < minPause
+	}
+	return r.WithContext(context.WithValue(r.Context(), sightKey{}, seen))
+}
+
+// awaitFarewell gives a hang-up that follows its request the time to arrive. When a link returns, a kernel still sends
+// the bytes of a connection that was closed long ago, and says that it is closed only once they are acknowledged.
+func awaitFarewell(r *http.Request) {
+	if Recheck(r) != nil { // Its first node has waited.
+		return
+	}
+	socket, _ := socketOf(r.Context())
+	machine.Sleep(r.Context(), min(2*socket.roundTrip, maxFarewell))
+}
+
+// ClientContext returns the context of a request, whose Err also asks the kernel. net/http stops looking for a hang-up
+// at the first byte that follows the request.
+func ClientContext(r *http.Request) context.Context {
+	ctx, hangUp := context.WithCancel(r.Context())
+	return watchful{ctx, hangUp}
+}
+
+type watchful struct {
+	context.Context
+	hangUp func()
+}
+
+func (w watchful) Err() error {
+	if socket, _ := socketOf(w); socket.closed {
+		w.hangUp()
+	}
+	return w.Context.Err()
+}
