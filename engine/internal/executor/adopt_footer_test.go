@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -103,4 +104,20 @@ func TestRowsThatWereErasedStayOutOfANewAdoption(t *testing.T) {
 	if _, err := adoptBody(n, body, model.Delete{Span: model.AllTime(), Tags: map[string]string{"rpm": "1"}}); !strings.Contains(fmt.Sprint(err), "--tag rpm") {
 		t.Errorf("a mapping without the tag of a delete gave %v", err)
 	}
+}
+
+func TestASeriesWithNoPointIsNotListed(t *testing.T) {
+	n := newAdopter()
+	adopt(t, n, []foreignRow{{1, "a", new(1.0), nil}, {1, "b", nil, new(int64(1))}, {1, "idle", nil, nil}, {2, "idle", new(math.NaN()), nil}})
+	expect := func(table, when string) {
+		request := connect.NewRequest(&api.ListTagValuesRequest{Table: table, Tag: "turbine"})
+		if got, err := n.Queries.ListTagValues(t.Context(), request); err != nil || !slices.Equal(got.Msg.Values, []string{"a", "b"}) {
+			t.Errorf("%s: got %v and %v", when, got, err)
+		}
+	}
+	expect("m", "in the original")
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 4, Span: model.AllTime()})
+	expect("r", "in its rollup")
+	n.MustMerge(t, model.Merge{Inputs: n.FilesOf("m", model.AllTime()), Files: 1}, "turbine")
+	expect("m", "in its copy")
 }

@@ -12,13 +12,18 @@ type Findings struct {
 	LooseTags bool
 	// NotFinite names the fields that have a NaN or an infinity.
 	NotFinite []string
+
+	// groups counts those that were checked, and filled those among the first in which some field has a value in every row.
+	groups, filled int
 }
 
-// Check decodes one of a group's Columns as a read would, so that what passes here fails no later read.
+// Check decodes one of a group's Columns as a read would, so that what passes here fails no later read. It takes
+// them in order.
 func (f *File) Check(source Source, group, column int, found *Findings) error {
 	g, c := &f.Groups[group], &f.Columns[column]
 	switch {
 	case column == 0:
+		found.groups++
 		_, err := f.Times(source, group)
 		return err
 	case column < f.keys:
@@ -26,6 +31,9 @@ func (f *File) Check(source Source, group, column int, found *Findings) error {
 	}
 	var cells storedCells
 	err := cells.read(source, g, c, false)
+	if found.filled == group && !slices.Contains(cells.present, false) {
+		found.filled++
+	}
 	if cells.notFinite && !slices.Contains(found.NotFinite, c.Name) {
 		found.NotFinite = append(found.NotFinite, c.Name)
 	}

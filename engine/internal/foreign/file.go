@@ -33,6 +33,7 @@ type File struct {
 	rank uint64
 	// tagsBounded is set if the footer's statistics of the tags are known to be true. No others are used.
 	tagsBounded bool
+	filled      bool
 	erased      []model.Delete
 	// A Survey sets rivals, and replaces overwrites while it holds mu.
 	rivals     atomic.Pointer[[][]int]
@@ -60,7 +61,7 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, erased: meta.erased}
+	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, filled: meta.filled, erased: meta.erased}
 	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), sparkCodecs); err != nil {
 		return nil, err
 	}
@@ -82,6 +83,9 @@ func (f *File) HasMetadata(key string) bool {
 	_, found := f.footer.Lookup(key)
 	return found
 }
+
+// MayHaveEmptyRows reports whether a series and a time may have rows, and no point.
+func (f *File) MayHaveEmptyRows() bool { return !f.filled || len(f.erased) > 0 }
 
 // FolderValues returns each tag's value if a folder gives it, and otherwise "".
 func (f *File) FolderValues() (values []string) {

@@ -23,12 +23,14 @@ const metaPrefix = "kpq?"
 // IsMeta reports whether a file's meta is one that Meta made.
 func IsMeta(meta []byte) bool { return bytes.HasPrefix(meta, []byte(metaPrefix)) }
 
-// Two keys of a meta are no part of the mapping. Earlier releases wrote neither, and pass over both.
+// These keys of a meta are no part of the mapping. Earlier releases wrote none of them, and pass over all.
 const (
 	// checkedKey says that the adoption has read every value.
 	checkedKey = "read"
 	// boundsKey says that it has found the footer's statistics of the tags to be true.
 	boundsKey = "bounds"
+	// filledKey says that every row has a value.
+	filledKey = "full"
 )
 
 // Meta returns what the catalog keeps of a mapping.
@@ -42,22 +44,26 @@ func Meta(m model.Mapping) []byte {
 
 // AddTo completes a meta, once every column of every group has been checked.
 func (f *Findings) AddTo(meta []byte) []byte {
-	if f.LooseTags {
-		return meta
+	meta = slices.Clone(meta)
+	if !f.LooseTags {
+		meta = append(meta, "&"+boundsKey...)
 	}
-	return append(slices.Clip(meta), "&"+boundsKey...)
+	if f.filled == f.groups {
+		meta = append(meta, "&"+filledKey...)
+	}
+	return meta
 }
 
 // meta is the parsed form of one.
 type meta struct {
 	model.Mapping
-	checked, tagsBounded bool
-	erased               []model.Delete
+	checked, tagsBounded, filled bool
+	erased                       []model.Delete
 }
 
 func parseMeta(text []byte) (meta, error) {
 	values, err := url.ParseQuery(string(bytes.TrimPrefix(text, []byte(metaPrefix))))
-	m := meta{checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey)}
+	m := meta{checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey), filled: values.Has(filledKey)}
 	m.Mapping = model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
 	if err == nil && values.Has("unit") {
 		m.TimeUnit, err = time.ParseDuration(values.Get("unit"))

@@ -240,7 +240,7 @@ func (s *seriesLookup) read(ctx context.Context, files []*model.File, within mod
 		return nil, nil
 	}
 	sets := make([]bitset, len(files))
-	request := reading.Request{Selection: reading.Selection{Span: within, Projection: parquetfile.Projection{NoCells: true}}, Files: files}
+	request := reading.Request{Selection: reading.Selection{Span: within, Projection: parquetfile.Projection{OnlySeries: true}}, Files: files}
 	var spelling []byte
 	return sets, s.snapshot.Reader().Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {

@@ -13,6 +13,8 @@ type Projection struct {
 	Fields []string
 	// NoCells picks none, and NoTexts leaves out what the Texts say.
 	NoCells, NoTexts bool
+	// OnlySeries is for a reader that lists the series which have a point. It picks cells only where a row may have none.
+	OnlySeries bool
 	// NoVersions is for a reader that compares no two copies of a point.
 	NoVersions bool
 	// NoSums, NoBounds, NoFirst and NoLast leave out the columns of those parts of summaries. Counts are always read.
@@ -66,6 +68,9 @@ type Group struct {
 
 // Group does no I/O.
 func (r *Reader) Group(number int, only Projection) *Group {
+	if only.OnlySeries {
+		only.NoCells, only.NoTexts = !r.mayHaveEmptyRows(number), true
+	}
 	g := &Group{file: r, rowGroup: r.groups[number], only: only}
 	for i, c := range r.columns {
 		if only.wants(c) {
@@ -77,6 +82,23 @@ func (r *Reader) Group(number int, only Projection) *Group {
 	}
 	return g
 }
+
+// mayHaveEmptyRows allows for an adopted file, whose rows all stay, and for the files that are made of one.
+func (r *Reader) mayHaveEmptyRows(number int) bool {
+	if r.foreign != nil {
+		return r.foreign.MayHaveEmptyRows()
+	}
+	group := &r.groups[number]
+	for i, c := range r.columns {
+		if c.kind() == points.Count || c.kind() != 0 && group.chunks[i].values == group.rows {
+			return false
+		}
+	}
+	return true
+}
+
+// SeeksEmptyRows reports whether its cells are read only to tell which rows have none.
+func (g *Group) SeeksEmptyRows() bool { return g.only.OnlySeries && !g.only.NoCells }
 
 // Missing returns about how many bytes Fetch will ask for. With none, it does not wait.
 func (g *Group) Missing() (bytes int64) {

@@ -47,7 +47,7 @@ func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[ap
 		return nil, api.ErrorOf(err)
 	}
 	var values nameSet
-	label, err := s.serveNames(ctx, q, parquetfile.Projection{NoCells: true}, func(ctx context.Context, l listed) error {
+	label, err := s.serveNames(ctx, q, parquetfile.Projection{OnlySeries: true}, func(ctx context.Context, l listed) error {
 		size := namesSize{answerSize: answerSize{held: l.held}}
 		values = nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {

@@ -116,6 +116,9 @@ func (g *Group) visitRows(selection *Selection, file *model.File, visit func(*Gr
 
 // visitCells visits a group that has too much text once for each piece of it.
 func (g *Group) visitCells(file *model.File, visit func(*Group) error) error {
+	if g.stored.SeeksEmptyRows() {
+		visit = withoutEmptyRuns(visit)
+	}
 	pieces, err := g.stored.Pieces()
 	if err != nil {
 		return Blame(file, err)
