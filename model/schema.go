@@ -25,11 +25,14 @@ func (c Columns) All() iter.Seq[string] {
 	return strings.FieldsFuncSeq(string(c), func(r rune) bool { return r == 0 })
 }
 
-// Schema is what the cluster knows of the columns that a raw table and its rollups hold. Columns are only ever added,
-// until the table is dropped, so it may name some whose rows are all gone. A Schema never changes, and a nil
-// one knows nothing.
+// Schema is what the cluster knows of the columns that a raw table and its rollups hold. It may name some whose rows
+// are all gone. A Schema never changes, and a nil one knows nothing.
 type Schema struct {
 	Columns Columns
+	// Leaving holds those that a complete list has left out. Rows that were added meanwhile may have them, until a second list
+	// shows otherwise. Thinned is set once rows have been deleted. Both are unset below level 6.
+	Leaving Columns
+	Thinned bool
 	// Undescribed, unless nil, covers every row that was added without a SchemaChange. Those may have other columns.
 	Undescribed *Span
 	// UndescribedAt is the log index at which such rows were last noted, or zero if there never were any.
@@ -48,6 +51,7 @@ type SchemaChange struct {
 	// CompleteAsOf, unless zero, is a log index at which the table and its rollups had no other columns. The change then has
 	// no files, and needs the admin right. The schema ignores it if it has noted undescribed rows since that index.
 	// It first notes a table's old rows when it begins, so a table that has no schema takes two such changes.
+	// From level 6, one with no KnownBytes is a complete list, and the columns that it lacks begin to leave the schema.
 	CompleteAsOf uint64
 	// Digest, unless empty, replaces the schema's if there is room. It needs CompleteAsOf.
 	Digest string

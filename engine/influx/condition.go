@@ -1,6 +1,8 @@
 package influx
 
 import (
+	"slices"
+
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
@@ -9,6 +11,9 @@ import (
 
 // tableTag is the name by which a condition may test the table.
 const tableTag = "_name"
+
+// fieldOrTag is the type of a name that a table has as both. It stands for the field in a row that has that, and otherwise for the tag.
+const fieldOrTag influxql.DataType = -1
 
 // condition is what a WHERE clause asks of the series of a table.
 type condition struct {
@@ -25,13 +30,17 @@ func isField(ref *influxql.VarRef) bool {
 	return ref.Type != influxql.Tag && ref.Type != influxql.Unknown
 }
 
-func fieldsIn(expr influxql.Expr) (fields []*influxql.VarRef) {
-	influxql.WalkFunc(expr, func(n influxql.Node) {
-		if ref, ok := n.(*influxql.VarRef); ok && isField(ref) {
-			fields = append(fields, ref)
+func refsIn(node influxql.Node) (refs []*influxql.VarRef) {
+	influxql.WalkFunc(node, func(n influxql.Node) {
+		if ref, ok := n.(*influxql.VarRef); ok {
+			refs = append(refs, ref)
 		}
 	})
-	return fields
+	return refs
+}
+
+func fieldsIn(expr influxql.Expr) []*influxql.VarRef {
+	return slices.DeleteFunc(refsIn(expr), func(ref *influxql.VarRef) bool { return !isField(ref) })
 }
 
 // withoutFields takes each test of a field to be true, for which it returns nil. InfluxQL has no NOT, so the
@@ -59,6 +68,23 @@ func withoutFields(expr influxql.Expr) influxql.Expr {
 		return nil
 	}
 	return expr
+}
+
+// withAbsentTagsUnequal keeps two tags from being equal where both are absent. A value in double quotes is the name of a
+// tag that no series has, so site = "north" would otherwise pick the series with no site.
+func withAbsentTagsUnequal(condition influxql.Expr) influxql.Expr {
+	isTag := func(expr influxql.Expr) bool {
+		ref, ok := withoutParentheses(expr).(*influxql.VarRef)
+		return ok && !isField(ref)
+	}
+	return influxql.RewriteExpr(condition, func(expr influxql.Expr) influxql.Expr {
+		test, ok := expr.(*influxql.BinaryExpr)
+		if !ok || test.Op != influxql.EQ || !isTag(test.LHS) || !isTag(test.RHS) {
+			return expr
+		}
+		present := &influxql.BinaryExpr{Op: influxql.NEQ, LHS: influxql.CloneExpr(test.LHS), RHS: &influxql.StringLiteral{}}
+		return &influxql.ParenExpr{Expr: &influxql.BinaryExpr{Op: influxql.AND, LHS: test, RHS: present}}
+	})
 }
 
 // admits reports whether any point of a series may pass.

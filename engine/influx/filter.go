@@ -45,7 +45,7 @@ func (s *selection) addFilters(l *level) error {
 	return nil
 }
 
-func namesIn(expr influxql.Expr) (all []string) {
+func namesIn(expr influxql.Node) (all []string) {
 	influxql.WalkFunc(expr, func(n influxql.Node) {
 		if ref, ok := n.(*influxql.VarRef); ok {
 			all = append(all, ref.Val)
@@ -61,6 +61,7 @@ func (l *level) filterFor(from *source) *filter {
 			*ref = l.resolve(*ref, from)
 		}
 	})
+	f.expr = withAbsentTagsUnequal(f.expr)
 	for _, ref := range fieldsIn(f.expr) {
 		f.fields = append(f.fields, ref.Val)
 	}
@@ -77,6 +78,8 @@ func (l *level) resolve(ref influxql.VarRef, from *source) influxql.VarRef {
 		ref.Type = influxql.AnyField
 	case ref.Type == influxql.Tag, t == influxql.Tag, t == influxql.Unknown:
 		ref.Type = influxql.Tag
+	case from.declared[ref.Val].HasTag():
+		ref.Type = fieldOrTag
 	default:
 		ref.Type = influxql.AnyField
 	}

@@ -23,6 +23,8 @@ type level struct {
 	// condition is without the time range, and tested has the names in it.
 	condition influxql.Expr
 	tested    []string
+	// named has those and the names in its columns.
+	named []string
 	// step is its own, or else that of the statement around it.
 	step query.Step
 	tags []string
@@ -69,6 +71,7 @@ func (s *selection) levelOf(ctx context.Context, statement *influxql.SelectState
 	if err := l.takeTimes(statement, s.now); err != nil {
 		return nil, invalid(err)
 	}
+	l.named = union(l.tested, namesIn(fields))
 	l.reach = reachBack(overlap(l.reach, l.span), l.step.Every, mostStepsBack(fields), s.ascending)
 	if err := s.addSources(ctx, l, statement.Sources); err != nil {
 		return nil, err
@@ -139,6 +142,9 @@ func (s *selection) addTables(ctx context.Context, l *level, m *influxql.Measure
 		if err != nil {
 			return err
 		}
+		if err := s.dropAbsentFields(ctx, l, table, declared); err != nil {
+			return err
+		}
 		for name, kinds := range declared {
 			if kinds.HasTag() {
 				l.groupable[name] = true
@@ -161,6 +167,24 @@ func (s *selection) namesOf(ctx context.Context, l *level, table string) (names.
 		}
 	}
 	return s.names.Schema(ctx, s.snapshot, table, model.AllTime())
+}
+
+// dropAbsentFields makes only a tag of a name that is a field too, but has no point within the level's reach. The rollups
+// can then answer, so a stray line costs only the queries of its own time.
+func (s *selection) dropAbsentFields(ctx context.Context, l *level, table string, declared names.Schema) error {
+	for _, name := range l.named {
+		if !declared[name].HasTag() || !declared[name].HasField() {
+			continue
+		}
+		present, err := s.snapshot.HasField(ctx, table, name, l.reach)
+		if err != nil {
+			return err
+		}
+		if !present {
+			declared[name] = kindsOf(influxql.Tag)
+		}
+	}
+	return nil
 }
 
 func (s *selection) addSubquery(ctx context.Context, l *level, statement *influxql.SelectStatement) error {

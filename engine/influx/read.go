@@ -93,8 +93,7 @@ func (r *read) noteKinds() error {
 		}
 	}
 	for _, in := range r.inputs {
-		// The kind of a count or a mean says nothing about the field's.
-		if !in.aggregated || in.function == "count" || in.function == "mean" || !isField(in.field) {
+		if !in.aggregated || in.function == "count" || !isField(in.field) {
 			continue
 		}
 		field := in.field.Val
@@ -102,10 +101,10 @@ func (r *read) noteKinds() error {
 		for _, m := range r.members {
 			rows := m.rows.Of(field)
 			for i := range rows {
-				if err := rows[i].Inexact(); err != nil && needsOf[in.function]&query.Sums != 0 {
+				if err := rows[i].Inexact(in.function == "mean" && all.Has(points.Text)); err != nil && needsOf[in.function]&query.Sums != 0 {
 					return err
 				}
-				if p := valueOf(rows[i], in.function, all); p.Kind != 0 {
+				if p := valueOf(rows[i], in.function, all); p.Kind != 0 && in.function != "mean" { // That is a float for any field.
 					kinds = kinds.With(p.Kind)
 				}
 			}
@@ -159,6 +158,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 	aggregation.Step = r.step
 	for _, in := range r.inputs {
 		aggregation.Needs |= needsOf[in.function]
+		aggregation.Optional |= tellingKinds(in)
 	}
 	groups, err := s.snapshot.Aggregate(ctx, selector, aggregation)
 	members := make([]member, len(groups))

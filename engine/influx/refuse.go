@@ -8,6 +8,7 @@ import (
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -53,7 +54,7 @@ func statusOf(err error) int {
 		return http.StatusUnauthorized
 	case model.Overloaded:
 		return http.StatusTooManyRequests
-	case "", model.Stale, model.NoMajority, model.Unreachable, model.OutOfRange:
+	case "", model.Stale, model.NoMajority, model.Unreachable, model.OutOfRange, query.ObjectGone:
 		return http.StatusServiceUnavailable
 	}
 	if errors.Is(err, errLongRequest) {

@@ -26,9 +26,18 @@ type column struct {
 	// value is of the row in hand. A tag's never changes.
 	value points.Point
 	field bool
+	// tag, if it has a kind, stands in for the field in a row that lacks it.
+	tag points.Point
 	// left holds the points that the cursor has yet to reach, and cast is the type that the statement gives them, if any.
 	left []points.Point
 	cast influxql.DataType
+}
+
+func (c *column) shown() points.Point {
+	if c.value.Kind == 0 {
+		return c.tag
+	}
+	return c.value
 }
 
 // pointTest is a condition whose names are positions in refs. One name may stand for both a tag and a field, or for several
@@ -62,6 +71,8 @@ func newRowCursor(table string, series points.Series, fields map[string][]points
 				col.value = points.Point{Kind: points.Text, Text: seriesTags{table: table, series: series}.tag(ref.Val)}
 			} else if col.left = fields[ref.Val]; isCast(ref.Type) {
 				col.cast = ref.Type
+			} else if tag := series.Tag(ref.Val); ref.Type == fieldOrTag && (tag != "" || len(col.left) == 0) {
+				col.tag = points.Point{Kind: points.Text, Text: tag}
 			}
 			c.columns = append(c.columns, col)
 		}
@@ -123,10 +134,16 @@ func (c *rowCursor) passes() bool {
 	return present && holds(c.in.filter.test.expr, c)
 }
 
+// absent is the value of a field that a row lacks. No comparison with it holds, while the library would take nil for false.
+type absent struct{}
+
 // Value implements influxql.Valuer for a pointTest.
 func (c *rowCursor) Value(position string) (any, bool) {
 	i, _ := strconv.Atoi(position)
-	return native(c.columns[c.selected+i].value), true
+	if p := c.columns[c.selected+i].shown(); p.Kind != 0 {
+		return native(p), true
+	}
+	return absent{}, true
 }
 
 // sample returns the row in hand. A tag that the series lacks is null.
@@ -137,8 +154,8 @@ func (c *rowCursor) sample() sample {
 	}
 	s.Time = c.time
 	for i, col := range c.columns[c.selected-len(s.aux) : c.selected] {
-		if col.field || col.value.Text != "" {
-			s.aux[i] = native(col.value)
+		if p := col.shown(); col.field && col.value.Kind != 0 || p.Text != "" {
+			s.aux[i] = native(p)
 		}
 	}
 	return s

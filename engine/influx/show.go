@@ -197,16 +197,40 @@ func (s *session) eachTag(ctx context.Context, table string, where influxql.Expr
 
 // seriesWhere returns the series that pass a condition on tags and time.
 func (s *session) seriesWhere(ctx context.Context, table string, where influxql.Expr) ([]points.Series, error) {
-	expr, within, err := influxql.ConditionExpr(where, &influxql.NowValuer{Now: s.now})
+	expr, span, err := splitCondition(where, &influxql.NowValuer{Now: s.now})
 	if err != nil {
 		return nil, invalid(err)
 	}
-	found, err := s.names.Series(ctx, s.snapshot, table, spanOf(within.MinTimeNano(), within.MaxTimeNano()))
+	if err := s.checkOnlyTags(ctx, table, expr); err != nil {
+		return nil, err
+	}
+	found, err := s.names.Series(ctx, s.snapshot, table, span)
 	if err != nil {
 		return nil, err
 	}
-	c := newCondition(table, expr)
+	c := newCondition(table, withAbsentTagsUnequal(expr))
 	return cores.Do(ctx, s.cores, func() ([]points.Series, error) {
 		return slices.DeleteFunc(found, func(series points.Series) bool { return ctx.Err() != nil || !c.admits(series) }), context.Cause(ctx)
 	})
+}
+
+// checkOnlyTags refuses a condition that the tags of a series cannot decide. A name that the table lacks is an empty tag.
+func (s *session) checkOnlyTags(ctx context.Context, table string, condition influxql.Expr) error {
+	refs := refsIn(condition)
+	if len(refs) == 0 {
+		return nil
+	}
+	schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
+	if err != nil {
+		return err
+	}
+	for _, ref := range refs {
+		switch kinds := schema[ref.Val]; {
+		case isField(ref) || ref.Type != influxql.Tag && kinds.HasField() && !kinds.HasTag():
+			return model.Refuse(model.Invalid, "SHOW can test only tags and time, and %.255q is a field of %q: use a SELECT with GROUP BY, or name the tables in which it is a tag", ref.Val, table)
+		case ref.Val == "_tagKey" && kinds == 0:
+			return model.Refuse(model.Invalid, "a condition cannot test _tagKey: use WITH KEY")
+		}
+	}
+	return nil
 }

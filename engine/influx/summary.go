@@ -2,6 +2,7 @@ package influx
 
 import (
 	"math"
+	"slices"
 
 	"github.com/influxdata/influxql"
 
@@ -86,10 +87,12 @@ func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {
 	case "max":
 		near, exact = row.Max, most
 	}
-	if row.Integers != numbers {
+	// Below level 3 a window did not count its integers, so there the field's kinds decide.
+	integral := kinds.HasField() && !kinds.Has(points.Float) && near == math.Trunc(near) && math.Abs(near) < points.ExactBelow
+	if row.Integers != numbers && !integral {
 		return floatAt(row.Start, near)
 	}
-	p := points.Point{Time: row.Start, Kind: integerKind(kinds, function), Bits: uint64(int64(near))}
+	p := points.Point{Time: row.Start, Kind: integerKind(row, kinds, function), Bits: uint64(int64(near))}
 	switch {
 	case exact == nil:
 	case exact.IsInt64():
@@ -106,13 +109,29 @@ func floatAt(time int64, value float64) points.Point {
 	return points.Point{Time: time, Kind: points.Float, Bits: math.Float64bits(value)}
 }
 
-// integerKind tells apart the kinds that a summary counts alike.
-func integerKind(kinds names.Kinds, function string) points.Kind {
+// integerKinds returns those of some kinds that a summary counts alike, from the widest.
+func integerKinds(kinds names.Kinds) []points.Kind {
+	return slices.DeleteFunc([]points.Kind{points.Integer, points.Unsigned, points.Boolean}, func(kind points.Kind) bool { return !kinds.Has(kind) })
+}
+
+// tellingKinds returns what must be read besides an input's values, to tell their kind where the field's own kinds do not.
+func tellingKinds(in *input) query.Needs {
+	if len(integerKinds(in.declared[in.field.Val])) > 1 && (in.function == "sum" || in.function == "min" || in.function == "max") {
+		return query.First | query.Last
+	}
+	return 0
+}
+
+// integerKind tells apart the kinds that a summary counts alike. A row's own first and last points count for more than the field's other kinds.
+func integerKind(row *query.Row, kinds names.Kinds, function string) points.Kind {
+	if own := row.Last.Kind; own == row.First.Kind && (own == points.Unsigned || own == points.Boolean && row.Max <= 1) && row.Min >= 0 {
+		kinds = names.Kinds(0).With(own)
+	}
 	switch {
-	case kinds.Has(points.Integer) || kinds.Has(points.Float):
+	case kinds.Has(points.Integer):
 	case kinds.Has(points.Unsigned):
 		return points.Unsigned
-	case kinds.Has(points.Boolean) && function != "sum":
+	case kinds.Has(points.Boolean) && function != "sum" && row.Min >= 0 && row.Max <= 1:
 		return points.Boolean
 	}
 	return points.Integer

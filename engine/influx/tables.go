@@ -89,13 +89,23 @@ func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, databa
 	if len(sources) == 0 {
 		return s.measurements(ctx, place{database: cmp.Or(database, s.database)})
 	}
+	stored, err := s.snapshot.State().Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, m := range sources.Measurements() {
 		tables, err := s.tablesOf(ctx, m, database)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, tables...)
+		all = append(all, slices.DeleteFunc(tables, func(table string) bool { return !s.hasFiles(table, stored) })...)
 	}
 	slices.Sort(all)
 	return slices.Compact(all), nil
+}
+
+// hasFiles reports whether a table or a rollup above it is among the stored ones.
+func (s *session) hasFiles(table string, stored []string) bool {
+	_, found := slices.BinarySearch(stored, table)
+	return found || slices.ContainsFunc(s.snapshot.State().Lineage(table).Rollups, func(rollup string) bool { return s.hasFiles(rollup, stored) })
 }

@@ -35,6 +35,6 @@ func (s *State) raise(to level.Level) {
 		s.jobs.RaiseToFour(reachedThree, s.catalog.Current().Tables(), s.env())
 	}
 	if from < level.Six && s.Level() >= level.Six {
-		s.jobs.RecallSurplus(s.env())
+		s.jobs.RecallDeletes(s.env())
 	}
 }

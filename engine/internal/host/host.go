@@ -22,6 +22,9 @@ const EndsLevel = 5
 // SchemaLevel is the level from which a change may name its columns.
 const SchemaLevel = 5
 
+// PruningLevel is the level from which a schema can lose columns, and can say that a field's kind is not known.
+const PruningLevel = 6
+
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
 	BeginWrite(*http.Request) *txn.Write

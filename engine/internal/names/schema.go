@@ -17,11 +17,20 @@ import (
 // Kinds is the set of what one name has stood for: kinds of a field, and the zero kind for a tag.
 type Kinds uint64
 
+const (
+	fieldKinds Kinds = 1<<points.Count - 1<<points.Float
+	// openKinds stand for numbers in summaries, whose kind may not be known: a Sum for any, and an IntegerCount for any but floats.
+	openKinds Kinds = 1<<points.Sum | 1<<points.IntegerCount
+)
+
 // Has reports whether the set has a kind.
 func (k Kinds) Has(kind points.Kind) bool { return k&(1<<kind) != 0 }
 
 // HasTag reports whether the name is that of a tag.
 func (k Kinds) HasTag() bool { return k.Has(0) }
+
+// HasField reports whether the name is that of a field.
+func (k Kinds) HasField() bool { return k&fieldKinds != 0 }
 
 // With returns the set with a kind added.
 func (k Kinds) With(kind points.Kind) Kinds { return k | 1<<kind }
@@ -44,10 +53,26 @@ func (s Schema) add(columns model.Columns) {
 	}
 }
 
+func schemaOf(columns model.Columns) Schema {
+	schema := Schema{}
+	schema.add(columns)
+	return schema
+}
+
 // Schema returns every tag and field that a table has within a span, in itself or in its rollups. It may name more.
 func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Schema, error) {
-	replicated, schema := snapshot.State().Lineage(table).Schema, Schema{}
-	schema.add(replicated.Known())
+	schema, err := x.told(ctx, snapshot, table, span)
+	if replicated := snapshot.State().Lineage(table).Schema; replicated != nil {
+		schema.add(replicated.Leaving)
+	}
+	schema.guess()
+	return schema, err
+}
+
+// told is Schema with no guess, and without the columns that are leaving.
+func (x *Index) told(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Schema, error) {
+	replicated := snapshot.State().Lineage(table).Schema
+	schema := schemaOf(replicated.Known())
 	unknown, some := replicated.Unknown()
 	if !some || !unknown.Overlaps(span) || span.Min > span.Max {
 		return schema, nil
@@ -58,10 +83,7 @@ func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table stri
 	if err == nil {
 		err = l.resolve(ctx)
 	}
-	for name, kinds := range schema {
-		schema[name] = kinds.beforeRollup()
-	}
-	return schema, err
+	return schema.told(), err
 }
 
 type schemaLookup struct {
@@ -107,11 +129,11 @@ func (l schemaLookup) resolve(ctx context.Context) error {
 	return nil
 }
 
-// leavesOpen reports whether any of some fields is taken for an integer only because no file has told its kind.
+// leavesOpen reports whether any of some fields has a kind that no file has told.
 func (l schemaLookup) leavesOpen(columns model.Columns) bool {
 	for column := range columns.All() {
 		name, _, _ := points.ParseColumnName(column)
-		if k := l.schema[name]; k.beforeRollup().Has(points.Integer) && !k.Has(points.Integer) && !k.Has(points.LastInteger) {
+		if k := l.schema[name].told(); k.guessed() != k&^openKinds {
 			return true
 		}
 	}
@@ -133,22 +155,47 @@ func rootOf(state model.State, table string) string {
 	return table
 }
 
-// beforeRollup replaces the parts of a summary with the kinds that it was made of. A summary counts integers,
-// unsigned integers and booleans alike, so they are taken for the first unless a raw file or a last value tells.
-func (k Kinds) beforeRollup() Kinds {
-	raw := k & (1<<points.Count - 1)
+// told replaces the parts of each summary with what they tell of the kinds that it was made of.
+func (s Schema) told() Schema {
+	told := make(Schema, len(s))
+	for name, kinds := range s {
+		told[name] = kinds.told()
+	}
+	return told
+}
+
+func (k Kinds) told() Kinds {
+	told := k & (Kinds(0).With(0) | fieldKinds | openKinds)
 	for kind := points.Float; kind <= points.Boolean; kind++ {
 		if k.Has(points.LastOffset + kind) {
-			raw = raw.With(kind)
+			told = told.With(kind)
 		}
 	}
-	if k.Has(points.IntegerCount) && !raw.Has(points.Unsigned) && !raw.Has(points.Boolean) {
-		raw = raw.With(points.Integer)
-	}
 	if k.Has(points.TextCount) || k.Has(points.Count) && !k.Has(points.Sum) {
-		raw = raw.With(points.Text)
+		told = told.With(points.Text)
 	}
-	return raw
+	return told
+}
+
+// guess replaces the open kinds.
+func (s Schema) guess() {
+	for name, kinds := range s {
+		s[name] = kinds.guessed()
+	}
+}
+
+// guessed takes the numbers of a summary for integers or floats, unless a kind that was told can account for them.
+func (k Kinds) guessed() Kinds {
+	told := k &^ openKinds
+	switch {
+	case told.Has(points.Integer) || told.Has(points.Unsigned) || told.Has(points.Boolean):
+		return told
+	case k.Has(points.IntegerCount):
+		return told.With(points.Integer)
+	case k.Has(points.Sum):
+		return told.With(points.Float)
+	}
+	return told
 }
 
 // readColumns puts those of some files in the cache. Their footers have them, unless a file is packed, or has summaries
@@ -184,6 +231,8 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 		err := g.AwaitTurn()
 		if err == nil {
 			addColumns(unsure[g.File], g.Names)
+		}
+		if err == nil && l.tellsFloats(unread[g.File]) {
 			addFloatsAmongIntegers(unsure[g.File], g.Columns)
 		}
 		return err
@@ -232,19 +281,30 @@ func addColumns(set map[string]bool, names func(func(string, points.Kind) bool))
 	return set
 }
 
-func (c *cache) keepColumns(file *model.File, set map[string]bool) {
+func joinColumns(set map[string]bool) model.Columns {
+	return model.Columns(strings.Join(slices.Sorted(maps.Keys(set)), "\x00") + "\x00")
+}
+
+// tellsFloats reports whether a file's summaries count their integers and strings, so that the rest are floats. Below level 3 they did not.
+func (l *lookup) tellsFloats(file *model.File) bool {
+	until := l.snapshot.State().Lineage(file.Table).RoundedUntil
+	return until == 0 || file.Span.Min >= until
+}
+
+func (l *lookup) keepColumns(file *model.File, set map[string]bool) {
+	tellsFloats := l.tellsFloats(file)
 	for column := range set {
-		if field, kind, _ := points.ParseColumnName(column); kind == points.Sum && !set[points.ColumnName(field, points.IntegerCount)] {
+		if field, kind, _ := points.ParseColumnName(column); tellsFloats && kind == points.Sum && !set[points.ColumnName(field, points.IntegerCount)] {
 			set[points.ColumnName(field, points.Float)] = true
 		}
 	}
-	columns := model.Columns(strings.Join(slices.Sorted(maps.Keys(set)), "\x00") + "\x00")
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if _, known := c.distinct[columns]; !known {
-		c.distinct[columns] = columns
-		c.bytes += int64(len(columns)) + entryBytes
+	columns := joinColumns(set)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.distinct[columns]; !known {
+		l.distinct[columns] = columns
+		l.bytes += int64(len(columns)) + entryBytes
 	}
-	c.columns[file.ID] = c.distinct[columns]
-	c.bytes += entryBytes
+	l.columns[file.ID] = l.distinct[columns]
+	l.bytes += entryBytes
 }

@@ -36,3 +36,33 @@ func TestARollupFromBelowLevelFiveTellsWhichFieldsHadFloats(t *testing.T) {
 		}
 	}
 }
+
+func TestAKindIsGuessedOnlyWhileNoneIsKnown(t *testing.T) {
+	t.Parallel()
+	n := enginetest.New(ingest.New, query.New, executor.New)
+	n.MustLoad(t, "m booleans=true,old=1 1")
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.Span{Max: 9}})
+	n.Rules.RoundedUntil = 100 // So the summary of old may be of integers or booleans too.
+	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	told, err := NewIndex(n.Budget).told(t.Context(), snapshot, "r", model.AllTime())
+	if err != nil || told["booleans"]&fieldKinds != Kinds(0).With(points.Boolean) {
+		t.Errorf("with raw rows it was told %v: %v", told, err)
+	}
+	n.Land("m", model.Output{}, n.FilesOf("m", model.AllTime()))
+	expired, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer expired.Close()
+	told, err = NewIndex(n.Budget).told(t.Context(), expired, "r", model.AllTime())
+	for field, guess := range map[string]points.Kind{"booleans": points.Integer, "old": points.Float} {
+		saved := schemaOf(joinColumns(told.columns()))[field]
+		if err != nil || saved.guessed() != Kinds(0).With(guess) || saved.With(points.Boolean).guessed() != Kinds(0).With(points.Boolean) {
+			t.Errorf("%s is saved as %b: %v", field, saved, err)
+		}
+	}
+}

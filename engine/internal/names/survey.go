@@ -28,8 +28,9 @@ type Cluster interface {
 	Commit(context.Context, model.Change) (model.Position, error)
 }
 
-// Surveyor tells the cluster the names of rows that came without them, as all did below level 5, and keeps each table's
-// digest. Where it is behind, each node reads the files itself, so answers never depend on it. It is for one goroutine.
+// Surveyor tells the cluster the names of rows that came without them, as all did below level 5, and those that no row
+// has any more. It keeps each table's digest too. Where it is behind, each node reads the files itself, so no answer lacks a name.
+// It is for one goroutine.
 type Surveyor struct {
 	cluster Cluster
 	planner *query.Service
@@ -40,11 +41,19 @@ type Surveyor struct {
 	digested map[string]time.Time
 	// next is the place among all tables at which it goes on with digests.
 	next int
+	// witnesses holds those of each table that may have lost names, and nextPruned is the place at which it goes on with them.
+	witnesses  map[string]witnesses
+	nextPruned int
+	// unpruned holds when a search for witnesses last failed, within the last digestPeriod.
+	unpruned map[string]time.Time
 }
 
 // NewSurveyor returns one that reads through a planner, and so within the node's budget for queries.
 func NewSurveyor(cluster Cluster, planner *query.Service) *Surveyor {
-	return &Surveyor{cluster: cluster, planner: planner, index: NewIndex(cluster.Resources()), digested: map[string]time.Time{}}
+	return &Surveyor{
+		cluster: cluster, planner: planner, index: NewIndex(cluster.Resources()),
+		digested: map[string]time.Time{}, witnesses: map[string]witnesses{}, unpruned: map[string]time.Time{},
+	}
 }
 
 // Survey does the work that is due.
@@ -60,7 +69,7 @@ func (s *Surveyor) Survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(s.describeAll(ctx, state, tables), s.extendOneDigest(ctx, state, tables))
+	err = errors.Join(s.describeAll(ctx, state, tables), s.pruneSome(ctx, state, tables), s.extendOneDigest(ctx, state, tables))
 	if len(s.waited) == 0 { // Only a table's second description needs what was read before.
 		s.index.clear()
 		s.index.settle()
@@ -154,16 +163,25 @@ func (s *Surveyor) describe(ctx context.Context, table string) error {
 
 // report commits all names that a table has in a snapshot, and a digest unless that is nil.
 func (s *Surveyor) report(ctx context.Context, snapshot *query.Snapshot, table string, d digest) error {
-	schema, err := s.index.Schema(ctx, snapshot, table, model.AllTime())
+	schema, err := s.index.told(ctx, snapshot, table, model.AllTime())
 	if err != nil || len(schema) == 0 {
 		return err
+	}
+	if s.cluster.Level() < host.PruningLevel { // The release before reads only the kinds of line protocol.
+		schema.guess()
 	}
 	change, fits := snapshot.State().Lineage(table).Schema.Describe(schema.columns())
 	if !fits {
 		return errors.New("they are too many")
 	}
-	change.CompleteAsOf, change.Digest = snapshot.State().Read().Index, d.encode()
-	_, err = s.cluster.Commit(ctx, model.Change{ID: model.NewIDAt(s.cluster.Now()), Schemas: map[string]model.SchemaChange{table: change}})
+	change.Digest = d.encode()
+	return s.commit(ctx, snapshot, table, change)
+}
+
+// commit says that a change names all columns that a table has in a snapshot.
+func (s *Surveyor) commit(ctx context.Context, snapshot *query.Snapshot, table string, change model.SchemaChange) error {
+	change.CompleteAsOf = snapshot.State().Read().Index
+	_, err := s.cluster.Commit(ctx, model.Change{ID: model.NewIDAt(s.cluster.Now()), Schemas: map[string]model.SchemaChange{table: change}})
 	return err
 }
 
@@ -171,7 +189,7 @@ func (s *Surveyor) report(ctx context.Context, snapshot *query.Snapshot, table s
 func (s Schema) columns() map[string]bool {
 	columns := map[string]bool{}
 	for name, kinds := range s {
-		for kind := range points.Text + 1 {
+		for kind := range points.Kinds {
 			if kinds.Has(kind) {
 				columns[points.ColumnName(name, kind)] = true
 			}

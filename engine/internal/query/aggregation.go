@@ -33,6 +33,8 @@ type Aggregation struct {
 	GroupBy []string
 	Step    Step
 	Needs   Needs
+	// Optional holds ends that are read too, and are left Unrecorded where a window lacks them.
+	Optional Needs
 }
 
 // onlyLast reports whether it asks for nothing but the last value of each line.
@@ -73,11 +75,12 @@ type Row struct {
 }
 
 // Inexact refuses a row whose sums are known to be imprecise, since it counts windows from below level 3.
-func (r *Row) Inexact() error {
+// If textsMatter is set, it also refuses one that only may have counted strings as numbers.
+func (r *Row) Inexact(textsMatter bool) error {
 	switch {
 	case r.old && r.MayBeRounded():
 		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more", points.FormatTime(r.Start))
-	case r.old && r.HidesTexts():
+	case r.old && (r.HidesTexts() || textsMatter && r.MayHideTexts()):
 		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings", points.FormatTime(r.Start))
 	}
 	return nil
@@ -102,6 +105,8 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 	}) {
 		how.Needs |= bounds // Only the bounds can tell whether an old window is imprecise.
 	}
+	required := how.Needs
+	how.Needs |= how.Optional
 	for {
 		q := planner.Query{Span: selector.Span, Step: how.Step}
 		if how.onlyLast() { // A last value has its time, so one from before the range can be dropped afterwards.
@@ -115,7 +120,7 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 		if err != nil {
 			return nil, err
 		}
-		unrecorded := total.unrecorded()
+		unrecorded := total.unrecorded(required)
 		if len(unrecorded) == 0 {
 			if how.onlyLast() {
 				total.dropLastsBefore(selector.Span.Min)

@@ -26,8 +26,8 @@ func (s *Service) ListFields(ctx context.Context, request *connect.Request[api.L
 		size := namesSize{answerSize: answerSize{held: l.held}}
 		fields, tags = nameSet{}, nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
-			eachField(g, size.adding(fields))
-			eachTag(g, size.adding(tags))
+			g.EachField(func(name string, _ points.Kind) { size.adding(fields)(name) })
+			g.EachTag(size.adding(tags))
 			return size.err
 		})
 	})
@@ -52,7 +52,7 @@ func (s *Service) ListTagValues(ctx context.Context, request *connect.Request[ap
 		values = nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
 			if tag, present := g.Tag(request.Msg.Tag); present {
-				eachValue(tag, g.Runs, size.adding(values))
+				g.EachValue(tag, size.adding(values))
 			}
 			return size.err
 		})
@@ -110,42 +110,3 @@ type nameSet map[string]bool
 func (n nameSet) add(name string) { n[strings.Clone(name)] = true }
 
 func (n nameSet) sorted() []string { return slices.Sorted(maps.Keys(n)) }
-
-func eachField(g *reading.Group, visit func(string)) {
-	visible := make([]bool, len(g.Times))
-	for _, run := range g.Runs {
-		for row := run.From; row < run.To; row++ {
-			visible[row] = true
-		}
-	}
-	for _, c := range g.Columns {
-		if len(c.Rows) == 0 || slices.ContainsFunc(c.Rows, func(row uint32) bool { return visible[row] }) {
-			visit(c.Field)
-		}
-	}
-}
-
-func eachTag(g *reading.Group, visit func(string)) {
-	for _, tag := range g.Tags {
-		eachValue(tag, g.Runs, func(value string) {
-			if tag.Name != "" {
-				visit(tag.Name)
-				return
-			}
-			for name := range points.Series(value).Tags() {
-				visit(name)
-			}
-		})
-	}
-}
-
-// eachValue visits each entry of a dictionary that is in a run, but for the empty one.
-func eachValue(tag points.Tag, runs []reading.Run, visit func(string)) {
-	seen := make([]bool, len(tag.Values))
-	for _, run := range runs {
-		if entry := tag.Of[run.From]; !seen[entry] && tag.Values[entry] != "" {
-			seen[entry] = true
-			visit(tag.Values[entry])
-		}
-	}
-}

@@ -224,9 +224,5 @@ func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answer
 	if l.memory < roomyQueryBytes {
 		l.held = beyond{held, held.Bytes()}
 	}
-	err = answer(ctx, l)
-	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
-		s.service.cache.Forget(unread.Key) // It may have been damaged on the way.
-	}
-	return err
+	return answer(ctx, l)
 }

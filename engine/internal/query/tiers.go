@@ -19,6 +19,19 @@ func (s *Snapshot) Cover(ctx context.Context, table string, span model.Span) (le
 	return legs, surplus, nil
 }
 
+// HasField reports whether a table has a point of a field within a span, or in an expired window that the span cuts.
+func (s *Snapshot) HasField(ctx context.Context, table, field string, span model.Span) (bool, error) {
+	if span.Min > span.Max {
+		return false, nil
+	}
+	legs, surplus, err := s.Cover(ctx, table, span)
+	if err != nil {
+		return false, err
+	}
+	counts, err := s.sumUp(ctx, Selector{Table: table, Span: span, Fields: []string{field}}, Totals, append(legs, surplus...)...)
+	return len(counts) > 0, err
+}
+
 // tier describes a table that is read by itself.
 func (s *Snapshot) tier(table string) planner.Tier {
 	return planner.Tier{Table: table, Grain: max(s.state.Lineage(table).Grain, 1)}

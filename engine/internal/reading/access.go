@@ -2,6 +2,7 @@ package reading
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -40,6 +41,13 @@ func (a *Access) fetchOf(file *model.File) parquetfile.Fetch {
 		return load(ctx, a.cache, &a.ranges, entryKey{file.Key, part{file.ID, offset, length}}, size, func() ([]byte, error) {
 			return a.GetRange(ctx, file.Key, offset, length)
 		})
+	}
+}
+
+// forgetUnread drops what is kept of a file that could not be read, since that may have been damaged on its way.
+func (a *Access) forgetUnread(err error) {
+	if unread, ok := errors.AsType[*FileError](err); ok {
+		a.cache.Forget(unread.Key)
 	}
 }
 

@@ -104,3 +104,16 @@ func TestThoseWhoWaitForAResultShareItThoughItIsNotKeptAndItsFirstMakerFails(t *
 		}
 	})
 }
+
+func TestAFileThatCannotBeReadLeavesTheCache(t *testing.T) {
+	resources, file := budget.New(budget.Config{}), &model.File{Key: "damaged", Bytes: 100}
+	cache := NewCache(new(countedObjects), resources)
+	if _, err := cache.Access().fetchOf(file)(t.Context(), 0, 10); err != nil {
+		t.Fatal(err)
+	}
+	request := Request{Selection: Selection{Span: model.AllTime()}, Files: []*model.File{file}}
+	err := NewReader(resources, model.QueryWork, cache.Access(), 1<<20).Each(t.Context(), request, nil)
+	if err == nil || len(cache.byKey) > 0 {
+		t.Errorf("%d entries are left after %v", len(cache.byKey), err)
+	}
+}

@@ -131,6 +131,7 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 		tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
 	}
+	outer := ctx
 	p.tasks, ctx = tasks.WithContext(ctx)
 	p.tasks.Go(func() error { return p.open(ctx) })
 	p.tasks.Go(func() error { return p.fetch(ctx) })
@@ -140,7 +141,11 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 			footer.Release()
 		}
 	}()
-	return p.tasks.Wait()
+	err := p.tasks.Wait()
+	if access, cached := r.Objects.(*Access); cached && outer.Err() == nil {
+		access.forgetUnread(err)
+	}
+	return err
 }
 
 // pipeline has three stages, each of which starts its work in order and waits for none of it. Each takes

@@ -2989,6 +2989,9 @@ type TableSchema struct {
 	Undescribed   *Span                  `protobuf:"bytes,2,opt,name=undescribed,proto3" json:"undescribed,omitempty"`
 	UndescribedAt uint64                 `protobuf:"varint,3,opt,name=undescribed_at,json=undescribedAt,proto3" json:"undescribed_at,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// From level 6.
+	Leaving       []byte `protobuf:"bytes,230,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Thinned       bool   `protobuf:"varint,231,opt,name=thinned,proto3" json:"thinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3049,6 +3052,20 @@ func (x *TableSchema) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *TableSchema) GetLeaving() []byte {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *TableSchema) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
+	}
+	return false
 }
 
 // StandingDelete takes its series from some windows of a rollup whenever they land.
@@ -5381,12 +5398,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\rforeign_since\x18[ \x01(\x04R\fforeignSince\x12\x1d\n" +
 	"\tannounced\x18\x8d\x01 \x03(\fR\tannounced\x123\n" +
 	"\x06schema\x18n \x01(\v2\x1b.keelson.log.v1.TableSchemaR\x06schema\x12\x1b\n" +
-	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\"\x9e\x01\n" +
+	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +
 	"\x0eundescribed_at\x18\x03 \x01(\x04R\rundescribedAt\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x85\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x19\n" +
+	"\aleaving\x18\xe6\x01 \x01(\fR\aleaving\x12\x19\n" +
+	"\athinned\x18\xe7\x01 \x01(\bR\athinned\"\x85\x01\n" +
 	"\x0eStandingDelete\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x16\n" +

@@ -270,6 +270,7 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 		}
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
+	s.markThinned(erasure.Table)
 	s.erasures = append(slices.Clip(s.erasures), erasure)
 	s.finishErasures(erasure.Table, env)
 }

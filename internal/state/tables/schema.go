@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -47,8 +48,36 @@ func (s *State) completeSchema(table string, change model.SchemaChange, env jobs
 		if s.checkIngestRoom(table) == nil && (len(t.Targets) > 0 || hasFiles(env.Catalog, table, model.AllTime())) {
 			s.beginSchema(table, env)
 		}
+	case s.level >= level.Six && change.KnownBytes == 0 && t.Schema.Undescribed == nil && t.Schema.UndescribedAt <= change.CompleteAsOf:
+		s.pruneSchema(table, change, env)
 	case t.Schema.Undescribed != nil && t.Schema.UndescribedAt <= change.CompleteAsOf && s.extendSchema(table, change, env):
 		s.editSchema(table, func(schema *model.Schema) { schema.Undescribed = nil })
+	}
+}
+
+// pruneSchema takes a complete list of columns. A write since that list may have referred to any of the others without naming
+// it, so those only begin to leave. From now on a write must name them, so the next list can be trusted.
+func (s *State) pruneSchema(table string, list model.SchemaChange, env jobs.Env) {
+	old := s.Table(table).Schema
+	unknown, valid := (&model.Schema{Columns: old.Columns + old.Leaving}).Missing(list)
+	listed, _ := new(model.Schema).Missing(list)
+	if !valid || unknown != "" || listed == "" { // One with unknown columns is from before a drop.
+		return
+	}
+	list.Added = old.Columns
+	leaving, fits := (&model.Schema{Columns: listed}).Missing(list)
+	if fits && leaving+old.Leaving != "" {
+		s.editSchema(table, func(schema *model.Schema) {
+			schema.Columns, schema.Leaving, schema.UndescribedAt = listed, leaving, env.At.Index
+		})
+	}
+}
+
+// markThinned notes that a delete may have taken the last rows of some columns.
+func (s *State) markThinned(table string) {
+	root := s.Root(table)
+	if schema := s.Table(root).Schema; schema != nil && !schema.Thinned && s.level >= level.Six {
+		s.editSchema(root, func(schema *model.Schema) { schema.Thinned = true })
 	}
 }
 
@@ -137,7 +166,7 @@ func schemaBytes(schema *model.Schema) int {
 	if schema == nil {
 		return 0
 	}
-	return len(schema.Columns) + len(schema.Digest)
+	return len(schema.Columns) + len(schema.Leaving) + len(schema.Digest)
 }
 
 func schemaProto(schema *model.Schema) *logpb.TableSchema {
@@ -145,6 +174,7 @@ func schemaProto(schema *model.Schema) *logpb.TableSchema {
 		return nil
 	}
 	stored := &logpb.TableSchema{Columns: []byte(schema.Columns), UndescribedAt: schema.UndescribedAt, Digest: []byte(schema.Digest)}
+	stored.Leaving, stored.Thinned = []byte(schema.Leaving), schema.Thinned
 	if span := schema.Undescribed; span != nil {
 		stored.Undescribed = &logpb.Span{MinTime: span.Min, MaxTime: span.Max}
 	}
@@ -156,6 +186,7 @@ func schemaOf(stored *logpb.TableSchema) *model.Schema {
 		return nil
 	}
 	schema := &model.Schema{Columns: model.Columns(stored.Columns), UndescribedAt: stored.UndescribedAt, Digest: string(stored.Digest)}
+	schema.Leaving, schema.Thinned = model.Columns(stored.Leaving), stored.Thinned
 	if stored.Undescribed != nil {
 		schema.Undescribed = new(spans.Of(stored.Undescribed))
 	}

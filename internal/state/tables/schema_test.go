@@ -161,3 +161,25 @@ func TestLevel4TakesNoSchema(t *testing.T) {
 		t.Fatal("level 4 applied a change that its release cannot read")
 	}
 }
+
+func TestAColumnLeavesOnlyAfterTwoListsLackIt(t *testing.T) {
+	for at, left := range map[level.Level]string{level.Five: "a b c", level.Six: "a b"} {
+		p := plannerAt(t, at)
+		now := p.minuteAgo(time.Hour)
+		listing := func(columns model.Columns) model.Change {
+			list, _ := new(model.Schema).Describe(nil)
+			list.Added, list.CompleteAsOf = columns, p.index()
+			return model.Change{Schemas: map[string]model.SchemaChange{"wind": list}}
+		}
+		p.save(p.describing("wind", now, "a", "b", "c"))
+		first, stale := listing("a\x00"), listing("a\x00")
+		p.save(p.describing("wind", now, "b")) // Neither list has seen this.
+		p.save(first)
+		p.save(stale)
+		schema := p.jobs().Table("wind").Schema
+		p.equal("the columns that queries use", schema.Columns+schema.Leaving, model.Columns("a\x00b\x00c\x00"))
+		p.save(listing("a\x00b\x00"))
+		p.hasSchema("wind", left)
+		p.equal("the leaving columns", p.jobs().Table("wind").Schema.Leaving, model.Columns(""))
+	}
+}

@@ -68,8 +68,8 @@ func (s *State) inherit(r *Tier, span model.Span) {
 	}
 }
 
-// RecallSurplus is for the raise to level 6. It marks the surplus windows of which the remembered deletes and drops tell.
-func (s *State) RecallSurplus(env jobs.Env) {
+// RecallDeletes is for the raise to level 6. It marks the surplus windows and thinned schemas of which the remembered deletes and drops tell.
+func (s *State) RecallDeletes(env jobs.Env) {
 	recorded := map[uint64]bool{}
 	for erasure := range s.Erasures() {
 		recorded[erasure.Delete.Index] = true
@@ -79,6 +79,7 @@ func (s *State) RecallSurplus(env jobs.Env) {
 			}
 		}
 		s.recallDrop(erasure, env.Catalog)
+		s.markThinned(erasure.Table)
 	}
 	for order := range s.Orders() {
 		if d := order.GetDelete(); d != nil && !recorded[order.Index] {
