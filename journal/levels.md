@@ -113,3 +113,12 @@ most of the code is shared, and each fix has a gate. A forgotten gate would spli
 first, before any fix, in the same way as level 2. In a checkout of e50b777a8800 the tests of `state`, `jobs`, `maintenance` and `server` and 200
 histories of the model of points gave 728 histories. `internal/state/testdata/level3` keeps 60 that reach every statement which the 728 reach.
 They were not mutated, so a refusal that no test of that release provokes is not covered.
+
+## Level 6, and the record of levels 4 and 5
+
+Level 5 was released with known faults too, and this time two older levels stay served. Two things assumed that there were only two. `Roster.Raised` also stood for the
+start of the archive, so a raise from 5 to 6 would have ended every undo in its grace. And a restore kept only level 4, so it would have finished an upgrade from 5 unasked.
+
+The rules of levels 4 and 5 were recorded in a checkout of 13e2537c5dba. A patched `State.Apply` wrote each step under the hashes of the state before and after it, which follows a history
+through snapshots and replicas. The quick tests of eight packages gave 1,202 histories. `testdata/level4` and `level5` keep 131, which reach every statement that they all reach.
+A history ends where a test changed the state other than by an entry or a new epoch, or at about 400 kB of entries.

@@ -23,8 +23,9 @@ import (
 
 var histories = flag.String("histories", "testdata/level*", "the folders of histories that releases have recorded")
 
-// step is one step of a history, as a release applied it: 9824077e0a7e in testdata/level2, and e50b777a8800 in
-// testdata/level3. The first has only the roster, and each other one an entry or a restore. journal/levels.md
+// step is one step of a history, as a release applied it: 9824077e0a7e in testdata/level2, e50b777a8800 in
+// level3, and 13e2537c5dba in level4 and level5.
+// The first has only the roster, and each other one an entry or a restore. journal/levels.md
 // says how they were recorded.
 type step struct {
 	Roster []byte
