@@ -132,6 +132,22 @@ func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {
 	c.eventually("the revoked reader is cut off", stalenessIs(func(d time.Duration) bool { return d > 3*time.Second }))
 	c.check(os.Remove(revoked))
 	c.eventually("the reader is back", stalenessIs(func(d time.Duration) bool { return d < 3*time.Second }))
+
+	// A stolen writer would not close its end, so only the reader is told.
+	gateway := c.tokenClient(model.IngestRight, reader)
+	commit := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		id := model.NewID()
+		_, err := gateway.Commit(ctx, model.Change{ID: model.NewID(), Add: []model.File{{ID: id, Key: id.String(), Table: "theirs"}}})
+		return err
+	}
+	c.check(commit(time.Minute))
+	c.check(os.WriteFile(filepath.Join(c.Credentials("reader"), identity.RevokedFile), []byte("writer\n"), 0o600))
+	c.eventually("the reader leaves the revoked writer", stalenessIs(func(d time.Duration) bool { return d > 3*time.Second }))
+	if commit(3*time.Second) == nil {
+		t.Error("the reader still shows its clients' tokens to the revoked writer")
+	}
 }
 
 func TestARenewalKeepsTheNameOfTheCertificate(t *testing.T) {

@@ -232,7 +232,7 @@ func (s *stage) openWithData() {
 }
 
 func (s *stage) openUnderTLS() {
-	s.openWith(local.Config{Writers: 1, Readers: 1, TLS: true})
+	s.openWith(local.Config{Writers: 1, Readers: 1, Compactors: 1, TLS: true})
 	s.check(os.Symlink(filepath.Dir(s.Credentials(identity.AdminDir)), filepath.Join(s.shell.dir, "keelson-credentials")))
 }
 

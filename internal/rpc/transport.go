@@ -69,7 +69,14 @@ func newTransport(config *tls.Config, limit func() time.Duration, p patience) *T
 			conn := raw.(*watched)
 			conn.excused = p == ofNodes
 			defer func() { conn.excused = false }()
-			return names.Secure(ctx, conn, address, limit(), secure)
+			secured, err := names.Secure(ctx, conn, address, limit(), secure)
+			if err != nil {
+				return nil, err
+			}
+			if p == ofNodes { // A client's configuration may be its program's own, which expects one call.
+				names.Recheck(secured, secure)
+			}
+			return secured, nil
 		}),
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,

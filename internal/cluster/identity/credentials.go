@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -33,14 +34,14 @@ type Credentials struct {
 // Load reads a credential directory. A client with a token needs only CAFile in it.
 func Load(dir string) (*Credentials, error) {
 	c := &Credentials{dir: dir}
-	if err := c.Reload(); err != nil {
+	if err := c.Reload(); c.material.Load() == nil {
 		return nil, err
 	}
 	return c, nil
 }
 
 // Reload reads the directory now. If that fails, the last good version stays in use, and the names that
-// are newly revoked count beside it.
+// are newly revoked count beside it. A bad line among those is an error too, but the rest is then in use.
 func (c *Credentials) Reload() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -62,7 +63,7 @@ func (c *Credentials) load() error {
 	if old != nil {
 		names, _ := parseRevoked(f.revoked) // parse reports a bad line
 		if old.revokedSince.Store(&names); old.source == f {
-			return nil
+			return old.badLine
 		}
 	}
 	m, err := parse(f)
@@ -75,8 +76,11 @@ func (c *Credentials) load() error {
 	if old != nil && f.cert != old.source.cert && m.revokes(m.holder.Name) {
 		return fmt.Errorf("%s is for %q, which %s lists", CertFile, m.holder.Name, RevokedFile)
 	}
+	if old != nil && m.badLine != nil { // The line may be a name that was revoked until now.
+		maps.Copy(m.revoked, old.revoked)
+	}
 	c.material.Store(m)
-	return nil
+	return m.badLine
 }
 
 // current makes one caller each reloadEvery read the files. The others do not wait for it.

@@ -169,6 +169,31 @@ func TestANameIsRevokedThoughAnotherLineOrFileIsBad(t *testing.T) {
 	}
 }
 
+func TestABadLineAmongTheRevokedStopsNoStartAndNoRenewal(t *testing.T) {
+	c := newCluster(t)
+	c.write("writer", RevokedFile, "alice\nold gateway\n")
+	node := c.load("writer")
+	c.expect(node.Problem(), "old gateway")
+	_, err := node.Authenticate(bearing("Bearer " + must(c.Token(alice, time.Hour))))
+	c.expect(err, `"alice" is revoked`)
+
+	c.expect(c.Issue(c.path("writer"), Holder{Name: "writer-2027", Role: model.Writer}, nil, time.Hour), "")
+	c.expect(node.Reload(), "old gateway")
+	c.expect(node.Reload(), "old gateway")
+	if name := node.Holder().Name; name != "writer-2027" {
+		t.Errorf("the node is still %q", name)
+	}
+}
+
+func TestANameThatPowerShellAppendsIsRevoked(t *testing.T) {
+	for _, start := range []string{"\xff\xfe", "bob\n"} {
+		c := newCluster(t)
+		c.write("writer", RevokedFile, start+"a\x00l\x00i\x00c\x00e\x00\r\x00\n\x00")
+		_, err := c.load("writer").Authenticate(bearing("Bearer " + must(c.Token(alice, time.Hour))))
+		c.expect(err, `"alice" is revoked`)
+	}
+}
+
 func TestALinkIsDisownedOnceItsCertificateExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)

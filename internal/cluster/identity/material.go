@@ -44,6 +44,8 @@ type material struct {
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
 	revoked     map[string]bool // by lower-case name
+	// badLine names a line of RevokedFile that is no name. It is reported, and stops nothing else.
+	badLine error
 	// revokedSince holds the names in a later version that cannot be used as a whole.
 	revokedSince atomic.Pointer[map[string]bool]
 	pair         tls.Certificate // empty for a client that has only a token
@@ -66,13 +68,11 @@ func parse(f files) (*material, error) {
 	if len(m.authorities) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", CAFile)
 	}
-	var err error
-	if m.revoked, err = parseRevoked(f.revoked); err != nil {
-		return nil, err
-	}
+	m.revoked, m.badLine = parseRevoked(f.revoked)
 	if f.cert == "" && f.key == "" {
 		return m, nil
 	}
+	var err error
 	if m.pair, err = tls.X509KeyPair([]byte(f.cert), []byte(f.key)); err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", CertFile, KeyFile, err)
 	}
@@ -87,15 +87,19 @@ func parse(f files) (*material, error) {
 	return m, err
 }
 
+// fromUTF16 leaves the letters of a name that is in UTF-16, as PowerShell appends it to a file of any encoding.
+var fromUTF16 = strings.NewReplacer("\x00", "", "\xff\xfe", "", "\xfe\xff", "")
+
 // parseRevoked returns the names, and an error if a line is no name: skipping it unseen would leave someone's access in place.
 func parseRevoked(text string) (names map[string]bool, err error) {
 	names = map[string]bool{}
+	text = fromUTF16.Replace(text)
 	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		name, _, _ := strings.Cut(line, "#")
 		if name = strings.TrimSpace(name); validName.MatchString(name) {
 			names[strings.ToLower(name)] = true
 		} else if name != "" && err == nil {
-			err = fmt.Errorf("%s: %.80q is not a name (write one to a line, in UTF-8)", RevokedFile, name)
+			err = fmt.Errorf("%s: %.80q is not a name (write one to a line)", RevokedFile, name)
 		}
 	}
 	return names, err

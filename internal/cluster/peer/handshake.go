@@ -97,6 +97,7 @@ func (t TCP) connect(ctx context.Context, to roster.Member) (net.Conn, error) {
 		raw.Close()
 		return nil, err
 	}
+	names.Recheck(raw, config)
 	return raw, nil
 }
 

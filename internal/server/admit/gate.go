@@ -78,9 +78,10 @@ func (g *Gate) Open(next http.Handler) http.Handler { return g.door.open(next) }
 func (g *Gate) Track(right func(*http.Request) model.Right, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		limit := int64(MaxInFlight - keptForStatus)
+		changes := right(r) != model.ReadRight && right(r) != model.AnyRight
 		if r.URL.Path == api.ClusterServiceGetStatusProcedure {
 			limit = MaxInFlight
-		} else if right(r) == model.ReadRight || right(r) == model.AnyRight {
+		} else if !changes {
 			limit = MaxInFlight - KeptForChanges
 		}
 		connections := g.door.lobby.maxBusy * limit / MaxInFlight
@@ -101,6 +102,11 @@ func (g *Gate) Track(right func(*http.Request) model.Right, next http.Handler) h
 			return
 		}
 		defer markAdmitted(r)()
+		if changes && r.ProtoMajor == 1 {
+			var stop context.CancelFunc
+			r, stop = watchHangUp(r)
+			defer stop()
+		}
 		next.ServeHTTP(w, r)
 		deliver(w, r, stallTimeout)
 	})

@@ -2,7 +2,9 @@ package admit
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestALongListIsRefusedBeforeItIsDecoded(t *testing.T) {
@@ -78,5 +81,15 @@ func TestOnlyARequestThatHoldsMuchHasADeadline(t *testing.T) {
 	}
 	if err := q.decoded(&api.WatchRequest{Table: "wind"}); err != nil || !w.last.IsZero() {
 		t.Errorf("once it is a watch, the deadline is %v: %v", w.last, err)
+	}
+}
+
+func TestARefusalOfInfluxQLHasTheKeyThatItsClientsRead(t *testing.T) {
+	reply := httptest.NewRecorder()
+	WriteError(reply, httptest.NewRequest(http.MethodPost, "/query", nil), model.Refuse(model.Unauthenticated, "it expired"))
+	var body struct{ Code, Error string }
+	err := json.Unmarshal(reply.Body.Bytes(), &body)
+	if err != nil || reply.Code != http.StatusUnauthorized || body.Code != "unauthenticated" || !strings.Contains(body.Error, "it expired") {
+		t.Errorf("got %d %s", reply.Code, reply.Body)
 	}
 }

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"net/http"
 	"strings"
@@ -118,5 +119,27 @@ var errorWriter = connect.NewErrorWriter()
 // WriteError answers in the request's RPC protocol, or else as JSON with a code and a message, which
 // is also InfluxDB's form.
 func WriteError(w http.ResponseWriter, r *http.Request, err error) {
-	_ = errorWriter.Write(w, r, api.ErrorOf(err)) // fails only if the client has gone
+	err = api.ErrorOf(err)
+	if r.URL.Path == influxQLPath {
+		w = influxError{w, err.Error()}
+	}
+	_ = errorWriter.Write(w, r, err) // fails only if the client has gone
+}
+
+const influxQLPath = "/query"
+
+// influxError adds the key "error" to an error in JSON. Some clients of InfluxDB 1 take an answer without it for an
+// empty result, whatever its status.
+type influxError struct {
+	http.ResponseWriter
+	message string
+}
+
+func (w influxError) Write(body []byte) (int, error) {
+	var keys map[string]any
+	if json.Unmarshal(body, &keys) != nil || keys == nil {
+		return w.ResponseWriter.Write(body)
+	}
+	keys["error"] = w.message
+	return len(body), json.NewEncoder(w.ResponseWriter).Encode(keys)
 }
