@@ -49,9 +49,7 @@ func (s *Service) CanRead(ctx context.Context, view *state.View, selection model
 // Format returns how the database's files are read. The executor may be nil.
 func (s *Service) Format() (model.Executor, model.Objects) { return s.executor, s.objects }
 
-// Ingest is CommitEach for a caller that has only the ingest right. Such a caller cannot take a file back,
-// so it may add none that would fail the table's queries or hold up its maintenance.
-func (s *Service) Ingest(ctx context.Context, changes ...model.Change) []requests.Change {
+func (s *Service) ingest(ctx context.Context, changes []model.Change) []requests.Change {
 	outcomes, proposed := encodeChanges(changes), make([]bool, len(changes))
 	var vetting sync.WaitGroup
 	for i, change := range changes {
