@@ -32,7 +32,7 @@ So conditions, types and grouping have one implementation for both. The statemen
 
 That removed the [stand-in time zones](time-zones.md), because the fill walks the planner's own steps. Five kinds of refusal that only protected the old builder became answers.
 
-Streaming a subquery would hold less. But a fleet's total needs all of its series at once, and a column's type is known only once all rows are. So the rows are held, and charged at 80 bytes a value.
+Streaming a subquery would hold less. But a fleet's total needs all of its series at once, and a column's type is known only once all rows are. So the rows are held, and charged at 72 bytes a value. At first that halved the raw points that a subquery could take. Now each series' points give way to its rows.
 
 ## How it was checked
 

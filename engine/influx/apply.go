@@ -8,7 +8,6 @@ import (
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -162,30 +161,4 @@ func (e *evaluation) follow(c *influxql.Call, from stream) stream {
 			}
 		}
 	}
-}
-
-func (e *evaluation) forecast(c *influxql.Call, from stream) stream {
-	return func(yield func(sample) bool) {
-		given := e.collect(from, maxForecastSteps+1)
-		if len(given) > maxForecastSteps { // A function such as top gives several values for a step.
-			_ = e.meter.fail(errLongForecast)
-		}
-		if len(given) == 0 || e.meter.work(turnLength) != nil {
-			return
-		}
-		fit := eval.NewFloatHoltWintersReducer(integerArgument(c, 1, 0), integerArgument(c, 2, 0), c.Name == "holt_winters_with_fit", e.plan.step.Every)
-		slices.SortStableFunc(given, func(a, b sample) int { return cmp.Compare(a.Time, b.Time) })
-		for _, s := range given {
-			fit.AggregateFloat(floatPointOf(s.Point))
-		}
-		var values []sample
-		for _, p := range fit.Emit() {
-			values = append(values, sample{Point: floatAt(p.Time, p.Value)})
-		}
-		slices.Values(e.inOrder(values))(yield)
-	}
-}
-
-func floatPointOf(p points.Point) *eval.FloatPoint {
-	return &eval.FloatPoint{Time: p.Time, Value: asNumber[float64](p)}
 }

@@ -23,6 +23,17 @@ type group struct {
 	members []*member
 }
 
+// dropPoints returns how many it had. A subquery's rows then take the memory that the read has paid for.
+func (g group) dropPoints() (count int) {
+	for _, m := range g.members {
+		for _, some := range m.points {
+			count += len(some)
+		}
+		m.points = nil
+	}
+	return count
+}
+
 // evaluate computes the rows of a plan whose sources have been read.
 func (s *selection) evaluate(p *plan, out sink) error {
 	groups, err := s.arrange(p)
@@ -43,6 +54,7 @@ func (s *selection) evaluate(p *plan, out sink) error {
 			e.giveJoinedRows()
 		}
 		e.free(e.scratch)
+		s.meter.free(g.dropPoints() * keptPointBytes)
 		if err := s.meter.work(len(p.calls) * len(g.members)); err != nil {
 			return err
 		}

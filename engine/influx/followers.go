@@ -31,7 +31,7 @@ func newFollower(c *influxql.Call, step time.Duration) follower {
 	}
 	average := newAverage(c)
 	return func(p points.Point) points.Point {
-		average.AggregateFloat(floatPointOf(p))
+		average.AggregateFloat(&eval.FloatPoint{Time: p.Time, Value: asNumber[float64](p)})
 		for _, value := range average.Emit() {
 			return floatAt(0, value.Value)
 		}

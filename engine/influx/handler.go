@@ -33,7 +33,7 @@ func On(node Node) engine.FrontEnd {
 		resources := node.Resources()
 		h := &handler{
 			node: node, planner: planner, names: names.NewIndex(resources),
-			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
+			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory), fitting: make(chan struct{}, 1),
 		}
 		// Telegraf sends CREATE DATABASE with a token that cannot read, so the statements decide the right.
 		node.Handle("GET /query", model.AnyRight, h)
@@ -47,6 +47,8 @@ type handler struct {
 	names   *names.Index
 	cores   model.Cores
 	memory  model.Memory
+	// fitting is a lock, which a forecast holds while it is computed.
+	fitting chan struct{}
 }
 
 // ServeHTTP sends nothing until the whole answer is made, even if it is chunked. So the status and the label are true
@@ -61,7 +63,12 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	out := newResponse(req.format, held)
-	if err := h.answer(r, req, out, w.Header()); err != nil {
+	err = h.answer(r, req, out, w.Header())
+	if model.ReasonOf(err) == query.ObjectGone { // A newer listing may name the file's successor.
+		out.restart()
+		err = h.answer(r, req, out, w.Header())
+	}
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -81,7 +88,7 @@ func (h *handler) answer(r *http.Request, req request, out *response, header htt
 			return err
 		}
 		defer snapshot.Close()
-		s.snapshot = snapshot
+		s.snapshot, s.now = snapshot, presentOf(s.now, h.planner.Now(), snapshot.State().Read().Staleness)
 	}
 	var failure error
 	for id, statement := range req.statements {
@@ -117,7 +124,7 @@ func (s *session) execute(ctx context.Context, statement influxql.Statement) (er
 	switch statement := statement.(type) {
 	case *influxql.SelectStatement:
 		if statement.Target == nil {
-			return s.selectWholeSteps(ctx, statement)
+			return s.selectWholeSteps(ctx, statement.Clone()) // The request may be answered again.
 		}
 	case *influxql.CreateDatabaseStatement:
 		return createDatabase(statement)

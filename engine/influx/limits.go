@@ -23,7 +23,7 @@ const (
 	// maxStep keeps the arithmetic on times from overflowing.
 	maxStep = 5300 * week
 	week    = 7 * 24 * time.Hour
-	// holt_winters cannot be stopped once it has its points, so these keep it to seconds.
+	// holt_winters cannot be stopped once it has its points, so these keep it to minutes.
 	maxForecastCount = 400
 	maxForecastSteps = 10_000
 
@@ -35,7 +35,7 @@ const (
 	// These are that of a member while it is read, of a sample and of a point in a list that grows, and of a bare value.
 	cursorBytes    = 256
 	heldPointBytes = 160
-	keptPointBytes = 80
+	keptPointBytes = 72
 	valueBytes     = 32
 	// turnLength is how many values are handled before other work may have the core.
 	turnLength = 16384
@@ -135,7 +135,7 @@ func (m *meter) free(bytes int) { m.held -= bytes }
 // work counts so many values as handled.
 func (m *meter) work(values int) error {
 	m.worked += values
-	if m.worked < turnLength {
+	if m.worked < turnLength && m.ctx.Err() == nil { // With a slow pattern, even one value can take long.
 		return m.err
 	}
 	m.worked = 0

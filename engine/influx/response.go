@@ -54,6 +54,9 @@ type response struct {
 
 func newResponse(f format, held model.Reservation) *response { return &response{format: f, held: held} }
 
+// restart takes back all results.
+func (r *response) restart() { r.body = r.body[:0] }
+
 func (r *response) write(text string) { r.body = append(r.body, text...) }
 
 // writeString leaves to package json only the strings that may need an escape, since few do.

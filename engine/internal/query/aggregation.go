@@ -190,7 +190,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 			result.sortLines()
 		default:
 			result.runs = append(result.runs, part.runs...)
-			result.spans, err = append(result.spans, part.spans...), result.include(part.partial())
+			result.spans, err = append(result.spans, part.spans...), result.include(part.partial(), chargedAlready)
 		}
 		if err != nil {
 			return nil, err
@@ -198,6 +198,9 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 	}
 	return result, nil
 }
+
+// chargedAlready serves an aggregate that has a reservation of its own.
+func chargedAlready(int64) error { return nil }
 
 // aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {

@@ -13,6 +13,8 @@ const (
 	// A query reads up to mostSlicesAtOnce side by side, and one for each memoryPerSlice of the queries' memory.
 	mostSlicesAtOnce = 48
 	memoryPerSlice   = 64 << 20
+	// Adding up to fewRows to the total is quicker than waiting for a core.
+	fewRows = 4096
 )
 
 // execution carries out one plan of an aggregation.
@@ -84,7 +86,7 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 }
 
 // each reads slices side by side, and gives their results in order, so that a sum rounds alike whichever of them were cached.
-func (e *execution) each(ctx context.Context, parts []slice, take func(*partial) error) error {
+func (e *execution) each(ctx context.Context, parts []slice, take func(context.Context, *partial) error) error {
 	reads, ctx := tasks.WithContext(ctx)
 	reads.SetLimit(int(min(1+e.service.memory.Size()/memoryPerSlice, mostSlicesAtOnce)))
 	previous := make(chan struct{})
@@ -104,7 +106,7 @@ func (e *execution) each(ctx context.Context, parts []slice, take func(*partial)
 }
 
 // give reads a slice at once, and gives its results once the turn has come.
-func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, take func(*partial) error) (err error) {
+func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, take func(context.Context, *partial) error) (err error) {
 	results := make([]*partial, 1)
 	var rest []slice
 	switch part.kind {
@@ -126,7 +128,7 @@ func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, 
 		return ctx.Err()
 	}
 	for _, result := range results {
-		if err := take(result); err != nil {
+		if err := take(ctx, result); err != nil {
 			return err
 		}
 	}
@@ -137,18 +139,21 @@ func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, 
 }
 
 // include adds the result of the next slice. Last values come newest first, and a slice adds none if its lines all have later ones.
-func (e *execution) include(result *partial) error {
+func (e *execution) include(ctx context.Context, result *partial) error {
 	if e.onlyLast() {
 		if earliest, seen := e.lineSets[result.lineHash]; seen && earliest > result.lasts.Max {
 			return nil
 		}
 		e.lineSets[result.lineHash] = result.lasts.Min
 	}
-	before := e.total.memory
-	if err := e.total.include(result); err != nil {
-		return err
+	if len(result.sums) > fewRows {
+		release, err := e.service.cores.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
-	return e.Grow(e.total.memory - before)
+	return e.total.include(result, e.Grow)
 }
 
 func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) {

@@ -83,6 +83,29 @@ func TestALongAnswerIsChargedForWhatItAllocates(t *testing.T) {
 	}
 }
 
+// It counts the allocations of the whole process, so it does not run in parallel.
+func TestASharedResultIsNotCopiedBeforeItHasRoom(t *testing.T) {
+	const series, room = 60_000, 2 << 20
+	n := newFakeNode()
+	var lines strings.Builder
+	for turbine := range series {
+		fmt.Fprintf(&lines, "wind,turbine=t%d kw=1 5\n", turbine)
+	}
+	n.MustWrite(t, lines.String())
+	question := &api.QueryRequest{Table: "wind", Field: "kw", GroupBy: []string{"turbine"}}
+	if _, err := n.Query(question); err != nil { // From now on its one slice is cached.
+		t.Fatal(err)
+	}
+	n.LeaveRoom(model.QueryMemory, room)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, refusal := n.Query(question)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 2*room || connect.CodeOf(refusal) != connect.CodeResourceExhausted {
+		t.Errorf("it took %d MiB, and ended with %v", allocated>>20, refusal)
+	}
+}
+
 func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 	t.Parallel()
 	t.Run("in one slice", func(t *testing.T) { queryManyFiles(t, time.Nanosecond) })

@@ -71,7 +71,7 @@ func (e *execution) batchesOf(open slice) (batches []slice) {
 func (e *execution) readOpen(ctx context.Context, open slice, held model.Reservation) (apart []*partial, rest []slice, _ error) {
 	batches := e.batchesOf(open)
 	var results []*partial
-	err := e.each(ctx, batches, func(result *partial) error {
+	err := e.each(ctx, batches, func(_ context.Context, result *partial) error {
 		if results = append(results, result); !held.Grow(result.size()) {
 			return errNoRoom
 		}

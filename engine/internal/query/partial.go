@@ -70,8 +70,11 @@ func (a *aggregate) partial() *partial {
 	return p
 }
 
-// include adds rows that count other points. The aggregate's lines must be sorted, and stay so.
-func (a *aggregate) include(p *partial) error {
+// include adds rows that count other points. The aggregate's lines must be sorted, and stay so. It calls charge for
+// their memory as they are made, since many queries may be copying the same large result.
+func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
+	const mostUnpaid = 256 << 10
+	paid := a.memory
 	old := a.order
 	a.order = make([]*line, 0, max(len(old), len(p.lines)))
 	next, text := 0, p.text
@@ -91,6 +94,9 @@ func (a *aggregate) include(p *partial) error {
 		for end := next + int(part.rows); next < end; next++ {
 			sums := &p.sums[next]
 			row, err := a.rowOf(l, sums.start)
+			if err == nil && a.memory-paid > mostUnpaid {
+				err, paid = charge(a.memory-paid), a.memory
+			}
 			if err != nil {
 				return err
 			}
@@ -108,7 +114,7 @@ func (a *aggregate) include(p *partial) error {
 		}
 	}
 	a.order = append(a.order, old...)
-	return nil
+	return charge(a.memory - paid)
 }
 
 // seek is a binary search of sorted lines that is quick near their start, since most results have the same lines.

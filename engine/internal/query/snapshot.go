@@ -63,6 +63,9 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 	}, nil
 }
 
+// Now returns the cluster's time in the node's newest state.
+func (s *Service) Now() time.Time { return s.catalog.Now() }
+
 // Close gives back the request's place and memory.
 func (s *Snapshot) Close() {
 	if s.endTurn != nil {

@@ -103,7 +103,11 @@ func (g *Group) visitRows(selection *Selection, file *model.File, visit func(*Gr
 	if err := g.stored.DecodeRows(&g.Vectors); err != nil {
 		return Blame(file, err)
 	}
-	if g.findRuns(selection); len(g.Runs) > 0 {
+	g.findRuns(selection)
+	if g.ctx.Err() != nil { // Some runs may be missing.
+		return context.Cause(g.ctx)
+	}
+	if len(g.Runs) > 0 {
 		if len(selection.Fields) > 0 { // Only a query names fields, and it looks at no cell outside its runs.
 			g.stored.Wanted = g.anyRunIn
 		}
@@ -163,7 +167,7 @@ func (g *Group) findRuns(selection *Selection) {
 		g.Runs = slices.DeleteFunc(g.Runs, func(r Run) bool { return !t.passes(r.From) })
 	}
 	if selection.Match != nil {
-		g.keepMatches(selection.Match)
+		g.keepMatches(g.ctx, selection.Match)
 	}
 	hider := g.hider.in(&g.Vectors, g.Span)
 	if hider == nil && selection.Span.Covers(g.Span) {
@@ -183,12 +187,12 @@ func (d *Decoded) anyRunIn(rows points.Run) bool {
 	return i < len(d.Runs) && d.Runs[i].From < rows.To
 }
 
-// keepMatches drops the runs whose series is not accepted.
-func (d *Decoded) keepMatches(match func(points.Series) bool) {
+// keepMatches drops the runs whose series is not accepted. A match may be slow, so once the read is called off it drops all.
+func (d *Decoded) keepMatches(ctx context.Context, match func(points.Series) bool) {
 	var series []byte
 	d.Runs = slices.DeleteFunc(d.Runs, func(r Run) bool {
 		series = d.AppendSeries(series[:0], r.From)
-		return !match(points.Series(series))
+		return ctx.Err() != nil || !match(points.Series(series))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
@@ -29,12 +30,13 @@ func (c current) ReadIndex(context.Context) (uint64, error) { return c.replica.P
 
 func TestTheIngestRightCannotHideAFileBehindFalseStripes(t *testing.T) {
 	log, objects := current{solo{replica: replica.New()}}, sizes{}
-	log.replica.Restore(statetest.Genesis())
+	log.replica.Restore(statetest.GenesisAt(level.Five))
 	s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: objects})
 	s.SetExecutor(guard.Executor(describing{}, slog.New(slog.DiscardHandler)))
+	commands := map[level.Level][]byte{level.Five: statetest.Tick(level.Five, time.Now(), 0), level.Six: state.EncodeRaise(level.Six)}
 	saved := map[model.Position]model.Change{}
 	for _, l := range []level.Level{level.Five, level.Six} {
-		if _, err := s.Propose(t.Context(), statetest.Tick(l, time.Now(), 0)); err != nil {
+		if _, err := s.Propose(t.Context(), commands[l]); err != nil {
 			t.Fatal(err)
 		}
 		id := model.NewID()
