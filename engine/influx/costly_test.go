@@ -104,7 +104,7 @@ func TestACostlyStatementIsAnsweredOrRefusedWithinTheNodesMemory(t *testing.T) {
 		{"SELECT " + repeated("s", ",", 9900) + " FROM text", "", "error"},
 
 		{"SELECT holt_winters(mean(v), 10, 4) FROM " + hourly + " WHERE time >= 0 AND time < 365d GROUP BY time(1s) fill(0)", "", "holt_winters is given"},
-		{"SELECT holt_winters(top(v, 2), 1, 0) FROM m, (SELECT max(v) AS v FROM m GROUP BY time(1w)) WHERE time >= 1h AND time < 1h + 1u GROUP BY time(1ns)", "", "holt_winters is given"},
+		{"SELECT holt_winters(sample(v, 2), 1, 0) FROM m, (SELECT max(v) AS v FROM m GROUP BY time(1w)) WHERE time >= 1h AND time < 1h + 1u GROUP BY time(1ns)", "", "holt_winters is given"},
 		{"SELECT holt_winters(max(v), 1, 0) FROM m WHERE time > -9223372036854775000 AND time < 9223372036854775000 GROUP BY time(3000w, 2999w) fill(1)", "", "statement_id"},
 		{"SELECT derivative(sum(v)) FROM " + hourly + " WHERE time >= 0 AND time < 365d GROUP BY time(1ms)", "", "widen the step"},
 		{"SELECT sum(v) FROM " + hourly + " WHERE time < 365d GROUP BY time(1ms)", "", "widen the step"},

@@ -64,7 +64,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	out := newResponse(req.format, held)
 	err = h.answer(r, req, out, w.Header())
-	if model.ReasonOf(err) == query.ObjectGone { // A newer listing may name the file's successor.
+	if model.ReasonOf(err) == query.ObjectGone || errors.Is(err, model.ErrNoObject) { // A newer listing may name the file's successor.
 		out.restart()
 		err = h.answer(r, req, out, w.Header())
 	}
