@@ -37,14 +37,20 @@ func (c *cache) Hold(bytes int64) (allowed int64) {
 	return c.allowed()
 }
 
-// allowed is what the other caches of the part leave, and at least an equal share.
-func (c *cache) allowed() int64 {
-	p, b := c.part, c.part.budget
+// unclaimed is the most that a part of caches may hold beside the work that is under way.
+func (p *Part) unclaimed() int64 {
+	b := p.budget
 	unused := b.room - b.held + p.held
 	if p.keeps > 0 { // Folds keep a share, and so come before the caches that keep none.
 		unused += b.parts[model.CacheMemory].held
 	}
-	all, caches := min(max(unused, p.keeps), p.most), int64(1)
+	return min(max(unused, p.keeps), p.most)
+}
+
+// allowed is what the other caches of the part leave, and at least an equal share.
+func (c *cache) allowed() int64 {
+	p, b := c.part, c.part.budget
+	all, caches := p.unclaimed(), int64(1)
 	for _, other := range b.caches {
 		if other != c && other.part == p {
 			caches++

@@ -221,7 +221,8 @@ func (r *Reservation) Grow(bytes int64) bool {
 	defer p.budget.unlockAndEvict()
 	alone := p.kind == work && p.held-r.bytes <= p.limit()/8 && r.bytes+bytes > p.limit()/2
 	passes := p.awaited && r.reserved == 0 // One that was granted came before the waiters.
-	if passes || !p.commonsHas(bytes) || p.held-p.excess+bytes > p.limit() && !alone {
+	crowds := p.kind == spare && p.held+bytes > p.unclaimed()
+	if passes || crowds || !p.commonsHas(bytes) || p.held-p.excess+bytes > p.limit() && !alone {
 		p.refused++
 		return false
 	}

@@ -83,6 +83,10 @@ func (f *fold) Striping() (tag string, divisible bool) {
 func (f *fold) End() {
 	f.stop()
 	f.ended.Store(true)
+	f.closeSums()
+}
+
+func (f *fold) closeSums() {
 	if sums := f.striped.Load(); sums != nil {
 		_ = guard.Call(func() error { (*sums).Close(); return nil }) // There is nothing more to do with them.
 	}
@@ -96,6 +100,9 @@ func (f *fold) run(ctx context.Context) {
 			f.trail = nil
 			f.broken.Store(true)
 		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, model.ErrTooLarge) {
+			f.Logger.Warn("the running sums of a window failed, so it is read when it is due", "table", f.task.Table, "into", f.task.Into, "error", err)
+		}
 		f.turn.Release()
 		if err != nil || f.Runtime.Sleep(ctx, foldPause) != nil {
 			return
@@ -108,16 +115,11 @@ func (f *fold) run(ctx context.Context) {
 func (f *fold) step(ctx context.Context) error {
 	began, view := f.Runtime.Now(), f.Replica.View()
 	f.catchUp(view)
-	fresh := f.reads.fresh.expire(began)
 	sums, striped := f.trail.fold.(model.StripedFold)
-	if striped {
-		if err := sums.Limit(ctx, f.limit.Load()); err != nil {
-			return err
-		}
-		defer func() { f.stripes.Store(int64(sums.Stripes())) }()
+	if err := f.account(ctx); err != nil {
+		return err
 	}
 	if f.size.Load() > 0 && plan.Settling(view, f.task) { // One that is cold has nothing to lose.
-		f.size.Store(f.trail.fold.Size() + fresh)
 		f.current.Store(&began)
 		return nil
 	}
@@ -130,7 +132,10 @@ func (f *fold) step(ctx context.Context) error {
 	case len(f.trail.unread) > 0:
 		err = f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.unread)...) })
 	}
-	if f.size.Store(f.trail.fold.Size() + fresh); errors.Is(err, model.ErrTooLarge) {
+	if errors.Is(err, model.ErrTooLarge) {
+		return err
+	}
+	if err := f.account(ctx); err != nil {
 		return err
 	}
 	if f.trail.astray = f.trail.astray || striped && err != nil; !f.trail.astray {
@@ -138,6 +143,23 @@ func (f *fold) step(ctx context.Context) error {
 	}
 	f.trail.unread = nil
 	return nil
+}
+
+// account has what the sums have gained counted among the memory of all folds, and drops what then exceeds their share.
+func (f *fold) account(ctx context.Context) error {
+	fresh := f.reads.fresh.expire(f.Runtime.Now())
+	size := f.trail.fold.Size() + fresh
+	if f.size.Swap(size) < size {
+		f.runner.folds.Share()
+	}
+	sums, striped := f.trail.fold.(model.StripedFold)
+	if !striped {
+		return nil
+	}
+	err := sums.Limit(ctx, f.limit.Load())
+	f.size.Store(sums.Size() + fresh)
+	f.stripes.Store(int64(sums.Stripes()))
+	return err
 }
 
 func (f *fold) call(do func() error) error {
@@ -190,6 +212,7 @@ func eventsBetween(replica Replica, table string, from, to *state.View) (events 
 }
 
 func (f *fold) start(view *state.View) {
+	f.closeSums()
 	f.trail, f.changed = newTrail(f.folder.BeginFold(f.task), model.Selection{Table: f.task.Table, Span: f.task.Span}, view), f.Runtime.Now()
 	if sums, striped := f.trail.fold.(model.StripedFold); striped {
 		if f.striped.Store(&sums); f.ended.Load() { // A job that was already open may start a fold that has ended.

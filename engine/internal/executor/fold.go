@@ -17,6 +17,7 @@ import (
 type fold struct {
 	executor *Executor
 	lease    *tally.Lease
+	growth   *growth
 	// summing is nil once the sums are of no more use.
 	summing atomic.Pointer[summing]
 
@@ -28,16 +29,13 @@ type fold struct {
 
 var _ model.StripedFold = (*fold)(nil)
 
-// foldGrowth is about the most by which sums in memory are larger than the files that they come from.
-const foldGrowth = 16
-
 // BeginFold implements model.Folder.
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	task = e.withMemory(task)
 	task.Inputs, task.Budget.Splittable = nil, false // No more memory is to be had, so it keeps what fits.
-	f := &fold{executor: e, lease: e.indexes.Lease(task), task: task, endsOf: e.endsOf(task.Window), turn: semaphore.NewWeighted(1)}
+	f := &fold{executor: e, lease: e.indexes.Lease(task), growth: newGrowth(e.resources), task: task, endsOf: e.endsOf(task.Window), turn: semaphore.NewWeighted(1)}
 	config := tallyConfig(task)
-	config.EndsOf, config.Lease = f.endsOf, f.lease
+	config.EndsOf, config.Lease, config.Affords = f.endsOf, f.lease, f.growth.affords
 	f.summing.Store(newSumming(config, e.stripedBytes))
 	return f
 }
@@ -56,6 +54,8 @@ func (f *fold) useLocked(ctx context.Context, do func(*summing) error) error {
 	if s == nil {
 		return model.ErrTooLarge
 	}
+	f.growth.settle(f.Size()) // They may have inherited an index since the last call.
+	defer func() { f.growth.settle(f.Size()) }()
 	err := do(s)
 	if !harmless(ctx, err) {
 		f.Close()
@@ -71,15 +71,13 @@ func harmless(ctx context.Context, err error) bool {
 
 func (f *fold) Add(ctx context.Context, objects model.Objects, files ...model.File) error {
 	return f.use(ctx, func(s *summing) error {
-		// The sums count as a cache only between calls. Their growth within one is bounded here, for all folds together.
-		memory := f.executor.resources.Memory(model.RollupMemory)
-		held, err := memory.Reserve(ctx, "", min(foldGrowth*int64(bytesOf(files)), memory.Size()/3))
-		if err != nil {
-			return err
-		}
-		defer held.Release()
-		return s.read(ctx, f.executor.readerFor(objects, f.task), s.files.claim(files))
+		return s.read(ctx, f.readerInTurn(objects), s.files.claim(files))
 	})
+}
+
+// readerInTurn is for the reading that no job waits for.
+func (f *fold) readerInTurn(objects model.Objects) sumsReader {
+	return sumsReader{f.executor.readerFor(objects, f.task), f.growth}
 }
 
 func (f *fold) Replace(inputs, outputs []model.File) {
@@ -90,7 +88,7 @@ func (f *fold) Replace(inputs, outputs []model.File) {
 
 func (f *fold) Update(ctx context.Context, objects model.Objects, listing []model.File) error {
 	return f.use(ctx, func(s *summing) error {
-		return s.complete(ctx, f.executor.readerFor(objects, f.task), listing, tally.AllStripes)
+		return s.complete(ctx, f.readerInTurn(objects), listing, tally.AllStripes)
 	})
 }
 
@@ -132,7 +130,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink), endsOf: f.endsOf}
 	missing := stripesOfTask(task)
 	err := f.useLocked(ctx, func(s *summing) (err error) {
-		if err := s.complete(ctx, f.executor.readerFor(objects, task), task.Inputs, missing); err != nil {
+		if err := s.complete(ctx, sumsReader{Reader: f.executor.readerFor(objects, task)}, task.Inputs, missing); err != nil {
 			return err
 		}
 		r.ready, err = f.executor.resultsOf(ctx, s.tally(), missing)

@@ -82,7 +82,7 @@ func (r *rollup) nextPass(ctx context.Context) error {
 	config.Lease = r.executor.indexes.Lease(r.task)
 	defer config.Lease.Close()
 	s := newSumming(config, r.executor.stripedBytes)
-	err := s.complete(ctx, r.executor.readerFor(r.objects, r.task), r.task.Inputs, p.stripes)
+	err := s.complete(ctx, sumsReader{Reader: r.executor.readerFor(r.objects, r.task)}, r.task.Inputs, p.stripes)
 	kept := p.stripes & s.tally().Kept()
 	if kept != p.stripes {
 		r.passes = append(r.passes, rollupPass{p.stripes &^ kept, p.share})

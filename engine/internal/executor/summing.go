@@ -25,6 +25,24 @@ type summing struct {
 	files        *foldedFiles
 }
 
+// sumsReader reads files into sums.
+type sumsReader struct {
+	reading.Reader
+	// growth is nil if the reading is to wait for no memory.
+	growth *growth
+}
+
+func (r sumsReader) admit(ctx context.Context, sources []*tally.Source) error {
+	if r.growth == nil {
+		return nil
+	}
+	var bytes int64
+	for _, source := range sources {
+		bytes += int64(source.File.Bytes)
+	}
+	return r.growth.admit(ctx, bytes, r.Ahead)
+}
+
 func newSumming(config tally.Config, stripedBytes int64) *summing {
 	s := &summing{config: config, stripedBytes: stripedBytes, files: newFoldedFiles(config)}
 	s.renewTally()
@@ -48,7 +66,7 @@ func (s *summing) limit(memory int64) {
 }
 
 // read sums claimed files. Sums that prove large start again by stripe, which mostly happens within their first files.
-func (s *summing) read(ctx context.Context, reader reading.Reader, claimed []*foldedFile) error {
+func (s *summing) read(ctx context.Context, reader sumsReader, claimed []*foldedFile) error {
 	var bytes uint64
 	for _, file := range claimed {
 		bytes += file.File.Bytes
@@ -63,18 +81,21 @@ func (s *summing) read(ctx context.Context, reader reading.Reader, claimed []*fo
 	return s.count(ctx, reader, s.files.claimAgain())
 }
 
-func (s *summing) count(ctx context.Context, reader reading.Reader, claimed []*foldedFile) error {
+func (s *summing) count(ctx context.Context, reader sumsReader, claimed []*foldedFile) error {
 	sources := make([]*tally.Source, len(claimed))
 	for i, file := range claimed {
 		sources[i] = &file.Source
 	}
-	err := s.tally().Add(ctx, reader, sources)
+	err := reader.admit(ctx, sources)
+	if err == nil {
+		err = s.tally().Add(ctx, reader.Reader, sources)
+	}
 	s.files.release(claimed, err == nil)
 	return err
 }
 
 // complete makes the sums those of a listing. Of the wanted stripes that it lacks, it counts as many as fit.
-func (s *summing) complete(ctx context.Context, reader reading.Reader, listing []model.File, wanted tally.StripeSet) error {
+func (s *summing) complete(ctx context.Context, reader sumsReader, listing []model.File, wanted tally.StripeSet) error {
 	used := s.files.any()
 	err := s.reconcile(ctx, reader, listing, wanted)
 	// A file that was replaced may be gone from the bucket, though the listed ones are all there. If it was only
@@ -90,7 +111,7 @@ func (s *summing) complete(ctx context.Context, reader reading.Reader, listing [
 	return err
 }
 
-func (s *summing) reconcile(ctx context.Context, reader reading.Reader, listing []model.File, wanted tally.StripeSet) error {
+func (s *summing) reconcile(ctx context.Context, reader sumsReader, listing []model.File, wanted tally.StripeSet) error {
 	missing, newer, stale := s.files.compare(listing)
 	if stale == tally.AllStripes || stale != 0 && !s.config.Striped {
 		return errAstray
@@ -108,7 +129,10 @@ func (s *summing) reconcile(ctx context.Context, reader reading.Reader, listing 
 	lacking := wanted & tally.StripesOf(s.config.Striping, s.config.Striping.Tag) &^ t.Kept()
 	if fitting := lacking.First(t.Room()); fitting != 0 && !s.fresh(missing, listing) {
 		sources := s.files.newSources(listing)
-		if err := t.Recount(ctx, reader, sources, fitting); errors.Is(err, model.ErrTooLarge) && s.mayStripe() {
+		if err := reader.admit(ctx, sources); err != nil {
+			return err
+		}
+		if err := t.Recount(ctx, reader.Reader, sources, fitting); errors.Is(err, model.ErrTooLarge) && s.mayStripe() {
 			return errAstray
 		} else if err != nil {
 			return err
@@ -118,7 +142,11 @@ func (s *summing) reconcile(ctx context.Context, reader reading.Reader, listing 
 	if len(t.Spoiled()) == 0 {
 		return nil
 	}
-	return t.Repair(ctx, reader, s.files.sourcesOf(listing))
+	sources := s.files.sourcesOf(listing)
+	if err := reader.admit(ctx, sources); err != nil {
+		return err
+	}
+	return t.Repair(ctx, reader.Reader, sources)
 }
 
 // fresh reports whether all of a listing has just been read. A stripe that is lacking then did not fit.

@@ -28,7 +28,7 @@ func (t *Tally) doubtRoom() int64 {
 // crowded leaves half of the room to the row groups that are being counted.
 func (t *Tally) crowded() bool {
 	doubted := t.doubted.Load()
-	return doubted > 0 && doubted > t.doubtRoom()/2
+	return doubted > 0 && (doubted > t.doubtRoom()/2 || !t.affords(doubted))
 }
 
 // doubt keeps a piece's cells for settling. It spoils the slot instead if there is no room, or no way to settle it.

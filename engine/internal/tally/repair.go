@@ -124,6 +124,9 @@ func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*So
 				r.take(g, &g.sections[s], i, sources[g.File].File.Index)
 			}
 		}
+		if !r.affords(r.cells) {
+			r.limit = min(r.limit, max(r.cells, 2))
+		}
 		if r.cells < r.limit {
 			return nil
 		}

@@ -62,17 +62,24 @@ func (t *Tally) checkSize() error {
 	if t.fieldBytes() > mostFieldBytes {
 		return t.halve()
 	}
-	if t.size() <= t.Memory {
+	if t.fits() {
 		return nil
 	}
 	t.shedding.Lock()
 	defer t.shedding.Unlock()
 	if t.Striped && t.Sheds {
-		if t.shed(1); t.Kept().Len() > 1 || t.size() <= t.Memory {
+		if t.shed(1); t.Kept().Len() > 1 || t.fits() {
 			return nil
 		}
 	}
 	return t.halve()
+}
+
+func (t *Tally) fits() bool { return t.size() <= t.Memory && t.affords(0) }
+
+// affords reports whether there is memory for the tally as it is, and for so many cells beside it.
+func (t *Tally) affords(cells int64) bool {
+	return t.Affords == nil || t.Affords(t.size()+cells*cellBytes)
 }
 
 // halve returns a *TooLarge, unless no smaller share would take less. It halves the fields when

@@ -181,7 +181,7 @@ func (t *Tally) Limit(memory int64) {
 
 // shed drops the last stripes until the rest fit, or only so many are left.
 func (t *Tally) shed(least int) {
-	for kept := t.Kept(); kept.Len() > least && t.size() > t.Memory; kept = t.Kept() {
+	for kept := t.Kept(); kept.Len() > least && !t.fits(); kept = t.Kept() {
 		t.Drop(kept &^ kept.First(kept.Len()-1))
 	}
 }

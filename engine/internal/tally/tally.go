@@ -61,6 +61,9 @@ type Config struct {
 	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
+	// Affords, if set, is asked as the tally grows whether it may take so many bytes in all. A refusal counts as the end
+	// of its Memory. It must not wait, and is called concurrently.
+	Affords func(bytes int64) bool
 	// Striped keeps the stripes of the selection's tag apart. With Sheds too, a tally that outgrows its memory drops
 	// stripes and goes on with the rest, for as long as it has several.
 	Striped, Sheds bool

@@ -112,6 +112,16 @@ func (s *Folds) Follow(view *state.View) {
 	}
 }
 
+// Share counts the folds' sizes again, and shares the memory out by them. A fold that has grown cannot leave that to the next
+// tick, since others would take the same memory meanwhile.
+func (s *Folds) Share() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.followed != nil {
+		s.shareMemory(s.followed)
+	}
+}
+
 // Close ends every fold. None begins until Follow is called again.
 func (s *Folds) Close() {
 	s.mu.Lock()
@@ -207,7 +217,7 @@ func (s *Folds) shareMemory(view *state.View) {
 		bClass, bDistance := rank(b)
 		return cmp.Or(cmp.Compare(aClass, bClass), cmp.Compare(aDistance, bDistance))
 	})
-	var memory int64
+	var memory, held int64
 	allowed := s.hold(s.held)
 	for _, w := range s.all {
 		if !w.Landed || w.limit > allowed-memory {
@@ -215,11 +225,12 @@ func (s *Folds) shareMemory(view *state.View) {
 		}
 		if w.Fold != nil && w.Fold.Fit(w.limit) && (!w.Landed || w.Fold.Stripes() > 0) {
 			memory += min(w.Fold.Size(), w.limit)
+			held += w.Fold.Size() // It drops what is too much only between its calls.
 		} else {
 			w.giveUp()
 		}
 	}
-	s.hold(memory)
+	s.hold(held)
 }
 
 func (s *Folds) hold(bytes int64) (allowed int64) {
