@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -137,4 +138,23 @@ func TestAWriterRefusesTheWritesAndQueriesThatDoNotFitItsMemory(t *testing.T) {
 		t.Errorf("it saved %d writes and refused %d, and answered %d queries", served[0].Load(), refused[0].Load(), served[1].Load())
 	}
 	c.mustHaveFitted(writer)
+}
+
+func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", fmt.Sprint(smallMemory)}})
+	client := c.client()
+	var live []model.File
+	for range 700 {
+		change := adding()
+		for range 500 {
+			file := foreignFile("wind", time.Now())
+			file.Meta = make([]byte, 1000)
+			change.Add = append(change.Add, file)
+		}
+		change.Remove, live = live, change.Add
+		_, err := client.Commit(c.ctx(), change)
+		c.check(err)
+	}
+	c.mustHaveFitted(c.leader())
 }

@@ -14,7 +14,7 @@ type Streamer interface {
 	Executor
 	// Abilities never changes.
 	Abilities() Abilities
-	// StreamRollup is Rollup. No series may be in two outputs for the same window.
+	// StreamRollup is Rollup. No field of a series may be in two outputs for the same window.
 	StreamRollup(ctx context.Context, objects Objects, task RollupTask, sink Sink) error
 	// StreamRewrite is Rewrite. No series may be in two outputs at the same time.
 	StreamRewrite(ctx context.Context, objects Objects, task RewriteTask, sink Sink) (Rewritten, error)

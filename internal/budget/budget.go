@@ -112,6 +112,9 @@ func (b *Budget) Part(name model.Part) *Part {
 	return part
 }
 
+// Heap returns the most that the process may hold alive, in bytes.
+func (b *Budget) Heap() int64 { return b.heap }
+
 // SetResident says how many bytes the process holds without asking: the catalog, the log, and whatever else.
 func (b *Budget) SetResident(bytes int64) {
 	b.mu.Lock()

@@ -62,8 +62,8 @@ type call struct {
 	keys  []string
 	// holds is the size of the outputs that it may make from memory, and is given the time for.
 	holds int64
-	// send, if set, takes over the upload of each output as soon as that is whole. It must not block.
-	send func(object)
+	// send, if set, takes over the upload of each output as soon as that is whole, unless it reports false. It must not block.
+	send func(object) bool
 }
 
 type executorCall func(context.Context, *watchedObjects, model.Sink) (model.Rewritten, error)

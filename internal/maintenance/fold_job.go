@@ -21,9 +21,15 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}
 	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup()}
-	c.send = func(o object) {
+	room := size + budget.Memory // The stripes that the fold lacks may make any amount, which must then wait for the bucket.
+	c.send = func(o object) bool {
+		room -= int64(len(o.body))
+		if room < 0 {
+			return false
+		}
 		f.passUp(o)
 		uploads.start(ctx, o)
+		return true
 	}
 	outputs, _, err := term.execute(ctx, c, func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
 		f.reads.ofJob.Store(objects)
@@ -42,7 +48,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	})
 	uploads.tasks.Wait()
 	e := rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)
-	e.write = uploads.outcome
+	uploads.rest, e.write = e.uploads, uploads.outcome
 	return e
 }
 
@@ -97,6 +103,8 @@ type earlyUploads struct {
 	job     *logpb.Job
 	tasks   machine.Group
 	failure atomic.Pointer[error]
+	// rest holds the outputs that were not sent during the call.
+	rest []object
 }
 
 func (u *earlyUploads) start(ctx context.Context, o object) {
@@ -112,9 +120,12 @@ func (u *earlyUploads) start(ctx context.Context, o object) {
 }
 
 // outcome is the job's effects.write, once the tasks have ended.
-func (u *earlyUploads) outcome(context.Context, *logpb.Job) error {
+func (u *earlyUploads) outcome(ctx context.Context, job *logpb.Job) error {
 	if err := u.failure.Load(); err != nil {
 		return *err
 	}
-	return nil
+	if len(u.rest) == 0 {
+		return nil
+	}
+	return u.term.uploadAll(ctx, job, u.rest)
 }

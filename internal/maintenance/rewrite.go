@@ -25,8 +25,7 @@ type fileCopy struct {
 // copy serves all of the file's pending deletes. A file that fails holds up none of the others.
 func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
 	copies, keys, rest := make([]*fileCopy, len(job.Rewrite)), make([][]string, len(job.Rewrite)), record.Outputs
-	for i := range keys {
-		count := plan.OutputsFor(&job.Rewrite[i])
+	for i, count := range job.Parts {
 		keys[i], rest = rest[:count], rest[count:]
 	}
 	failure := machine.Each(w.Runtime, job.Rewrite, func(i int, file model.File) (err error) {

@@ -33,7 +33,7 @@ var (
 type sink struct {
 	shard string
 	// send is that of the call.
-	send func(object)
+	send func(object) bool
 	// upload sends outputs while the call goes on.
 	upload func([]object) error
 
@@ -143,8 +143,7 @@ func (s *sink) take(key string, output model.Output) (due []object, err error) {
 		return nil, errCallEnded
 	}
 	m := &s.made
-	if s.send != nil {
-		s.send(object{key, output.Body})
+	if s.send != nil && s.send(object{key, output.Body}) {
 		m.streamed = true
 	} else {
 		m.uploads, s.held = append(m.uploads, object{key, output.Body}), s.held+len(output.Body)

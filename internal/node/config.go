@@ -110,6 +110,7 @@ func (unobserved) Ended(error)            {}
 func (c Config) withDefaults() Config {
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
 	c.Budget = cmp.Or(c.Budget, budget.New(budget.Config{Role: c.Role}))
+	c.Tail = cmp.Or(c.Tail, voter.TailWithin(c.Budget.Heap()))
 	if c.Late == nil {
 		c.Late = func(time.Duration) {}
 	}

@@ -83,6 +83,7 @@ func Open(cfg Config) (*Node, error) {
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.cfg.Replica.FitHistory(n.cfg.Budget.Heap())
 	n.pager, n.fileRequests = n.newPager(), cfg.Runtime.NewSemaphore(maxFileRequests)
 	n.epoch.Store(&epochStatus{Status: epoch.Status{Sighted: true}})
 	n.announce("starting")

@@ -53,15 +53,13 @@ func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []mo
 	var x extent
 	request := everyRowOf(files)
 	request.Wants, request.Opened = func(int, int) bool { return false }, x.include
-	r.reader.Objects = newTails(r.reader.Objects, files)
+	memory := e.resources.Memory(model.CheckMemory)
+	kept := newTails(r.reader.Objects, files, memory.Size()/8)
+	r.reader.Objects = kept
 	if err := r.reader.Each(ctx, request, nil); err != nil {
 		return nil, err
 	}
-	var kept uint64
-	for i := range files {
-		kept += min(files[i].Bytes, mostTailBytes)
-	}
-	return r.reserve(ctx, e.resources.Memory(model.CheckMemory), x, max(kept, bytesOf(files)/2))
+	return r.reserve(ctx, memory, x, max(kept.bytes, min(bytesOf(files)/2, uint64(memory.Size()/4))))
 }
 
 func everyRowOf(files []model.File) reading.Request {

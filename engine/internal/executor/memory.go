@@ -34,7 +34,7 @@ func (r *rewrite) reserve(ctx context.Context, memory model.Memory, x extent, st
 	size := memory.Size()
 	fixed := int64(stored) + int64(min(rowCopies*x.largestGroup, reading.MostGroupBytes))
 	fits := max(size/2-fixed, size/8) / (rowCopies + 1)
-	least := min(spellingGrowth*x.decoded+tinyPileBytes, leastPileBytes)
+	least := min(spellingGrowth*x.decoded+tinyPileBytes, leastPileBytes, float64(size/rowCopies))
 	pile := min(int64(r.memory), int64(max(min(2*x.decoded, float64(fits)), least)))
 	r.memory, r.mostMemory, r.reader.Ahead = int(pile), int(max(pile, min(size/rowCopies, mostPileBytes))), pile/2
 	var table string

@@ -28,7 +28,8 @@ func (e *Executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 // StreamRewrite stores each row's version, so an output ranks among other files as its inputs did.
 // The hidden rows are counted apart from the copy, so that the account is a check on it.
 func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, task model.RewriteTask, sink model.Sink) (model.Rewritten, error) {
-	r := e.newRewrite(objects, task.Inputs, task.Budget)
+	memory := e.resources.Memory(model.RewriteMemory)
+	r := e.newRewrite(newTails(objects, task.Inputs, memory.Size()/4), task.Inputs, task.Budget)
 	found, err := surveyOf(ctx, r.reader, task.Inputs)
 	account := found.account
 	if account.Unchanged = task.OnlyIfHidden && len(account.Deleted) == 0 && account.Expired == 0; account.Unchanged || err != nil {
@@ -39,7 +40,7 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 		return account, err
 	}
 	_, inTurn := shapeOf(task)
-	held, err := r.reserve(ctx, e.resources.Memory(model.RewriteMemory), found.extent, storedCopies*bytesOf(task.Inputs)/uint64(inTurn))
+	held, err := r.reserve(ctx, memory, found.extent, storedCopies*bytesOf(task.Inputs)/uint64(inTurn))
 	if err != nil {
 		return account, err
 	}
@@ -70,7 +71,7 @@ func (e *Executor) newRewrite(objects model.Objects, inputs []model.File, budget
 	r.mostMemory = max(r.memory, mostPileBytes)
 	// A visit may wait for the bucket, so its row group is part of the rewrite's own memory.
 	r.reader = reading.Reader{
-		Objects: newTails(objects, inputs), Cores: cores.Serial(&r.turn), Ahead: min(int64(r.memory/2), leastPileBytes), Footers: e.resources.Memory(model.FooterMemory),
+		Objects: objects, Cores: cores.Serial(&r.turn), Ahead: min(int64(r.memory/2), leastPileBytes), Footers: e.resources.Memory(model.FooterMemory),
 	}
 	for i := range inputs {
 		r.files = append(r.files, &inputs[i])

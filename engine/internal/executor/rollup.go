@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
@@ -45,6 +44,9 @@ type rollup struct {
 	// ready holds the results that have yet to be written.
 	ready  []*tally.Result
 	passes []rollupPass
+	// held is the memory of the passes. inTurn is nil until one that is not the last has results.
+	held   model.Reservation
+	inTurn *outputsInTurn
 }
 
 // rollupPass is the series for which the inputs are read once.
@@ -57,19 +59,22 @@ type rollupPass struct {
 func (r *rollup) run(ctx context.Context, missing tally.StripeSet) error {
 	if missing != 0 {
 		ahead := min(r.executor.readerFor(r.objects, r.task).Ahead, int64(bytesOf(r.task.Inputs)))
-		held, err := r.executor.resources.Memory(model.RollupMemory).Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead)
+		held, err := r.executor.resources.Memory(model.RollupMemory).Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead+outputMemory(r.task))
 		if err != nil {
 			return err
 		}
 		defer held.Release()
-		r.passes = []rollupPass{{stripes: missing}}
+		r.held, r.passes = held, []rollupPass{{stripes: missing}}
 	}
 	for len(r.passes) > 0 {
 		if err := r.nextPass(ctx); err != nil {
 			return err
 		}
 	}
-	return r.out.finish(ctx, r.ready)
+	if r.inTurn != nil {
+		return r.inTurn.finish(ctx, r.ready)
+	}
+	return r.out.writeAll(ctx, r.ready)
 }
 
 // nextPass leaves to later passes whatever proves not to fit.
@@ -78,7 +83,6 @@ func (r *rollup) nextPass(ctx context.Context) error {
 	r.passes = r.passes[1:]
 	config := tallyConfig(r.task)
 	config.Striping.Stripes, config.Share, config.EndsOf = model.Stripes(p.stripes), p.share, r.endsOf
-	config.Opened = func(file *parquetfile.Reader) { r.out.foresee(file, r.endsOf > 0) }
 	config.Lease = r.executor.indexes.Lease(r.task)
 	defer config.Lease.Close()
 	s := newSumming(config, r.executor.stripedBytes)
@@ -99,7 +103,16 @@ func (r *rollup) nextPass(ctx context.Context) error {
 		return err
 	}
 	results, r.ready = r.ready, nil
-	return r.out.write(ctx, results, r.out.possible, p.share)
+	if len(results) == 0 {
+		return nil
+	}
+	if r.inTurn == nil {
+		r.inTurn, err = r.beginInTurn(ctx, results, p.share)
+		if err != nil {
+			return err
+		}
+	}
+	return r.inTurn.write(ctx, results)
 }
 
 // resultsOf returns those that have rows.

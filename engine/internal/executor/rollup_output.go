@@ -32,41 +32,25 @@ type rollupOutput struct {
 	task     model.RollupTask
 	sink     model.Sink
 
-	// possible has every column that a rollup of the files which were opened may need.
-	possible, schema parquetfile.Schema
-	parts            []*output
+	schema parquetfile.Schema
+	parts  []*output
 	// groupCells is about how many cells a row group takes.
 	groupCells uint64
 }
 
 func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink) *rollupOutput {
-	return &rollupOutput{executor: e, task: task, sink: sink, possible: parquetfile.NewSchema()}
+	return &rollupOutput{executor: e, task: task, sink: sink}
 }
 
-func (o *rollupOutput) foresee(file *parquetfile.Reader, ends bool) {
-	if !o.possible.Packed() && o.parts == nil {
-		o.possible.Grow(func() { o.possible.IncludeRollup(file, ends) })
+// writeAll puts out all of a task's results. It encodes only as many parts at once as there are cores, so that the first
+// are uploaded while the others wait.
+func (o *rollupOutput) writeAll(ctx context.Context, results []*tally.Result) error {
+	if len(results) == 0 {
+		return nil
 	}
-}
-
-// write adds the results of a pass. The first fixes the columns, so it must be given those that further passes may need.
-func (o *rollupOutput) write(ctx context.Context, results []*tally.Result, further parquetfile.Schema, share tally.Share) error {
-	if err := o.begin(results, further, share); err != nil {
+	if err := o.openParts(o.layOut(results, nil, 1)); err != nil {
 		return err
 	}
-	return o.writeParts(ctx, results, (*output).spill)
-}
-
-// finish adds the last results. Each part goes to the sink as soon as it is whole.
-func (o *rollupOutput) finish(ctx context.Context, results []*tally.Result) error {
-	if err := o.begin(results, nil, tally.Share{}); err != nil {
-		return err
-	}
-	return o.writeParts(ctx, results, (*output).finish)
-}
-
-// writeParts encodes only as many at once as there are cores, so that the first are uploaded while the others wait.
-func (o *rollupOutput) writeParts(ctx context.Context, results []*tally.Result, then func(*output) error) error {
 	writes, ctx := tasks.WithContext(ctx)
 	encoding := make(chan struct{}, o.executor.resources.Cores(model.RollupWork).Size())
 	for i, rows := range o.shareOut(results) {
@@ -77,28 +61,21 @@ func (o *rollupOutput) writeParts(ctx context.Context, results []*tally.Result, 
 			if err != nil {
 				return err
 			}
-			return then(o.parts[i])
+			return o.parts[i].finish()
 		})
 	}
 	return writes.Wait()
 }
 
-// begin opens the parts when it is first given a result. It takes any further passes to be like the first.
-func (o *rollupOutput) begin(first []*tally.Result, further parquetfile.Schema, share tally.Share) error {
-	if o.parts != nil || len(first) == 0 {
-		return nil
-	}
+// layOut fixes the columns, which include any further ones, and the size of the row groups. It takes so many passes to be
+// like the first, and returns how many parts that one could fill.
+func (o *rollupOutput) layOut(first []*tally.Result, further parquetfile.Schema, passes uint64) (parts int) {
 	var rows, cells uint64
-	var stripes tally.StripeSet
-	schema, all := parquetfile.NewSchema(), stripesOfTask(o.task)
+	schema := parquetfile.NewSchema()
+	maps.Copy(schema, further)
 	for _, r := range first {
-		rows, cells, stripes = rows+uint64(len(r.Slots)), cells+r.Cells, stripes|r.Stripes
+		rows, cells = rows+uint64(len(r.Slots)), cells+r.Cells
 		maps.Copy(schema, r.Schema)
-	}
-	passes := uint64(1)
-	if maps.Copy(schema, further); further != nil {
-		slots, fields := share.Splits()
-		passes = uint64(max(1, all.Len()/stripes.Len())) << (slots + fields)
 	}
 	o.schema = schema.Fit(rows*passes, cells*passes)
 	worthwhile := min(cellsPerChunk*uint64(len(o.schema)), mostCellsPerGroup)
@@ -106,14 +83,26 @@ func (o *rollupOutput) begin(first []*tally.Result, further parquetfile.Schema, 
 	if o.task.StripeTag != "" { // Rows in order of stripe let a query skip no row group, and each costs it a request.
 		o.groupCells = max(o.groupCells, cellsPerPart)
 	}
-	count := min(max(o.task.Budget.Files, 1), all.Len(), int(1+cells*passes/cellsPerPart), int(max(1, cells/worthwhile)), o.schema.MostAtOnce())
+	return min(int(1+cells/cellsPerPart), int(max(1, cells/worthwhile)), o.schema.MostAtOnce())
+}
+
+func (o *rollupOutput) newPart() (*output, error) {
+	file, err := parquetfile.NewWriter(o.task.Into, o.schema)
+	if err != nil {
+		return nil, err
+	}
+	file.Hasten() // A dashboard waits for it.
+	return &output{file: file, stripes: o.task.Stripes, turn: new(cores.Turn), sink: o.sink}, nil
+}
+
+func (o *rollupOutput) openParts(wanted int) error {
+	all := stripesOfTask(o.task)
+	count := min(wanted, max(o.task.Budget.Files, 1), all.Len())
 	for left := count; left > 0; left-- {
-		file, err := parquetfile.NewWriter(o.task.Into, o.schema)
+		part, err := o.newPart()
 		if err != nil {
 			return err
 		}
-		file.Hasten() // A dashboard waits for it.
-		part := &output{file: file, stripes: o.task.Stripes, turn: new(cores.Turn), sink: o.sink}
 		if count > 1 && o.task.StripeTag != "" {
 			own := all.First(all.Len() / left)
 			part.stripes, all = model.Stripes(own), all&^own

@@ -68,14 +68,19 @@ const mostTailBytes = parquetfile.TailBytes + 32<<10
 // tails keeps the end of each of some files, which is the whole of a small one, so that it is fetched once.
 type tails struct {
 	objects model.Objects
-	sizes   map[string]int64
-	kept    sync.Map
+	// sizes has those of the files whose ends are kept, which take up to so many bytes.
+	sizes map[string]int64
+	bytes uint64
+	kept  sync.Map
 }
 
-func newTails(objects model.Objects, files []model.File) *tails {
+// newTails keeps the ends of as many files as fit in some memory.
+func newTails(objects model.Objects, files []model.File, memory int64) *tails {
 	t := &tails{objects: objects, sizes: make(map[string]int64, len(files))}
 	for i := range files {
-		t.sizes[files[i].Key] = int64(files[i].Bytes)
+		if bytes := t.bytes + min(files[i].Bytes, mostTailBytes); bytes <= uint64(memory) {
+			t.sizes[files[i].Key], t.bytes = int64(files[i].Bytes), bytes
+		}
 	}
 	return t
 }

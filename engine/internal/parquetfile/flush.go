@@ -40,7 +40,7 @@ func newFlushWriter(table string, schema Schema, v *points.Vectors, level int) (
 	return newDenseWriter(layout{Table: table, Quick: true}, schema, digits)
 }
 
-// Encode returns a file of one row group for a cluster at a level. It is soon to be merged, so it is compressed
+// Encode returns a file for a cluster at a level. It is soon to be merged, so it is compressed
 // in two thirds of the time, into about 2% more bytes.
 func (f Flush) Encode(table string, schema Schema, v *points.Vectors, level int) (model.Output, error) {
 	if f.Index != 0 {
@@ -55,8 +55,10 @@ func (f Flush) Encode(table string, schema Schema, v *points.Vectors, level int)
 		text, _ := json.Marshal(f) // A number and a string cannot fail.
 		w.footer.KeyValueMetadata = append(w.footer.KeyValueMetadata, format.KeyValue{Key: flushKey, Value: string(text)})
 	}
-	if err := w.Write(v); err != nil {
-		return model.Output{}, err
+	for portion := range w.Portions(v) {
+		if err := w.Write(portion); err != nil {
+			return model.Output{}, err
+		}
 	}
 	return w.Finish()
 }

@@ -115,14 +115,18 @@ func (g *Group) Missing() (bytes int64) {
 
 // DecodedBytes estimates the memory of what is wanted of it.
 func (g *Group) DecodedBytes() (bytes float64) {
-	const cellBytes, entryBytes, perPackedByte = 12, 4, 16
+	const cellBytes, perPackedByte = 12, 16
+	sparse := g.adopted == nil && g.hasSparseTags()
+	if sparse {
+		bytes = g.sparseTagBytes()
+	}
 	for _, i := range g.wanted {
 		unpacked := float64(max(g.chunks[i].unpacked, 0))
 		switch column := g.file.columns[i]; {
 		case column == cellsColumn && len(g.only.Fields) == 0:
 			bytes += perPackedByte * unpacked
-		case column.Role == tagRole:
-			bytes += unpacked + entryBytes*float64(max(g.rows, 0))
+		case column.Role == tagRole && !sparse:
+			bytes += unpacked + tagEntryBytes*float64(max(g.rows, 0))
 		default:
 			bytes += unpacked + cellBytes*float64(max(g.chunks[i].values, 0))
 		}

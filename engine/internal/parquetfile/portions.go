@@ -15,8 +15,56 @@ const (
 	packedCellBytes  = 64
 )
 
+const (
+	// The least of writers can check and copy a row group of points that decodes to groupDecodedBytes, whichever node made it.
+	groupDecodedBytes = 16 << 20
+	// A number decodes to decodedCellBytes, with its page. A tag takes tagEntryBytes in each row.
+	decodedCellBytes, tagEntryBytes = 20, 4
+)
+
 // Portions cuts rows into row groups that are small enough. A row that is too large is one by itself.
 func (w *Writer) Portions(v *points.Vectors) iter.Seq[*points.Vectors] {
+	return func(yield func(*points.Vectors) bool) {
+		for some := range portionsByCells(v) {
+			for portion := range w.portionsByText(some) {
+				if !yield(portion) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// portionsByCells cuts rows evenly, so that no portion decodes to much over groupDecodedBytes. Summaries count for nothing,
+// since their writers weigh the size of a group against that of the footer.
+func portionsByCells(v *points.Vectors) iter.Seq[*points.Vectors] {
+	return func(yield func(*points.Vectors) bool) {
+		const timeAndVersion = 2
+		bare := timeAndVersion*decodedCellBytes + tagEntryBytes*len(v.Tags)
+		raw := slices.DeleteFunc(slices.Clone(v.Columns), func(c points.Column) bool { return c.Kind.Summarises() })
+		total := bare * len(v.Times)
+		for _, c := range raw {
+			total += decodedCellBytes * len(c.Bits)
+		}
+		if total <= groupDecodedBytes {
+			yield(v)
+			return
+		}
+		rows := slices.Repeat([]int{bare}, len(v.Times))
+		for _, c := range raw {
+			for cell := range c.Bits {
+				rows[c.Row(cell)] += decodedCellBytes
+			}
+		}
+		for portion := range cutByBytes(rows, total/(total/groupDecodedBytes+1)+slices.Max(rows)) {
+			if !yield(v.Slice(portion)) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Writer) portionsByText(v *points.Vectors) iter.Seq[*points.Vectors] {
 	return func(yield func(*points.Vectors) bool) {
 		limit := groupTextBytes
 		if w.packed() {

@@ -23,6 +23,27 @@ func (g *Group) hasSparseTags() bool {
 	return tags > few && tags*g.rows > sparse*values
 }
 
+// sparseTagBytes estimates the form that sparseTags.finish gives them.
+func (g *Group) sparseTagBytes() float64 {
+	var spelled, split float64
+	for i, c := range g.file.columns {
+		if chunk := &g.chunks[i]; c.Role == tagRole && chunk.values > 0 {
+			spelled += float64(chunk.values) * (float64(len(c.Name)) + chunk.valueBytes())
+			split += tagEntryBytes * float64(g.rows)
+		}
+	}
+	return min(spelled, split)
+}
+
+// valueBytes estimates the length of a tag's values, of which it must have some. One that is repeated is stored once.
+func (c *chunk) valueBytes() float64 {
+	all := float64(max(c.unpacked, 0))
+	if len(c.most) == 0 {
+		return all
+	}
+	return max(all/float64(c.values), float64(len(c.least)), float64(len(c.most)))
+}
+
 // sparseTags decodes tags with memory only for the values that are there.
 type sparseTags struct {
 	// entries are those of all of the dictionaries, in order of their tags' names.
@@ -62,7 +83,6 @@ func (s *sparseTags) into(name string) pageSink {
 // finish gives the vectors their tags, in the form that takes less. Each file's writer has held one of the two, but
 // a few tags with long values may stand beside many that the group lacks.
 func (s *sparseTags) finish(v *points.Vectors, rows int) {
-	const entryBytes = 4
 	slices.Sort(s.cells)
 	spelled, used := 0, map[*points.Tag]bool{}
 	for cells, changed := range s.byRow(rows) {
@@ -71,7 +91,7 @@ func (s *sparseTags) finish(v *points.Vectors, rows int) {
 			spelled, used[entry.tag] = spelled+len(entry.tag.Name)+len(entry.value), true
 		}
 	}
-	if spelled > max(entryBytes*len(used)*rows, usualSpelledBytes) {
+	if spelled > max(tagEntryBytes*len(used)*rows, usualSpelledBytes) {
 		s.split(v, rows, used)
 	} else {
 		s.spell(v, rows)

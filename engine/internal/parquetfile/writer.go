@@ -155,6 +155,9 @@ func (w *Writer) pageRows() int {
 // Grow makes room for so many more bytes.
 func (w *Writer) Grow(bytes int) { w.held = slices.Grow(w.held, bytes) }
 
+// Len returns the size of the file so far.
+func (w *Writer) Len() int64 { return w.length() + int64(len(w.keys)) }
+
 // Held returns the number of bytes that Take would.
 func (w *Writer) Held() int { return len(w.held) }
 

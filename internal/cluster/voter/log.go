@@ -27,6 +27,13 @@ type Tail struct {
 // DefaultTail outlasts two minutes' outage of a zone at 10,000 changes a second.
 var DefaultTail = Tail{Entries: 300_000, Bytes: 64 << 20, Recent: 2 * time.Minute}
 
+// TailWithin returns as much of DefaultTail as suits a process that may hold so many bytes alive.
+func TailWithin(heap int64) Tail {
+	const ampleHeap = 2 << 30 // At its longest, the tail's payload takes an eighth.
+	share := uint64(min(heap, ampleHeap))
+	return Tail{DefaultTail.Entries * share / ampleHeap, DefaultTail.Bytes * share / ampleHeap, DefaultTail.Recent}
+}
+
 // tailStretch is how far the tail grows for entries that are recent, or that a live peer or the archive still needs.
 // A node that falls off the log must load the whole catalog, and must not end behind the log again.
 const tailStretch = 4

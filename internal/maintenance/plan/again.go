@@ -35,7 +35,11 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer, memory 
 		if r == nil {
 			return nil, nil
 		}
-		job.setBudget(r.Into, memory.jobMemory(), maxOutputs)
+		var bytes uint64
+		for file := range view.Files(model.Selection{Table: failed.Table, Span: spans.Of(failed)}) {
+			bytes += bytesWithin(&file, spans.Of(failed))
+		}
+		job.setBudget(r.Into, memory.jobMemory(), memory.outputsInPasses(bytes))
 		return job, nil
 	}
 	// A pass goes in this order and lands what it can, so the first files are those that it has failed at.

@@ -20,8 +20,9 @@ type Job struct {
 	Fold      Fold
 	NotBefore time.Duration
 
-	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to one output.
+	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to as many outputs as Parts says.
 	Drop, Rewrite []model.File
+	Parts         []int
 	// Passes names the deletes that touch no other file, of those that were live at ListedAt.
 	Passes   []*logpb.JobResult_Pass
 	ListedAt uint64
@@ -69,6 +70,14 @@ func (p Pool) jobMemory() int64 { return max(int64(p)/4, min(int64(p)/2, AmpleMe
 
 // windowMemory is what a single window may use once that has proved too little. Each part of it might read all of its files.
 func (p Pool) windowMemory() int64 { return max(int64(p)/2, leastMemory) }
+
+// outputsInPasses returns how many outputs a window may have that gets no more memory, for inputs of a size. Each
+// output is held until it is whole, and the summary of a lone point is many times as large as the point.
+func (p Pool) outputsInPasses(bytes uint64) int {
+	const growth, most = 32, 1024
+	each := uint64(min(p.windowMemory()/4, AmpleMemory))
+	return int(min(max(growth*bytes/each, maxOutputs), most))
+}
 
 // MemoryFor returns what a call to the executor may use for inputs of a size.
 func (p Pool) MemoryFor(bytes uint64) int64 {

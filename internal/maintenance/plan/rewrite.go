@@ -156,18 +156,21 @@ func (j *Job) hasRoomFor(file model.File, memory Pool) bool {
 	return len(j.Drop)+len(j.Rewrite) < jobs.MaxFiles && len(j.Rewrite) < MaxRewrites && j.Budget.Memory+memory.MemoryFor(file.Bytes) <= memory.jobMemory()
 }
 
-// OutputsFor returns how many outputs the copy of a file may have. Each is held in memory until it is whole, and
-// an adopted file may have gigabytes.
-func OutputsFor(file *model.File) int {
-	const outputBytes, most = 64 << 20, 64
-	if !model.IsAlias(file.Key) {
-		return 1
+// outputsFor returns how many outputs the copy of a file may have. Each is held in memory until it is whole. An adopted
+// file may have gigabytes, and a merged one follows the memory of its compactor.
+func (p Pool) outputsFor(file *model.File) int {
+	const leastBytes, adoptedBytes, most = 4 << 20, 64 << 20, jobs.MaxFiles / MaxRewrites
+	each := max(p.windowMemory(), leastBytes)
+	if model.IsAlias(file.Key) {
+		each = min(each, adoptedBytes)
 	}
-	return int(min(file.Bytes/outputBytes+1, most))
+	return int(min(file.Bytes/uint64(each)+1, most))
 }
 
 func (j *Job) addRewrite(file model.File, memory Pool) {
-	j.Rewrite, j.Outputs = append(j.Rewrite, file), append(j.Outputs, slices.Repeat([]Place{{file.Table, file.Shard}}, OutputsFor(&file))...)
+	parts := memory.outputsFor(&file)
+	j.Rewrite, j.Parts = append(j.Rewrite, file), append(j.Parts, parts)
+	j.Outputs = append(j.Outputs, slices.Repeat([]Place{{file.Table, file.Shard}}, parts)...)
 	j.Budget.Memory += memory.MemoryFor(file.Bytes)
 }
 

@@ -219,7 +219,11 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 	if r.lesson.memory >= largeMemory {
 		files = maxOutputs
 	}
-	job.setBudget(r.rollup.Into, r.lesson.memoryFor(bytes, r.memory), files)
+	memory := r.lesson.memoryFor(bytes, r.memory)
+	if memory >= r.memory.windowMemory() && !long {
+		files = r.memory.outputsInPasses(bytes)
+	}
+	job.setBudget(r.rollup.Into, memory, files)
 	most := r.memory.windowMemory()
 	if long {
 		most = r.memory.jobMemory()

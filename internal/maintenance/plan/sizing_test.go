@@ -30,3 +30,19 @@ func TestAWindowIsSplitByStripesOnlyIfThatSavesReading(t *testing.T) {
 		}
 	}
 }
+
+func TestNoOutputOutgrowsTheMemoryOfASmallWriter(t *testing.T) {
+	const small, large Pool = 48 << 20, 1 << 30
+	merged := model.File{Key: "data/wind/" + model.NewID().String(), Bytes: 107 << 20}
+	var job Job
+	job.addRewrite(merged, small)
+	if each := merged.Bytes / uint64(len(job.Outputs)); each > uint64(small)/2 || large.outputsFor(&merged) != 1 {
+		t.Errorf("a small writer copies into outputs of %d MiB, and a large one into %d outputs", each>>20, large.outputsFor(&merged))
+	}
+	// Lone points of 36 MiB have made summaries of 400.
+	for _, pool := range []Pool{small, large} {
+		if each := 10 * 400 << 20 / pool.outputsInPasses(10*36<<20); each > int(pool)/8 {
+			t.Errorf("with %d MiB, a window has outputs of %d MiB", pool>>20, each>>20)
+		}
+	}
+}

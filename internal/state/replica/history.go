@@ -12,8 +12,10 @@ import (
 const (
 	// historyBytes holds about 300,000 one-file changes.
 	historyBytes = 32 << 20
-	// maxHistoryBytes holds as many as a writer's log does at its longest.
-	maxHistoryBytes = 5 * historyBytes
+	// Stretched historyStretch times, it holds as many as a writer's log does at its longest.
+	historyStretch = 5
+	// It takes at most this fraction of the heap before it is stretched.
+	historyFraction = 64
 	chunkBytes      = 32 << 10
 	entryHeader     = 8 + 4 + 8
 )
@@ -22,9 +24,17 @@ const (
 type history struct {
 	floor  uint64
 	chunks []chunk
-	bytes  int
+	// It holds bytes, and has room for so many before it is stretched.
+	bytes, room int
 	// wanted is the first index that Retain asks for, or zero.
 	wanted uint64
+}
+
+// FitHistory sizes the history for a process that may hold so many bytes alive.
+func (r *Replica) FitHistory(heap int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.room = int(min(heap/historyFraction, historyBytes))
 }
 
 // Retain stretches the history, within a bound, so that it keeps the effects of the entries from an index on.
@@ -35,7 +45,7 @@ func (r *Replica) Retain(first uint64) {
 }
 
 func (h *history) overflows() bool {
-	return h.bytes > maxHistoryBytes || h.bytes > historyBytes && (h.wanted == 0 || h.chunks[0].last < h.wanted)
+	return h.bytes > historyStretch*h.room || h.bytes > h.room && (h.wanted == 0 || h.chunks[0].last < h.wanted)
 }
 
 // chunk holds whole entries: each is an index, a length, a hash and the edits. What they hid is rare, and so is kept

@@ -45,7 +45,7 @@ type shown struct {
 
 // New returns a replica that has no state until Restore.
 func New() *Replica {
-	r := &Replica{quiet: map[string]*Quiet{}, fit: func(*state.State, int) {}}
+	r := &Replica{history: history{room: historyBytes}, quiet: map[string]*Quiet{}, fit: func(*state.State, int) {}}
 	r.show(make(chan struct{}))
 	return r
 }
@@ -63,7 +63,7 @@ func (r *Replica) Restore(s *state.State) {
 	if r.view != nil && !continues(r.view, view) {
 		r.freshness, r.lag = freshness{}, freshness{}
 	}
-	r.history, r.watermarks = history{floor: view.Position().Index}, watermarks{view.Watermark()}
+	r.history, r.watermarks = history{floor: view.Position().Index, room: r.history.room}, watermarks{view.Watermark()}
 	r.wakeAll()
 	r.publish(view)
 }
