@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -55,7 +54,6 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	}
 
 	leader.halt()
-	time.Sleep(health.NewsLifetime)
 	if status := reader.getStatus(); status.FailureTolerance != nil || status.Members[0].Report != nil || !slices.Equal(kindsOf(status.Problems), []string{"no_news"}) {
 		t.Errorf("with the leader gone, got %v", status)
 	}

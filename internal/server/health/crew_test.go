@@ -55,6 +55,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		r.solo.Change(func(s *servertest.Solo) {
 			s.News.Near, s.News.Tolerance = reports, members.Voters().Spare(func(id uint64) bool { return reports[id].Live })
 		})
+		r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now().Add(time.Hour))
 		status, safe := r.Diagnose(), ""
 		for _, m := range status.Members {
 			if m.SafeToStop {

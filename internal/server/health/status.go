@@ -56,6 +56,9 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		if read.Staleness > maxVoterStaleness {
 			doubtJoiners(status.Members)
 		}
+		if read.Staleness > maxNewsAge || view.Jobs().Halt() != "" {
+			doubtVoters(status.Members)
+		}
 		status.Lost = lostOf(r.Lost, now)
 		if checkpoint := view.Jobs().Checkpoint(); checkpoint != nil {
 			status.CheckpointTime = api.TimeOf(checkpoint.Wall)
@@ -101,6 +104,18 @@ func MembersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 		}
 	}
 	return members
+}
+
+// maxNewsAge is the staleness past which a node may have missed a writer's end, as it has when it wakes from a pause.
+const maxNewsAge = time.Second
+
+// doubtVoters is for a node that cannot show that the others would save. A voter that is down is no loss.
+func doubtVoters(members []*api.Member) {
+	for _, m := range members {
+		if m.Voter && m.Report.GetLive() {
+			m.SafeToStop = false
+		}
+	}
 }
 
 // doubtJoiners is for a list of members that may be old. A writer that was joining then may vote by now.

@@ -94,6 +94,30 @@ func TestAWriterIsNotSafeToStopIfThatLeavesABareMajorityWithNoBucket(t *testing.
 	}
 }
 
+func TestAWriterWhoseNewsIsOldCallsNoLiveVoterSafeToStop(t *testing.T) {
+	for age, want := range map[time.Duration]bool{-time.Hour: true, 2 * time.Second: false} {
+		members, reports := servertest.Fleet(3, 0)
+		r := startWith(t, members)
+		r.solo.Change(func(s *servertest.Solo) { s.News.Near = reports })
+		r.solo.Replica.Restore(state.New(members))
+		r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now().Add(-age))
+		if got := r.Status().Members[1].SafeToStop; got != want {
+			t.Errorf("with a state that is %v old, it says %v", age, got)
+		}
+	}
+}
+
+func TestNoLiveVoterOfAHaltedClusterIsSafeToStop(t *testing.T) {
+	members, reports := servertest.Fleet(3, 0)
+	r := startWith(t, members)
+	r.solo.Change(func(s *servertest.Solo) { s.News.Near = reports })
+	r.save(state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: 1, Reason: "changes are lost"}}}))
+	r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now().Add(time.Hour))
+	if r.Status().Members[1].SafeToStop {
+		t.Error("the others are said to save without it")
+	}
+}
+
 func TestProblems(t *testing.T) {
 	minute, hours := durationpb.New(time.Minute), durationpb.New(2*time.Hour)
 	cut := func(s *api.GetStatusResponse, writers int) {

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// NewsLifetime bounds what one node can cost the writers, however often it is asked.
-	NewsLifetime = 250 * time.Millisecond
+	// newsSpacing bounds what one node can cost the writers, however often it is asked.
+	newsSpacing = 25 * time.Millisecond
+	// silenceLifetime spares callers a second wait for writers that do not answer. No news vouches for nothing.
+	silenceLifetime = 250 * time.Millisecond
 	// leaderPatience is how long the leader alone is asked.
 	leaderPatience = 100 * time.Millisecond
 )
@@ -22,9 +24,9 @@ const (
 type writerNews struct {
 	writers peers.Writers
 
-	mu      sync.Mutex // held while asking
-	answer  *api.GetStatusResponse
-	askedAt time.Time
+	mu               sync.Mutex // held while asking
+	answer           *api.GetStatusResponse
+	askedAt, endedAt time.Time
 }
 
 // complete adds a writer's news to a learner's status, and reports whether the status then has any.
@@ -57,13 +59,18 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 	return true
 }
 
+// latest returns news that was asked for after the call began. Older news could miss a writer that the caller has just stopped.
 func (n *writerNews) latest(status *api.GetStatusResponse) *api.GetStatusResponse {
+	began := time.Now()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if time.Since(n.askedAt) >= NewsLifetime {
-		n.answer = n.ask(status)
-		n.askedAt = time.Now()
+	if n.askedAt.After(began) || n.answer == nil && time.Since(n.endedAt) < silenceLifetime {
+		return n.answer
 	}
+	time.Sleep(time.Until(n.askedAt.Add(newsSpacing)))
+	n.askedAt = time.Now()
+	n.answer = n.ask(status)
+	n.endedAt = time.Now()
 	return n.answer
 }
 
