@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -78,4 +81,26 @@ func TestARestoredClusterFormsThoughItsFirstWriterLosesItsDisk(t *testing.T) {
 		unformed = errors.New(waiting)
 	}
 	known.Bug(t, unformed)
+}
+
+func TestAWriterThatReturnsAfterTheSeedIsGoneStillListsItsCommits(t *testing.T) {
+	c := newSettledCluster(t)
+	c.await("an order is archived", func() bool { return c.order("w1") == nil })
+	c.uploadSaved()
+	c.bucket.down.Store(true)
+	c.save("w1")
+	c.checkSaved()
+	c.stopAll()
+	c.bucket.down.Store(false)
+	c.restore(nil, 1)
+	c.must(c.bucket.Delete(t.Context(), c.keys("_keelson/checkpoints/seeds/")))
+	c.startWriters("w1")
+	aside := filepath.Join(c.dir, "w1", disk.SetAsideDir, "*")
+	c.await("the commit is listed", func() bool {
+		lists, _ := filepath.Glob(filepath.Join(aside, node.UnarchivedFile))
+		return slices.ContainsFunc(lists, func(path string) bool {
+			list, _ := os.ReadFile(path)
+			return strings.Contains(string(list), c.saved[1].String())
+		})
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
@@ -70,19 +71,27 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	if err := storage.log.Close(); err != nil || stored.State == nil || !mayHoldChanges(stored.Entries, archived) {
 		return nil, err
 	}
-	claim, err := discovery.ReadClaim(ctx, n.records)
-	if err == nil && claim.Seed == "" {
-		err = errors.New("the claim no longer names the restored state")
-	}
-	if err != nil {
-		return nil, err
-	}
-	restored, err := checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Seed)
-	if err != nil {
-		return nil, err
-	}
 	added, ended := replay(stored, archived)
+	restored, err := n.loadSeed(ctx)
+	if errors.Is(err, bucket.ErrNotFound) { // The restored cluster has deleted it. Only the archive's end is left to go by.
+		restored, err = state.New(ended.Roster()), nil
+	}
+	if err != nil {
+		return nil, err
+	}
 	return unarchived(added, ended, restored.View()), nil
+}
+
+// loadSeed returns the first state of the restored epoch, or bucket.ErrNotFound.
+func (n *Node) loadSeed(ctx context.Context) (*state.State, error) {
+	claim, err := discovery.ReadClaim(ctx, n.records)
+	if err != nil {
+		return nil, err
+	}
+	if claim.Seed == "" {
+		return nil, bucket.ErrNotFound
+	}
+	return checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Seed)
 }
 
 // mayHoldChanges reports false if a log shows that only the leader's own entries have followed an index. A merge changes files too.

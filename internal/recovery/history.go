@@ -8,11 +8,14 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // endOfLog is an index above all others.
@@ -104,7 +107,7 @@ func (h *history) epochOf(ctx context.Context, index uint64) (uint64, error) {
 // be nil. The error is snapshot.ErrNone if there is none.
 func (h *history) load(ctx context.Context, epoch, through uint64, held *state.View) (*state.State, error) {
 	h.say("Loading a checkpoint.")
-	s, err := checkpoint.LoadBefore(ctx, h.Runtime, h.Store, epoch, through+1, held)
+	s, err := h.loadCheckpoint(ctx, epoch, through, held)
 	if errors.Is(err, snapshot.ErrNone) {
 		s, err = h.loadSeed(ctx, epoch)
 	}
@@ -119,6 +122,28 @@ func (h *history) load(ctx context.Context, epoch, through uint64, held *state.V
 		err = fmt.Errorf("%w: a checkpoint of epoch %d follows another restore than the one in its report", errTwoHistories, epoch)
 	}
 	return s, err
+}
+
+// loadCheckpoint is load without the seed. It passes over the checkpoints of disks that were rolled back.
+func (h *history) loadCheckpoint(ctx context.Context, epoch, through uint64, held *state.View) (*state.State, error) {
+	end, err := h.end(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	for before := through + 1; ; {
+		s, err := checkpoint.LoadBefore(ctx, h.Runtime, h.Store, epoch, before, held)
+		if err != nil || !isFork(s.Position(), s.View().Roster(), end) {
+			return s, err
+		}
+		before = s.Position().Index
+	}
+}
+
+// isFork reports whether the state at a position cannot be of the history that an archive ends with. All that was
+// confirmed with a wait for the archive is in that one.
+func isFork(at model.Position, members roster.Roster, end archive.Cursor) bool {
+	outline := trust.HistoryOf(at, members)
+	return outline.Contradicts(end.Last)
 }
 
 // loadSeed returns the state with which a restore began an epoch.

@@ -39,11 +39,33 @@ func (p *past) beyondLatest() []*logpb.Order {
 }
 
 // dropUndone forgets the later orders that the running cluster has undone, so that none is repeated.
-func (p *past) dropUndone() {
+//
+// A restore may since have gone back to before such an undo, so that the delete stands again in the latest state. It
+// keeps those deletes and returns their indexes, since their rows must not return unnamed.
+func (p *past) dropUndone() (standing []uint64) {
+	p.undone = leftOutBy(p.orders)
+	stillUndone := leftOutBy(slices.Concat(ordersAfter(p.latest, 0), p.beyondLatest()))
 	for _, order := range p.orders {
-		p.undone = append(p.undone, order.GetUndo().GetLeftOut()...)
+		_, deletes := deleteIn(order)
+		if deletes && slices.Contains(p.undone, order.Index) && !slices.Contains(stillUndone, order.Index) && mayHaveObeyed(p.latest, order.Index) {
+			standing = append(standing, order.Index)
+		}
 	}
-	p.orders = slices.DeleteFunc(p.orders, func(order *logpb.Order) bool { return slices.Contains(p.undone, order.Index) })
+	p.orders = slices.DeleteFunc(p.orders, func(order *logpb.Order) bool {
+		return slices.Contains(p.undone, order.Index) && !slices.Contains(standing, order.Index)
+	})
+	return standing
+}
+
+func leftOutBy(orders []*logpb.Order) (indexes []uint64) {
+	for _, order := range orders {
+		indexes = append(indexes, order.GetUndo().GetLeftOut()...)
+	}
+	return indexes
+}
+
+func mayHaveObeyed(view *state.View, index uint64) bool {
+	return len(archive.OrdersBetween(view, index-1, index)) > 0 || !archive.RemembersAfter(view, index-1)
 }
 
 // carryOver finds what the source must take over from the history after it.
@@ -55,7 +77,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		if err := r.readLaterOrders(ctx); err != nil {
 			return err
 		}
-		r.past.dropUndone()
+		r.Undone = append(r.Undone, r.past.dropUndone()...)
 		r.Deletes = append(r.Deletes, r.past.deletes()...)
 		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // syncTo copies every object that passes a test, and deletes none.
@@ -151,5 +154,32 @@ func TestARestoredCopyCallsNoBackupWholeWhoseObjectsItLacks(t *testing.T) {
 	work := r.apply(t, must(r.planAt(t, "standby", toTheEnd)), recovery.Options{}).State.View().Jobs()
 	if work.Hold(whole).Late || !work.Hold(lacking).Late {
 		t.Errorf("the holds are %v and %v", work.Hold(whole), work.Hold(lacking))
+	}
+}
+
+// fork is rollBack, with the record of its term that a leader begins with.
+func (r ruin) fork(t *testing.T, old *state.State) {
+	term := r.Term + 1
+	first := old.Position().Index + 1
+	record := &logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: &logpb.Term{First: first}}}
+	check(t, old.Apply(state.Entry{Index: first, Term: term, Data: state.EncodeRoster(record)}).Err())
+	r.rollBack(t, old)
+}
+
+func TestNoStateOfRolledBackDisksPassesForTheArchives(t *testing.T) {
+	for _, checkpointed := range []bool{false, true} {
+		r := newRuin(t)
+		removed := r.save(t, at(1))
+		r.save(t, at(2))
+		r.landCheckpoint(t)
+		old := r.backUp(t)
+		r.Commit(nil, []model.File{removed})
+		r.fork(t, old)
+		request := staleBackup(r.State)
+		if checkpointed {
+			r.checkpoint(t)
+			request = toTheEnd
+		}
+		r.restore(t, request).shows(t, 2)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 )
 
@@ -84,6 +85,10 @@ func (h *history) bases(ctx context.Context, epoch uint64) (bases []Point, _ err
 	if err != nil {
 		return nil, err
 	}
+	end, err := h.end(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
 	for _, key := range slices.Backward(keys) {
 		manifest, err := checkpoint.ReadManifest(ctx, h.Store, key)
 		if isGone(err) {
@@ -91,6 +96,10 @@ func (h *history) bases(ctx context.Context, epoch uint64) (bases []Point, _ err
 		}
 		if err != nil {
 			return nil, err
+		}
+		members, err := roster.FromProto(manifest.Summary().GetRoster())
+		if err != nil || isFork(manifest.Position(), members, end) {
+			continue
 		}
 		bases = append(bases, Point{Index: manifest.Position().Index, Time: instant(manifest.Summary().GetWall())})
 	}

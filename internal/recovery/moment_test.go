@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // runFor gives an order a second, under clocks that are wrong by an offset, and returns the last one's index.
@@ -94,5 +95,19 @@ func TestARestoreOnASlowClockDoubtsUpToTheBucketsTime(t *testing.T) {
 	r = r.apply(t, must(recovery.Plan(t.Context(), slow, recovery.Request{To: good})), recovery.Options{})
 	if r.isWhole("seconds", lost) {
 		t.Errorf("the window of the lost point is whole, after %+v", r.report)
+	}
+}
+
+func TestARequestFromAFastClockHidesNoLaterOneThatWasInTime(t *testing.T) {
+	for _, fast := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		r := newRuin(t)
+		r.checkpoint(t)
+		first, second := r.upload(t, "wind", at(1)), r.upload(t, "wind", at(2))
+		check(t, r.Apply(must(state.EncodeCommit(model.Change{ID: r.IDAt(r.Now.Add(fast)), Add: []model.File{first}}))).Err())
+		r.Commit([]model.File{second}, nil)
+		when := r.Now.Add(time.Millisecond)
+		r.Now = r.Now.Add(200 * time.Millisecond)
+		r.save(t, at(3))
+		r.restore(t, recovery.Request{ToTime: when}).shows(t, 1, 2)
 	}
 }

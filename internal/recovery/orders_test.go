@@ -98,3 +98,18 @@ func TestABackupFromBeforeAConversionIsRestoredAtItsOwnLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	erasure := r.erase(t, "wind", firstHour)
+	r.undo(t, erasure)
+	r = r.restore(t, recovery.Request{To: erasure})
+	r.shows(t)
+	r = r.restore(t, from(backup))
+	if r.shows(t, 1); len(r.report.Deletes) != 1 || r.report.Deletes[0].NotApplied == "" {
+		t.Errorf("the report names %+v", r.report.Deletes)
+	}
+}

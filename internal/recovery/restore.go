@@ -141,6 +141,7 @@ func (r *Restore) recallIDs() {
 func (r *Restore) planStart() {
 	found := r.watcher.traces
 	found.note(found.epoch, found.end.Last.Term, found.end.Last.Index)
+	found.note(found.epoch, found.newest.GetTerm(), found.newest.GetIndex()) // It may be a fork's.
 	for _, view := range []*state.View{r.past.source, r.past.latest, r.past.fork} {
 		if view != nil {
 			found.note(view.Roster().Epoch, view.Position().Term, view.Position().Index)

@@ -167,13 +167,17 @@ func isSurvivor(backup *Backup, request Request, last tip) bool {
 func (r *Restore) extendTip(ctx context.Context, last tip, survivor *state.State, stop bool) (tip, error) {
 	view := survivor.View()
 	if last.state != nil {
-		switch index, lags := view.Position().Index, view.Position().Index <= last.state.Position().Index; {
-		case lags && view.Jobs().Halt() == "" && r.history.passedOver(view):
+		index := view.Position().Index
+		lags := index <= last.state.Position().Index
+		forked := isFork(view.Position(), view.Roster(), r.watcher.traces.end.Cursor)
+		sound := !forked && view.Jobs().Halt() == ""
+		switch {
+		case lags && sound && r.history.passedOver(view):
 			return last, fmt.Errorf("the backup has commits that an earlier restore lacked. To go back to it, and give up all that was written since that restore, add --to %d", index)
-		case lags && view.Jobs().Halt() == "":
+		case lags && sound:
 			r.addCaveat("The backup is of index %d. The bucket has all of that, so the backup is not needed.", index)
 			return last, nil
-		case lags || !r.continues(view, last):
+		case lags || forked || !r.continues(view, last):
 			r.addCaveat("The backup is of disks that were rolled back, and lacks changes that the bucket has. It is not used.")
 			r.past.fork = view
 			return last, nil

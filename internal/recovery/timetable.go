@@ -87,15 +87,14 @@ func (t *timetable) bounds(when time.Time) (earliest, latest uint64) {
 	return t.lastBy(when.UnixNano() - t.most), t.lastBy(when.UnixNano() - t.least)
 }
 
-// lastBy returns the index before the first request or tick that is later than a time. A request counts only if it
-// agrees with the tick after it, since its id may be from a clock that is ahead.
+// lastBy returns the index from which, up to the first tick that is later than a time, every request is later too. A
+// request counts only if it agrees with that tick, since its id may be from a clock that is ahead.
 func (t *timetable) lastBy(when int64) uint64 {
 	var late []moment
 	for _, m := range t.moments {
 		switch {
-		case m.at <= when && m.isTick:
-			late = nil
 		case m.at <= when:
+			late = nil
 		case !m.isTick:
 			late = append(late, m)
 		default:
