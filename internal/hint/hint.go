@@ -11,6 +11,7 @@ var needsNoQuotes = regexp.MustCompile(`^[\w@%+:,./-]+$`)
 
 // Command returns a keelson command that can be pasted into a shell. Clients choose the names of tables and
 // objects, so each argument is quoted such that it can neither run another command nor drive the terminal.
+// The result has no backtick, so a message can set it between two.
 func Command(args ...string) string {
 	words := []string{"keelson"}
 	for _, arg := range args {
@@ -24,7 +25,7 @@ func quote(arg string) string {
 		return arg
 	}
 	quoted := strconv.Quote(arg)
-	escaped := strings.ReplaceAll(quoted[1:len(quoted)-1], "'", `\x27`)
+	escaped := strings.NewReplacer("'", `\x27`, "`", `\x60`).Replace(quoted[1 : len(quoted)-1])
 	if escaped == arg {
 		return "'" + arg + "'"
 	}

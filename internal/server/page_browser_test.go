@@ -134,7 +134,7 @@ func TestThePageInABrowser(t *testing.T) {
 				window.chosen = String(getSelection()), window.first = $("#verdict li:last-child").textContent)`)
 			await("the page has moved on, and kept both", `!says("#verdict li:last-child", first) && $("#verdict ul").scrollTop === 80 && String(getSelection()) === chosen`)
 			await("earlier landings can be asked for", `(getSelection().empty(), $("#earlier").click(), true)`)
-			await("the last term's are found", `says("#runs [title='in term 2']", "writer-2")`)
+			await("the last term's are found", `says("#runs", "writer-2, term 2")`)
 
 			b.fail.Store(new(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })))
 			await("the page is plainly out of date", `says("#verdict", "out of date") && says("#verdict a", "writer-2") && getComputedStyle($("#verdict")).opacity === "1"`)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -231,4 +232,52 @@ func TestThePageShowsALostZoneAndWhatToRun(t *testing.T) {
 	b.await("each zone has a row", `says("#zones", "northall down") && says("#zones", "southwriter-2, writer-50yes")`)
 	b.await("the problem has its kind and its command", `says("#verdict", "(sweep_held)") && $("#verdict code").textContent === "keelson job release-sweep"`)
 	b.await("an idle archive is no warning", `says("#figures", "Archive behind by2.2 s") && !$(".figure.warn")`)
+}
+
+func TestANameOnThePageNeverPassesForACommand(t *testing.T) {
+	const table = "a  b `keelson drop wind --yes`"
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Policies = []*api.Policy{{Kind: "retention", Table: table, Paused: true, Late: durationpb.New(time.Hour)}}
+		s.Work = &api.ListJobsResponse{Jobs: []*api.Job{{Id: "7", Table: table, State: "parked", StuckOn: "cannot read " + table}}}
+		s.Problems = slices.DeleteFunc(health.ProblemsOf(s), func(p *api.Problem) bool { return p.Kind != "policy_late" && p.Kind != "job_parked" })
+	}), nil)
+	want := `keelson policy resume retention $'a  b \x60keelson drop wind --yes\x60';keelson job retry 7`
+	b.await("only the true commands are offered, whole", `$$("#verdict code").map((code) => code.innerText).join(";") === `+strconv.Quote(want))
+}
+
+func TestThePageDoesNotCallAZoneEmptyWhileAVotersZoneIsUnknown(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Members = []*api.Member{
+			{Name: "writer-1", Role: "writer", Voter: true, Report: &api.Report{Live: true, Zone: "a"}},
+			{Name: "writer-2", Role: "writer", Voter: true, Report: &api.Report{}},
+			{Name: "reader-1", Role: "reader", Report: &api.Report{Live: true, Zone: "b"}},
+		}
+	}), nil)
+	b.await("the silent voter has a row", `says("#zones", "writer-2") && says("#zones", "none known")`)
+	b.show(calm(func(s *api.GetStatusResponse) {
+		s.Members = []*api.Member{{Name: "writer-9", Role: "writer", Voter: true}}
+	}))
+	b.await("no news is not no zones", `says("#zones", "writer-9") && !says("#zones", "No node")`)
+}
+
+func TestTheTitleOfADeadNodesPageWarns(t *testing.T) {
+	b := openTab(t, 1280, calm(func(*api.GetStatusResponse) {}), nil)
+	b.await("all is well", `says("#verdict", "All is well") && !document.title.includes("⚠")`)
+	b.fail.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })))
+	b.await("the title warns", `document.title.includes("⚠")`)
+}
+
+func TestOldDeletesLeaveARollupItsLaneAndNoTermIsLeftOut(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Terms = nil
+		for i := range uint64(20) {
+			s.Runs = append(s.Runs, &api.Run{Kind: "delete", Table: fmt.Sprint("table-", i), Index: 1 + i, Landed: beforeNoon(time.Minute)})
+			s.Terms = append(s.Terms, &api.Term{Term: 1 + i, Leader: "writer-1", Since: beforeNoon(time.Hour)})
+		}
+		rollup := landing(30, "wind_1m", time.Second)
+		rollup.Term = 20
+		s.Runs = append(s.Runs, rollup)
+	}), func(*api.ListRunsRequest) []*api.Run { return nil })
+	b.await("the rollup has a lane", `says("#pulse", "rollup into wind_1m")`)
+	b.await("each term is shown", `$$("#terms td:first-child").length === 20 && says("#runs", "term 20")`)
 }

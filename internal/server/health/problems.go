@@ -72,8 +72,28 @@ var problemKinds = []string{
 
 type problems []*api.Problem
 
+// advice is Keelson's own text, in which backticks enclose a command to copy.
+type advice string
+
+// plain is text that may come from a client, such as a table's name. It is printed with no backtick.
+type plain string
+
+func (text plain) Format(out fmt.State, verb rune) {
+	fmt.Fprint(out, strings.ReplaceAll(fmt.Sprintf(fmt.FormatString(out, verb), string(text)), "`", `\x60`))
+}
+
+// advise formats a message in which no string among the arguments can pass for a command.
+func advise(format string, args ...any) advice {
+	for i, arg := range args {
+		if text, ok := arg.(string); ok {
+			args[i] = plain(text)
+		}
+	}
+	return advice(fmt.Sprintf(format, args...))
+}
+
 func (p *problems) add(kind, format string, args ...any) {
-	*p = append(*p, &api.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
+	*p = append(*p, &api.Problem{Kind: kind, Message: string(advise(format, args...))})
 }
 
 func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
@@ -119,7 +139,7 @@ func (p *problems) inNode(status *api.GetStatusResponse) {
 		p.add(noLeader, "%s knows of no leader, so changes and maintenance are refused. A majority of the writers must be up and connected.", status.Name)
 	}
 	if status.Waiting != "" {
-		p.add(notReady, "%s is not ready: %s.", status.Name, status.Waiting)
+		p.add(notReady, "%s is not ready: %s.", status.Name, advice(status.Waiting))
 	}
 	if bound := status.Staleness.AsDuration(); bound > service.MaxStaleness {
 		p.add(stale, "%s may be %v behind, and so may all that it reports.", status.Name, bound.Round(time.Second))
@@ -133,7 +153,7 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	}
 	for _, policy := range status.Policies {
 		if late := policy.Late.AsDuration(); late > maxLateness || policy.Idle.AsDuration() > maxIdle && !policy.Paused {
-			p.add(policyLate, "%s", describeLate(policy))
+			p.add(policyLate, "%s", describeLate(policy, status.Policies))
 		}
 	}
 	for _, job := range work.GetJobs() {
@@ -170,25 +190,40 @@ func (p *problems) inCheckpoints(status *api.GetStatusResponse) {
 	}
 }
 
-func describeLate(policy *api.Policy) string {
-	text := fmt.Sprintf("The %s of %q", policy.Kind, policy.Table)
+func describeLate(policy *api.Policy, all []*api.Policy) advice {
+	text := advise("The %s of %q", policy.Kind, policy.Table)
 	if policy.Into != "" {
-		text += fmt.Sprintf(" into %q", policy.Into)
+		text += advise(" into %q", policy.Into)
 	}
-	text += fmt.Sprintf(" is %v late.", policy.Late.AsDuration().Round(time.Second))
+	text += advise(" is %v late.", policy.Late.AsDuration().Round(time.Second))
 	if policy.Paused {
-		text += " It is paused. `" + resumeCommand(policy) + "` resumes it."
+		text += advise(" It is paused. `%s` resumes it.", resumeCommand(policy))
+	}
+	if paused := pausedBelow(policy, all); paused != nil {
+		text += advise(" The rollup into %q is paused. `%s` resumes it.", paused.Into, resumeCommand(paused))
 	}
 	if idle := policy.Idle.AsDuration(); idle > maxIdle && !policy.Paused {
-		text += fmt.Sprintf(" Nothing has landed for %v.", idle.Round(time.Second))
+		text += advise(" Nothing has landed for %v.", idle.Round(time.Second))
 	}
 	if policy.HeldBackBy != "" {
-		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
+		text += advise(" It waits for the rollup into %q.", policy.HeldBackBy)
 	}
 	if policy.AwaitsTakeBack {
 		text += " It waits for the `take-back` of release 79c5c2f, which restored the cluster, or for `keelson job release-sweep`."
 	}
 	return text
+}
+
+// pausedBelow returns the nearest paused rollup that feeds another, or nil. Rollups form no circle.
+func pausedBelow(rollup *api.Policy, all []*api.Policy) *api.Policy {
+	i := slices.IndexFunc(all, func(source *api.Policy) bool { return source.Into == rollup.Table })
+	switch {
+	case i < 0 || rollup.Into == "":
+		return nil
+	case all[i].Paused:
+		return all[i]
+	}
+	return pausedBelow(all[i], all)
 }
 
 func resumeCommand(policy *api.Policy) string {

@@ -118,6 +118,18 @@ func TestNoLiveVoterOfAHaltedClusterIsSafeToStop(t *testing.T) {
 	}
 }
 
+func TestAPauseIsNamedAsSoonAsItMakesARollupAboveItLate(t *testing.T) {
+	minute := durationpb.New(time.Minute)
+	found := ProblemsOf(&api.GetStatusResponse{Leader: "writer-1", Policies: []*api.Policy{
+		{Kind: "rollup", Table: "wind_1h", Into: "wind_1d", Late: minute, Idle: minute},
+		{Kind: "rollup", Table: "wind_1m", Into: "wind_1h"},
+		{Kind: "rollup", Table: "wind", Into: "wind_1m", Paused: true, Late: minute, Idle: minute},
+	}})
+	if len(found) != 1 || !strings.Contains(found[0].Message, "`keelson policy resume rollup wind --into wind_1m`") {
+		t.Errorf("the problems are %v", found)
+	}
+}
+
 func TestProblems(t *testing.T) {
 	minute, hours := durationpb.New(time.Minute), durationpb.New(2*time.Hour)
 	cut := func(s *api.GetStatusResponse, writers int) {
@@ -198,7 +210,7 @@ func TestTheManualHasEveryKindOfProblem(t *testing.T) {
 }
 
 func TestALatePolicyThatIsPausedSaysHowToResumeIt(t *testing.T) {
-	got := describeLate(&api.Policy{Kind: "rollup", Table: "wind farm", Into: "wind_1m", Paused: true})
+	got := string(describeLate(&api.Policy{Kind: "rollup", Table: "wind farm", Into: "wind_1m", Paused: true}, nil))
 	if !strings.Contains(got, "`keelson policy resume rollup 'wind farm' --into wind_1m`") {
 		t.Error(got)
 	}

@@ -94,7 +94,7 @@ func (p *problems) awaitTakeBack(view *state.View) {
 		return
 	}
 	*p = slices.DeleteFunc(*p, func(problem *api.Problem) bool { return problem.Kind == unfinished })
-	p.add(unfinished, "%s", awaited)
+	p.add(unfinished, "%s", advice(awaited))
 }
 
 // mixedProblems names the tables that an older level let hold two kinds of rows.

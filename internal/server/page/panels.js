@@ -147,12 +147,16 @@ function writers(s) {
 /** @type {Panel} */
 function zones({ members = [], criticalZones = [], failureTolerance = -1 }) {
   const names = [...new Set(members.flatMap((m) => m.report?.zone ?? []))].sort();
+  // A node says its zone itself, so that of one which has been silent since this node started is unknown.
+  const unplaced = members.filter((m) => m.voter && !m.report?.live && !m.report?.zone).map((m) => m.name);
+  const none = unplaced.length > 0 ? "none known" : "none";
   const rows = names.map((zone) => {
     const live = members.filter((m) => m.report?.zone === zone && m.report.live);
     const voters = live.filter((m) => m.voter).map((m) => m.name);
     const needed = criticalZones.includes(zone) ? pill("warn", "yes") : quiet(failureTolerance > 0 || criticalZones.length > 0 ? "no" : "–");
-    return [text(zone), voters.length > 0 ? text(voters.join(", ")) : members.some((m) => m.voter && m.report?.zone === zone) ? pill("bad", "all down") : quiet("none"), count(live.length - voters.length), needed];
+    return [text(zone), voters.length > 0 ? text(voters.join(", ")) : members.some((m) => m.voter && m.report?.zone === zone) ? pill("bad", "all down") : quiet(none), count(live.length - voters.length), needed];
   });
+  if (unplaced.length > 0) rows.push([pill("warn", "unknown"), text(`no news of ${unplaced.join(", ")}`), quiet("–"), quiet("–")]);
   return [table(["Zone", "Voters up", "Other nodes up", "Its loss stops saves"], rows, "No node was started with --zone.")];
 }
 
@@ -183,7 +187,7 @@ function terms(s) {
     parts.push(held(gaps.at(-1)?.until ?? t.since, t.until));
     return t.gap > 1 ? [...parts, segment("gap", "no leader", "no leader", t.gap)] : parts; // the log's clock is no finer
   });
-  const rows = terms.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
+  const rows = terms.toReversed().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
   return [element("div", "timeline", ...segments), table(["Term", "Leader", "Reason", "Since (UTC)", "Held"], rows, "No term yet.")];
 }
 
@@ -229,7 +233,7 @@ function policies(s) {
 function runs(s) {
   const newestFirst = (s.runs ?? []).toReversed();
   const rows = newestFirst.map((r) => [
-    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), titled(quiet(r.node), `in term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${count(r.term)}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
   const keys = newestFirst.map((r) => JSON.stringify([r.index, laneOf(r), r.windowStart, r.striping]));
   return [table(["Kind", "Table", "Span (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.", keys)];
@@ -241,7 +245,7 @@ const maxLanes = 16;
 
 /**
  * A lane for each policy and each table that has had a delete, so that a rhythm that stops shows.
- * Of many, those that are paused or late come first, and then the first by name, so that the same ones stay.
+ * Of many, those that are paused or late come first, then policies that land, and then deletes. Each kind goes by name, so that the same ones stay.
  * @type {Panel}
  */
 function pulse(s) {
@@ -250,7 +254,8 @@ function pulse(s) {
   const axis = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
   const landings = Map.groupBy(newestFirst, laneOf);
   const troubled = latestFirst(s).filter((p) => p.paused || isLate(p));
-  const lanes = [...new Set([...troubled.map(laneOf), ...[...landings.keys()].sort(), ...(s.policies ?? []).map(laneOf).sort()])];
+  const running = newestFirst.filter((r) => r.kind !== "delete").map(laneOf).sort();
+  const lanes = [...new Set([...troubled.map(laneOf), ...running, ...[...landings.keys()].sort(), ...(s.policies ?? []).map(laneOf).sort()])];
   const cells = lanes.slice(0, maxLanes).sort().flatMap((label) => {
     // Marks that would hide each other are drawn once.
     const places = new Map((landings.get(label) ?? []).map((r) => [Math.round((198 * between(r.landed, s.time)) / axis) / 2, r]));

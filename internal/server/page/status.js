@@ -82,6 +82,7 @@ async function refresh() {
   } catch (error) {
     const refusal = error instanceof Refusal ? error.message : undefined;
     if (latest) update(byId("verdict"), element("div", "", outOfDate(latest, refusal)));
+    document.title = `⚠ ${latest?.name ?? "No answer"} · Keelson`;
     const since = latest ? ` since ${latest.time.slice(11, 19)} UTC` : "";
     Object.assign(byId("link"), { className: "bad", textContent: `${refusal ? "Refused" : "No answer"}${since}: ${/** @type {Error} */ (error).message}` });
   }
