@@ -54,13 +54,12 @@ func TestANodeThatKeepsPausingForgetsItsOldPauses(t *testing.T) {
 func TestAWriteWaitsForAHangUpThatFollowsItByARoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 150 * time.Millisecond
-		began := time.Now()
-		far := inspector(func() (socketState, bool) {
-			return socketState{closed: time.Since(began) >= roundTrip, roundTrip: roundTrip}, true
-		})
-		request := httptest.NewRequestWithContext(context.WithValue(t.Context(), socketKey{}, far), http.MethodPost, "/", nil)
+		client, cancel := context.WithTimeout(t.Context(), roundTrip)
+		defer cancel()
+		far := inspector(func() (socketState, bool) { return socketState{roundTrip: roundTrip}, true })
+		request := httptest.NewRequestWithContext(context.WithValue(client, socketKey{}, far), http.MethodPost, "/", nil)
 		(&Arrivals{Now: time.Now}).Arrived(request)
-		if ClientContext(request).Err() == nil {
+		if client.Err() == nil {
 			t.Error("its client is taken to be there")
 		}
 	})

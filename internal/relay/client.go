@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
-// net/http ends a request's context when its client hangs up, but it misses some hang-ups, and some clients give up
+// A request's context ends when its client hangs up, but some hang-ups come late, and some clients give up
 // without one. So a write also goes by what the kernel knows of its connection.
 
 // heldUp is the shortest pause through which no write may wait. InfluxDB's JavaScript clients report a timeout, and
@@ -21,8 +21,6 @@ const maxFarewell = 2 * time.Second
 
 // socketState is what the kernel says of a connection.
 type socketState struct {
-	// closed is set once the other end has closed it, even if some of its bytes are unread.
-	closed bool
 	// quiet is the time since its last bytes arrived.
 	quiet, roundTrip time.Duration
 }
@@ -79,23 +77,4 @@ func awaitFarewell(r *http.Request) {
 	}
 	socket, _ := socketOf(r.Context())
 	machine.Sleep(r.Context(), min(2*socket.roundTrip, maxFarewell))
-}
-
-// ClientContext returns the context of a request, whose Err also asks the kernel. net/http stops looking for a hang-up
-// at the first byte that follows the request.
-func ClientContext(r *http.Request) context.Context {
-	ctx, hangUp := context.WithCancel(r.Context())
-	return watchful{ctx, hangUp}
-}
-
-type watchful struct {
-	context.Context
-	hangUp func()
-}
-
-func (w watchful) Err() error {
-	if socket, _ := socketOf(w); socket.closed {
-		w.hangUp()
-	}
-	return w.Context.Err()
 }

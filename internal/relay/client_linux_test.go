@@ -32,28 +32,6 @@ func send(t *testing.T, conn net.Conn, text string) {
 
 const rawWrite = "POST /write HTTP/1.1\r\nHost: node\r\nContent-Length: 7\r\n\r\nm f=1 1"
 
-func TestAHangUpIsSeenBehindAByteThatFollowsTheRequest(t *testing.T) {
-	client := make(chan context.Context)
-	conn, start := rawClient(t, func(_ http.ResponseWriter, r *http.Request) {
-		_, _ = io.ReadAll(r.Body)
-		client <- ClientContext(r)
-		<-t.Context().Done()
-	})
-	start()
-	send(t, conn, rawWrite)
-	ctx := <-client
-	send(t, conn, "\r\n")
-	if ctx.Err() != nil {
-		t.Fatal("a client that is there has passed for gone")
-	}
-	conn.Close()
-	for deadline := time.Now().Add(10 * time.Second); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the hang-up is not seen")
-		}
-	}
-}
-
 func TestOnlyARequestThatWaitedThroughALongPauseIsHeldUp(t *testing.T) {
 	arrivals, held := &Arrivals{Now: time.Now}, make(chan bool, 1)
 	conn, wake := rawClient(t, func(_ http.ResponseWriter, r *http.Request) { held <- arrivals.HeldUp(r) })

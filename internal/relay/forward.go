@@ -66,7 +66,7 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		body := vouchedBody{f, r.WithContext(ClientContext(r)), http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
+		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
 		attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
 		attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 		holdBack(attempt, body.begun)

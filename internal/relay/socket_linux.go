@@ -21,7 +21,6 @@ func inspect(conn *net.TCPConn) (socket socketState, known bool) {
 		}
 		known = true
 		socket = socketState{
-			closed:    info.State != unix.BPF_TCP_ESTABLISHED,
 			quiet:     time.Duration(info.Last_data_recv) * time.Millisecond,
 			roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		}
