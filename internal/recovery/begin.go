@@ -36,6 +36,7 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		}
 	}
 	first.repeatAll(r.Deletes)
+	s.ExtendFork(r.Start.Index)
 	if r.ConfirmedTime.IsZero() {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -52,5 +53,19 @@ func TestAnUndoThatDiesAtItsDeadlineLeavesTimeForAnother(t *testing.T) {
 	r.Pass(50 * time.Second)
 	if !r.isInGrace(t, mistake) {
 		t.Error("it is too late")
+	}
+}
+
+func TestNoUndoIsOfferedOfADeleteThatARestoreHasRepeated(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	back := r.State.Position().Index
+	r.erase(t, "wind", at(1))
+	r = r.restore(t, recovery.Request{To: back})
+	r.checkpoint(t)
+	r.refusesUndo(t, "restore --undo", r.report.Deletes[0].RepeatedAt)
+	if offered := r.State.View().OldestUndoable(); offered != 0 {
+		t.Errorf("the history offers to undo index %d", offered)
 	}
 }

@@ -34,7 +34,7 @@ func checkUndoable(view *state.View, indexes []uint64) error {
 			return model.Refuse(model.Precondition, "index %d is an undo, which cannot be undone; give the order again instead", order.Index)
 		case !state.IsUndoable(order):
 			return errNoOrder(order.Index)
-		case order.Index < view.Jobs().Forked():
+		case order.Index <= view.Jobs().Forked():
 			return errForked
 		case order.Index < view.Roster().ArchivedAfter():
 			return model.Refuse(model.Precondition, "the order at index %d was given before the cluster had an archive; %s", order.Index, useBackup)
