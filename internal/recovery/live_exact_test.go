@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,5 +48,20 @@ func TestAnUndoNamesADeleteFromARollupWhoseRawRowsWouldReturn(t *testing.T) {
 	r.shows(t, firstHour.Min, firstHour.Max)
 	if r.counted("hours") != 1 {
 		t.Errorf("the rollup counts the hour %d times", r.counted("hours"))
+	}
+}
+
+func TestTheCheckOfTheTablesFindsAListedFileWithATombstone(t *testing.T) {
+	r := newRuin(t)
+	file := r.save(t, at(1))
+	check(t, r.State.View().CheckTables([]string{"wind"}))
+	step := func(step *logpb.UndoStep) uint64 {
+		return r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Undo{Undo: step}})
+	}
+	undo := step(&logpb.UndoStep{Step: &logpb.UndoStep_Begin{Begin: true}})
+	wrong := garbage.Tombstone{Key: file.Key, Burial: &logpb.Burial{Table: "wind"}}
+	step(&logpb.UndoStep{Undo: undo, Step: &logpb.UndoStep_Stage_{Stage: &logpb.UndoStep_Stage{Tombstones: [][]byte{wrong.Record()}}}})
+	if r.State.View().CheckTables([]string{"wind"}) == nil {
+		t.Error("it finds nothing")
 	}
 }

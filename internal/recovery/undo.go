@@ -73,10 +73,16 @@ func (h *history) redo(ctx context.Context, to uint64, undo []uint64, held *stat
 	if end := h.found.end.Last.Index; h.found.end.Number > 0 && end < to && slices.Max(undo) <= end {
 		return r, &BrokenError{end, errors.New("the commits after it are not in the archive, so an undo cannot apply them again")}
 	}
-	if err := h.redoStretch(ctx, r, to); err != nil || len(r.Requires()) == 0 {
+	if err := h.redoStretch(ctx, r, to); err != nil {
 		return r, err
 	}
-	return h.redo(ctx, to, slices.Concat(undo, r.Requires()), held)
+	if len(r.Requires()) > 0 {
+		return h.redo(ctx, to, slices.Concat(undo, r.Requires()), held)
+	}
+	if err := r.state.View().CheckTables(r.Tables()); err != nil {
+		return r, fmt.Errorf("the entries from index %d on %w: %w", first, errNotRedoable, err)
+	}
+	return r, nil
 }
 
 // firstIndexes replaces each index at which a restore has repeated a delete with the index at which that was first saved.

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// CheckTables returns an error if the records of some tables contradict each other, the catalog or the tombstones. It reads all
+// of their files. An undo makes its state outside the log, where no peer's hash vouches for it, and so asks this first.
+func (v *View) CheckTables(names []string) error {
+	if err := v.jobs.CheckRecords(names); err != nil {
+		return err
+	}
+	condemned := map[model.ID]bool{}
+	keys, _ := v.jobs.DeadKeys()
+	for key := range keys {
+		if id, err := model.KeyID(key); err == nil {
+			condemned[id] = true
+		}
+	}
+	for _, name := range names {
+		for file := range v.Files(model.Selection{Table: name, Span: model.AllTime()}) {
+			switch {
+			case file.Index > v.position.Index || file.AsOf > file.Index: // It would pass for having seen a later delete.
+				return fmt.Errorf("table %q: file %s is of index %d and as of %d, at index %d", name, file.ID, file.Index, file.AsOf, v.position.Index)
+			case condemned[file.ID] && v.isCondemned(file.Key):
+				return fmt.Errorf("table %q: file %s is listed, and its object is to be deleted", name, file.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// isCondemned reads every tombstone. Two objects may share an id, so only the key can tell.
+func (v *View) isCondemned(key string) bool {
+	keys, _ := v.jobs.DeadKeys()
+	for dead := range keys {
+		if dead == key {
+			return true
+		}
+	}
+	return false
+}
