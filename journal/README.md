@@ -77,6 +77,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Restoring a cluster](restore.md): How did restores work before the archive? The next entry replaces much of it.
 - [Restore by replay](replay.md): Why does a restore no longer guess from the objects?
 - [Undo on a live cluster](live-undo.md): How does a running cluster switch to another history?
+- [What an undo promises](undo-promises.md): How does its deadline outlast faults, and how does an overtaken write come back?
 
 ## Overload
 
