@@ -40,6 +40,7 @@ Two things were missed at first. A delete that stays may have finished before th
 
 `View.CheckTables` holds the records against each other, the files and the tombstones. A redo asks it before a switch or a restore takes its result, and the model of points after every entry but an idle tick.
 It holds only what is certain, since a false alarm would refuse an undo. That a table and its rollup count the same is not among it: the catalog does not say where in a file's span its rows lie.
+The first version took a file to be as of an index no later than its own. The model refuted that at once: a file that a delete has found clean keeps its index.
 An ordinary restore does not ask it. That state is the cluster's own, by its hash, and to refuse it would leave the operator with nothing.
 
 ## Still open

@@ -22,7 +22,7 @@ func (v *View) CheckTables(names []string) error {
 	for _, name := range names {
 		for file := range v.Files(model.Selection{Table: name, Span: model.AllTime()}) {
 			switch {
-			case file.Index > v.position.Index || file.AsOf > file.Index: // It would pass for having seen a later delete.
+			case max(file.Index, file.AsOf) > v.position.Index: // It would pass for having seen a later delete.
 				return fmt.Errorf("table %q: file %s is of index %d and as of %d, at index %d", name, file.ID, file.Index, file.AsOf, v.position.Index)
 			case condemned[file.ID] && v.isCondemned(file.Key):
 				return fmt.Errorf("table %q: file %s is listed, and its object is to be deleted", name, file.ID)
