@@ -42,8 +42,3 @@ Two things were missed at first. A delete that stays may have finished before th
 It holds only what is certain, since a false alarm would refuse an undo. That a table and its rollup count the same is not among it: the catalog does not say where in a file's span its rows lie.
 The first version took a file to be as of an index no later than its own. The model refuted that at once: a file that a delete has found clean keeps its index.
 An ordinary restore does not ask it. That state is the cluster's own, by its hash, and to refuse it would leave the operator with nothing.
-
-## Still open
-
-`backups copy` into the name of a table that was dropped by mistake is allowed only because of the drop, and the undo of the drop keeps the copies beside the old rows.
-Its entry looks like any other commit, so a redo cannot name it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -64,4 +65,19 @@ func TestTheCheckOfTheTablesFindsAListedFileWithATombstone(t *testing.T) {
 	if r.State.View().CheckTables([]string{"wind"}) == nil {
 		t.Error("it finds nothing")
 	}
+}
+
+func TestAnUndoOfADropNamesEachPartOfACopyIntoItsTable(t *testing.T) {
+	r := newRuin(t)
+	file := r.save(t, at(1))
+	r.checkpoint(t)
+	mistake := r.drop(t, "wind")
+	r.purge(t, mistake, file)
+	undone := []uint64{mistake}
+	for _, part := range []state.CopyPart{state.FirstOfCopy, state.RestOfCopy} {
+		index := r.Apply(must(state.EncodeCopy(model.Change{ID: r.ID(), Add: []model.File{r.upload(t, "wind", at(2))}}, part))).Index
+		r.refusesUndo(t, fmt.Sprint("index ", index), mistake)
+		undone = append(undone, index)
+	}
+	r.restore(t, undoing(undone...)).shows(t, 1)
 }

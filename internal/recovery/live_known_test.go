@@ -10,7 +10,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -78,6 +80,20 @@ func TestNoUndoIsOfferedAcrossAGapInTheArchive(t *testing.T) {
 	var wrong error
 	if failureOf(t, r.undoOf(t, nil, mistake), "hole") != nil && r.State.View().OldestUndoable() == mistake {
 		wrong = errors.New("the history offers an undo that is refused")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestTheGraceStandsStillAtLevel5(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	file := r.save(t, at(1))
+	mistake := r.erase(t, "wind", firstHour)
+	r.purge(t, mistake, file)
+	r.Pass(time.Second)
+	r.Apply(state.Tick{Wall: r.Now.Add(time.Hour), Elapsed: time.Hour, BucketDown: true}.Encode(level.Five))
+	var wrong error
+	if !r.isInGrace(t, mistake) {
+		wrong = errors.New("the outage has counted")
 	}
 	known.Bug(t, wrong)
 }

@@ -15,7 +15,7 @@ import (
 //	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
 //	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf,
 //	          and 1 if its rows are taken back or else 0; from level 5 on, number of schemas, those in order of table;
-//	          from level 6 on, Trims
+//	          from level 6 on, Trims and its CopyPart
 //	schema    table, KnownBytes, KnownHash as 8 bytes, the added columns
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
@@ -31,9 +31,19 @@ const (
 	minFileBytes   = len(model.ID{}) + 1 + minSpanBytes + 1
 )
 
-func encodeChange(c model.Change, takenBack uint64) []byte {
+// CopyPart says whether a change holds files that were copied from a backup. Only a redo asks.
+type CopyPart uint64
+
+// A copy is saved in one change or more. To name either part needs level 6.
+const (
+	NoCopy CopyPart = iota
+	FirstOfCopy
+	RestOfCopy
+)
+
+func encodeChange(c model.Change, takenBack uint64, part CopyPart) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	level6 := !c.Trims.IsZero()
+	level6 := !c.Trims.IsZero() || part != NoCopy
 	level5 := level6 || len(c.Schemas) > 0 || c.Adopts() || slices.ContainsFunc(c.Add, func(f model.File) bool { return len(f.Gaps) > 0 })
 	modern := level5 || c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
@@ -53,7 +63,7 @@ func encodeChange(c model.Change, takenBack uint64) []byte {
 	}
 	if level6 {
 		data[1] = byte(formatOf(level.Six))
-		data = append(data, c.Trims[:]...)
+		data = binary.AppendUvarint(append(data, c.Trims[:]...), uint64(part))
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -141,7 +151,7 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, takenBack, ok b
 		c.Schemas = d.schemas()
 	}
 	if encoded.format >= formatOf(level.Six) {
-		c.Trims = d.id()
+		c.Trims, d.part = d.id(), CopyPart(d.number())
 	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]
@@ -206,6 +216,8 @@ type decoder struct {
 	at     int
 	failed bool
 	files  []model.File
+	// part is that of the last change.
+	part CopyPart
 }
 
 func (d *decoder) number() uint64 {

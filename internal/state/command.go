@@ -38,11 +38,14 @@ func mustEncode(cmd *logpb.Command) []byte {
 }
 
 // EncodeCommit returns the command for a change, or an Invalid refusal.
-func EncodeCommit(change model.Change) ([]byte, error) {
+func EncodeCommit(change model.Change) ([]byte, error) { return EncodeCopy(change, NoCopy) }
+
+// EncodeCopy is EncodeCommit for a change that may be a part of a copy from a backup.
+func EncodeCopy(change model.Change, part CopyPart) ([]byte, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
-	return bounded(encodeChange(change, 0))
+	return bounded(encodeChange(change, 0, part))
 }
 
 // EncodeReserve returns the command that only takes up an index.

@@ -54,6 +54,8 @@ type Redo struct {
 	misuse    error
 	// freed holds those of noteFreed.
 	freed map[original]bool
+	// occupied says whether a table had rows when the last copy into it began.
+	occupied map[string]bool
 }
 
 // Conflict is a command that depends on one which is undone.
@@ -86,7 +88,8 @@ func (e *ConflictError) Error() string {
 func (s *State) BeginRedo(undo []uint64) *Redo {
 	r := &Redo{
 		s: s, undo: map[uint64]bool{}, orders: map[uint64]*logpb.Order{}, diverged: map[string]bool{}, open: map[string]*logpb.Job{},
-		unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}, freed: map[original]bool{}, unlisted: map[string]bool{},
+		unmade: map[string]spans.Timeline{}, cleared: map[string]Conflict{}, freed: map[original]bool{},
+		unlisted: map[string]bool{}, occupied: map[string]bool{},
 	}
 	for _, index := range undo {
 		r.undo[index] = true
@@ -120,8 +123,9 @@ func (r *Redo) Apply(e Logged) {
 		}
 	}()
 	if encoded, ok := cutChange(e.Data); ok {
-		change, _, _ := new(decoder).change(encoded)
-		r.change(e, change)
+		var d decoder
+		change, _, _ := d.change(encoded)
+		r.change(e, change, d.part)
 		return
 	}
 	cmd, _ := decode(e.Data) // A malformed command was refused.
@@ -181,7 +185,10 @@ func (r *Redo) order(e Logged, order *logpb.Order) {
 	}
 }
 
-func (r *Redo) change(e Logged, change model.Change) {
+func (r *Redo) change(e Logged, change model.Change, part CopyPart) {
+	if e.Verdict == Applied && part != NoCopy {
+		r.noteCopy(change.Add[0].Table, part)
+	}
 	if e.Verdict == Verdict(model.Conflict) {
 		r.noteOvertaken(e, change)
 	}
@@ -194,6 +201,8 @@ func (r *Redo) change(e Logged, change model.Change) {
 				r.Diverge(file.Table)
 			}
 		}
+	case e.Verdict == Applied && part != NoCopy && r.occupied[change.Add[0].Table]:
+		err = errors.New("it copies from a backup into a table that would still have rows")
 	case e.Verdict == Applied && !change.Trims.IsZero():
 		err = r.applyTrimmed(e, change)
 	case e.Verdict == Applied:
@@ -203,6 +212,24 @@ func (r *Redo) change(e Logged, change model.Change) {
 	}
 	if err != nil {
 		r.conflicts = append(r.conflicts, Conflict{Index: e.Index, What: describeChange(change), Why: err.Error()})
+	}
+}
+
+// noteCopy judges a copy again. A node allows one only into an empty table, since it knows of no later delete or correction.
+func (r *Redo) noteCopy(table string, part CopyPart) {
+	_, judged := r.occupied[table]
+	if judged && part == RestOfCopy { // A first part with no rows saves nothing.
+		return
+	}
+	r.occupied[table] = false
+	if !r.diverged[table] {
+		return
+	}
+	for file := range (jobFiles{r.s}).Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		if !r.s.jobs.Table(table).HidesAll(&file) {
+			r.occupied[table] = true
+			return
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -39,13 +40,32 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
 	if err == nil && len(copies) > 0 {
-		_, err = r.node.Commit(ctx, model.Change{ID: id, Add: copies})
+		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies}, partOfCopy(view.Level(), req.Msg.First))
 	}
 	res := &api.CopyFilesResponse{Files: uint64(len(copies))}
 	for _, file := range copies {
 		res.Rows += file.Rows
 	}
 	return respond(res, err)
+}
+
+func (r Recovery) saveCopies(ctx context.Context, change model.Change, part state.CopyPart) error {
+	command, err := state.EncodeCopy(change, part)
+	if err == nil {
+		_, err = r.node.Propose(ctx, command)
+	}
+	return err
+}
+
+// partOfCopy lets an undo name a copy that only its mistake allowed.
+func partOfCopy(at level.Level, first bool) state.CopyPart {
+	switch {
+	case at < level.Six:
+		return state.NoCopy
+	case first:
+		return state.FirstOfCopy
+	}
+	return state.RestOfCopy
 }
 
 func parseCopy(req *api.CopyFilesRequest) (id model.ID, files []model.File, span model.Span, err error) {
