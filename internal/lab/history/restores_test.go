@@ -117,7 +117,7 @@ const recoveryCode = "internal/recovery/"
 var restorePlants = []plant{
 	{"a replay stops before the end", "has|report", []edit{{recoveryCode + "history.go", "after, min(through, end.Last.Index), h.Runtime.Now()", "after, min(through, end.Last.Index-3), h.Runtime.Now()"}}},
 	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "source.go", "backup.Stale && request.To == 0", "false"}}},
-	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || !r.continues(view, last):", "case lags:"}}},
+	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
 	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
 	{"an undo forgets an earlier one", "should have", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
