@@ -108,7 +108,7 @@ func TestACostlyStatementIsAnsweredOrRefusedWithinTheNodesMemory(t *testing.T) {
 		{"SELECT holt_winters(max(v), 1, 0) FROM m WHERE time > -9223372036854775000 AND time < 9223372036854775000 GROUP BY time(3000w, 2999w) fill(1)", "", "statement_id"},
 		{"SELECT derivative(sum(v)) FROM " + hourly + " WHERE time >= 0 AND time < 365d GROUP BY time(1ms)", "", "widen the step"},
 		{"SELECT sum(v) FROM " + hourly + " WHERE time < 365d GROUP BY time(1ms)", "", "widen the step"},
-		{"SELECT integral(v) FROM m WHERE time < 2h GROUP BY time(1ns) fill(none)", "", "error"},
+		{"SELECT integral(v) FROM m WHERE time < 2h GROUP BY time(1ns) fill(none)", "", "widen the step"},
 	} {
 		got := c.within(costly.statement, costly.parameters)
 		if !strings.Contains(got.body, costly.want) {

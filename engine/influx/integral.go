@@ -59,14 +59,14 @@ func (a *area) giveRow() bool { return a.yield(sample{Point: floatAt(a.row, a.su
 
 // addLine cuts the line between two points at the edges of the steps.
 func (a *area) addLine(from, to points.Point) bool {
+	if !a.countEmptySteps(from.Time, to.Time) {
+		return false
+	}
 	first, last := asNumber[float64](from), asNumber[float64](to)
 	for at, height := from.Time, first; at != to.Time; {
 		edge, next := a.nextEdge(at, to.Time), last
 		if edge != to.Time {
 			next = first + (last-first)*distance(from.Time, edge)/distance(from.Time, to.Time)
-			if at != from.Time && !a.countEmptyStep() {
-				return false
-			}
 		}
 		if !a.add(a.plan.rowTime(min(at, edge), a.span), (height+next)/2*(distance(at, edge)/a.unit)) {
 			return false
@@ -84,15 +84,17 @@ func (a *area) nextEdge(from, to int64) int64 {
 	return max(a.plan.step.Of(from-1).Min, to)
 }
 
-// countEmptyStep counts a step that lies within a gap as filled, since no point pays for it.
-func (a *area) countEmptyStep() bool {
-	a.demand.total.filled++
-	return a.meter.fail(a.demand.check()) == nil && a.meter.work(1) == nil
+// countEmptySteps counts those between two points as filled, since no point pays for them.
+func (a *area) countEmptySteps(from, to int64) bool {
+	if a.plan.step.Every > 0 {
+		a.demand.total.filled += max(0, distance(from, to)/float64(a.plan.step.Every)-1)
+	}
+	return a.meter.fail(a.demand.check()) == nil
 }
 
 func (a *area) add(row int64, part float64) bool {
 	if a.begun && row != a.row {
-		if !a.giveRow() {
+		if a.meter.work(1) != nil || !a.giveRow() {
 			return false
 		}
 		a.sum = 0
