@@ -68,6 +68,28 @@ func TestATokenInUseIsNamedBeforeItExpires(t *testing.T) {
 	c.try("status", "--token", c.issue("token", "grafana", "--right", "read")).expect(t, 0)
 }
 
+func TestStatusWarnsUntilEveryCertificateInUseIsRenewed(t *testing.T) {
+	need.Long(t)
+	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1, TLS: true})
+	awaitAtEachWriter := func(phrase string) {
+		t.Helper()
+		for _, writer := range c.Nodes(model.Writer) {
+			c.eventually("the status says "+phrase, func(context.Context) error {
+				if said := fmt.Sprint(c.try("status", "--url", writer.URL())); !strings.Contains(said, phrase) {
+					return errors.New(said)
+				}
+				return nil
+			})
+		}
+	}
+	for name, holder := range map[string][]string{"reader": {"node"}, "compactor": {"node"}, identity.AdminDir: {"client", "--right", "admin"}} {
+		c.issue(append(holder, name, "--out", c.Credentials(name), "--valid-for", "1d")...)
+		awaitAtEachWriter(fmt.Sprintf("The certificate of %q", name))
+		c.issue(append(holder, name, "--out", c.Credentials(name))...)
+		awaitAtEachWriter("Nothing needs a person")
+	}
+}
+
 func TestRunbookReplaceTheAuthority(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

@@ -40,6 +40,8 @@ Streaming a subquery would hold less. But a fleet's total needs all of its serie
 - Random nonsense was sent to the old code and the new. That found that `GROUP BY *` grouped by a tag which was only a column of a subquery. The other differences that were read were faults of the old code, or refusals of one side for statements with no sense.
 - A model of the manual computes each value from its definition. Of 12,000 random statements with up to two subqueries, the old code differed from it in 4,394, refusals and the order of ties included. The new one differs in none. It catches three planted bugs.
 - The model's first form was wrong itself in two things that the manual states: `count` fills with 0, and a lone `integral` is shown in 1970. It does not judge integers under `fill(linear)`, nor extremes that only rounding tells apart.
+- 1,026,000 random statements, with parentheses, arithmetic, parameters and subqueries, went to a reader of 512 MiB inside the test's process. None ended it, hung, or passed that heap. CI plays 18,000 others.
+  Earlier runs found two faults: the library's oscillator panics on a period of 1, and an `integral` over billions of empty steps ran out of memory before it was refused.
 
 Reading the builder showed more faults than were reported. It pages each column by itself, and wraps sums of raw integers. The manual lists each difference.
 

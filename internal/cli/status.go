@@ -26,6 +26,7 @@ func (statusCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
+	status.Problems = append(status.Problems, s.credentialProblems(ctx, status)...)
 	if err := s.show(status, func() {
 		printLead(s.Out, status)
 		printFleet(s.Out, status)

@@ -27,7 +27,7 @@ type Credentials struct {
 
 	mu      sync.Mutex // held while reloading
 	problem atomic.Pointer[error]
-	// used holds the use of each token, by its Expiry.
+	// used holds the use of each token and certificate, by its Expiry.
 	used sync.Map
 }
 
@@ -125,6 +125,10 @@ func (c *Credentials) ServerTLS() *tls.Config {
 			ClientAuth:   tls.VerifyClientCertIfGiven,
 			ClientCAs:    m.roots,
 			NextProtos:   []string{"h2", "http/1.1"},
+			VerifyConnection: func(state tls.ConnectionState) error {
+				_ = c.checkShown(&state) // Each request is refused by itself, with the reason.
+				return nil
+			},
 		}, nil
 	}}
 }
@@ -143,6 +147,20 @@ func (c *Credentials) ClientTLS() *tls.Config {
 			return &c.current().pair, nil
 		},
 	}
+}
+
+// LinkTLS is ClientTLS for one link between nodes. A learner's also refuses the link once its own certificate is
+// renewed, so that it dials again, and the writers learn of that.
+func (c *Credentials) LinkTLS() *tls.Config {
+	config, shown := c.ClientTLS(), c.current()
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if shown.holder.Role != model.Writer && c.current().source.cert != shown.source.cert {
+			return errors.New("this node's certificate was renewed")
+		}
+		return verify(state)
+	}
+	return config
 }
 
 // WriterTLS is ClientTLS for a caller that will show a token. It accepts only a writer: a reader may have taken
@@ -171,8 +189,16 @@ func (c *Credentials) Role(state *tls.ConnectionState) (model.Role, error) {
 // Disowns reports whether the certificate on an accepted connection has since expired or been revoked, or its
 // authority dropped.
 func (c *Credentials) Disowns(state *tls.ConnectionState) bool {
-	_, err := c.current().peer(state)
-	return err != nil
+	return c.checkShown(state) != nil
+}
+
+// checkShown notes the use of a sound certificate. A writer's links keep its old one, so only that writer can tell of its own.
+func (c *Credentials) checkShown(state *tls.ConnectionState) error {
+	h, err := c.current().peer(state)
+	if err == nil && h.Role != model.Writer {
+		c.noteUse(Expiry{Name: h.Name, Expires: state.PeerCertificates[0].NotAfter, Certificate: true, Role: h.Role}, time.Now())
+	}
+	return err
 }
 
 // Authenticate returns who sent a request: the holder of its token or, if it has none, of its
@@ -197,18 +223,32 @@ func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {
 		m.tokens.Store(token, known)
 	}
 	shown := known.(claims)
-	c.noteUse(Expiry{shown.Name, shown.Expires}, time.Now())
+	c.noteUse(Expiry{Name: shown.Name, Expires: shown.Expires}, time.Now())
 	return m.admit(shown.Holder, shown.Expires)
 }
 
-// Expiry says when a holder's token ends.
+// Expiry says when a holder's token or certificate ends.
 type Expiry struct {
-	Name    string
-	Expires time.Time
+	Name        string
+	Expires     time.Time
+	Certificate bool
+	// Role is empty for a client.
+	Role model.Role
 }
 
-// inUse is how lately a token must have been shown for its end to matter.
-const inUse = 15 * time.Minute
+// inUse returns how lately it must have been shown for its end to matter. A node's links show theirs each second.
+func (e Expiry) inUse() time.Duration {
+	if e.Role != "" {
+		return 10 * time.Second
+	}
+	return 15 * time.Minute
+}
+
+// holder is the same for a credential and its renewal.
+func (e Expiry) holder() Expiry {
+	e.Expires = time.Time{}
+	return e
+}
 
 // use is when a token was first and last shown.
 type use struct{ first, last time.Time }
@@ -219,19 +259,19 @@ func (c *Credentials) noteUse(token Expiry, now time.Time) {
 	}
 }
 
-// Expiring returns the tokens in use that end within some time, or have ended, the soonest first. A renewal
+// Expiring returns the tokens and certificates in use that end within some time, or have ended, the soonest first. A renewal
 // ends the warning, unless the old token is shown again: some other holder of the name has then missed it.
 func (c *Credentials) Expiring(now time.Time, within time.Duration) (ending []Expiry) {
-	uses, newest := map[Expiry]use{}, map[string]time.Time{}
+	uses, newest := map[Expiry]use{}, map[Expiry]time.Time{}
 	for key, value := range c.used.Range {
-		if token, u := key.(Expiry), value.(use); now.Sub(u.last) > inUse {
+		if token, u := key.(Expiry), value.(use); now.Sub(u.last) > token.inUse() {
 			c.used.Delete(key)
-		} else if uses[token] = u; u.first.After(newest[token.Name]) {
-			newest[token.Name] = u.first
+		} else if uses[token] = u; u.first.After(newest[token.holder()]) {
+			newest[token.holder()] = u.first
 		}
 	}
 	for token, u := range uses {
-		if token.Expires.Sub(now) < within && !u.last.Before(newest[token.Name]) {
+		if token.Expires.Sub(now) < within && !u.last.Before(newest[token.holder()]) {
 			ending = append(ending, token)
 		}
 	}

@@ -308,7 +308,7 @@ func TestNoRenewalGoesBackToARevokedName(t *testing.T) {
 
 func TestARenewalHidesAnEndingTokenOnlyUntilItIsShownAgain(t *testing.T) {
 	node, now := newCluster(t).load("writer"), time.Now()
-	old, renewed := Expiry{"gateway", now.Add(time.Hour)}, Expiry{"gateway", now.Add(1000 * time.Hour)}
+	old, renewed := Expiry{Name: "gateway", Expires: now.Add(time.Hour)}, Expiry{Name: "gateway", Expires: now.Add(1000 * time.Hour)}
 	for i, step := range []struct {
 		shown Expiry
 		warns bool

@@ -33,7 +33,7 @@ const (
 
 // Credentials prove each node's role to the others.
 type Credentials interface {
-	ClientTLS() *tls.Config
+	LinkTLS() *tls.Config
 	// Role returns the role in the certificate that the other end presented.
 	Role(*tls.ConnectionState) (model.Role, error)
 }
@@ -87,7 +87,7 @@ func (t TCP) connect(ctx context.Context, to roster.Member) (net.Conn, error) {
 	if t.Credentials == nil {
 		return names.Dial(ctx, to.Address, timers.Handshake)
 	}
-	config := t.Credentials.ClientTLS().Clone()
+	config := t.Credentials.LinkTLS().Clone()
 	config.NextProtos = []string{"http/1.1"}
 	raw, err := names.DialTLS(ctx, to.Address, timers.Handshake, config)
 	if err != nil {

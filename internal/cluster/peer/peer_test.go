@@ -30,7 +30,7 @@ type certified struct {
 	role   model.Role
 }
 
-func (c certified) ClientTLS() *tls.Config                        { return c.config }
+func (c certified) LinkTLS() *tls.Config                          { return c.config }
 func (c certified) Role(*tls.ConnectionState) (model.Role, error) { return c.role, nil }
 
 type caller struct {
@@ -120,7 +120,7 @@ func TestTheHandshakeNamesWhatItRefuses(t *testing.T) {
 		"another cluster or epoch":                   {model.Writer, func(e *caller, _ *roster.Member) { e.Self.Cluster = "c/2" }},
 		"under another id":                           {model.Writer, func(_ *caller, to *roster.Member) { to.ID = 7 }},
 		"compactor's credential cannot act": {model.Writer, func(e *caller, _ *roster.Member) {
-			e.Credentials = certified{e.Credentials.ClientTLS(), model.Compactor}
+			e.Credentials = certified{e.Credentials.LinkTLS(), model.Compactor}
 		}},
 	} {
 		to, from := echo(t, tc.certificate)

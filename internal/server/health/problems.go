@@ -238,15 +238,14 @@ func (m *Monitor) credentialProblems(now time.Time) (found problems) {
 		return nil
 	}
 	if err := m.credentials.Problem(); err != nil {
-		found.add(badCredentials, "This node keeps its earlier credentials, because it cannot use the %v.", err)
+		found.add(badCredentials, "This node goes on with what it can use of the %v.", err)
 	}
 	if expires := m.credentials.Expires(); expires.Sub(now) < certificateNotice {
 		found.add(badCredentials, "This node's certificate is valid only until %s. Renew it with `keelson issue node %[2]s --out keelson-credentials/%[2]s`.",
 			expires.UTC().Format(time.RFC3339), m.node.Status().Self.Role)
 	}
-	for _, token := range m.credentials.Expiring(now, certificateNotice) {
-		found.add(badCredentials, "The token of %q is in use on this node, and is valid only until %s. Issue another: InfluxDB's clients drop points after a 401.",
-			token.Name, token.Expires.UTC().Format(time.RFC3339))
+	for _, ending := range m.credentials.Expiring(now, certificateNotice) {
+		found.addExpiry(ending)
 	}
 	return found
 }

@@ -1,0 +1,21 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+)
+
+// addExpiry names a credential that others show to this node, and says how to renew it.
+func (p *problems) addExpiry(e identity.Expiry) {
+	kind, advice := "certificate", "Issue another under the same name."
+	switch {
+	case !e.Certificate:
+		kind, advice = "token", "Issue another: InfluxDB's clients drop points after a 401."
+	case e.Role != "":
+		advice = "Renew it with `keelson issue node " + string(e.Role) + " --out keelson-credentials/" + string(e.Role) + "`."
+	case e.Name == identity.AdminDir:
+		advice = "Renew it with `keelson issue client admin --right admin --out keelson-credentials/admin`."
+	}
+	p.add(badCredentials, "The %s of %q is in use on this node, and is valid only until %s. %s", kind, e.Name, e.Expires.UTC().Format(time.RFC3339), advice)
+}
