@@ -595,7 +595,10 @@ type CommitRequest struct {
 	// What the answer waits for. A retry may choose differently.
 	Durability Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`
 	// By table, the columns of the added files. It is optional, and needs level 5.
-	Schemas       map[string]*SchemaChange `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Schemas map[string]*SchemaChange `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The id of a change that a delete has refused, and that this one repeats without the deleted rows. An undo of
+	// that delete lists the refused files in its place. It is optional, and needs as_of and level 6.
+	Trims         string `protobuf:"bytes,210,opt,name=trims,proto3" json:"trims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +687,13 @@ func (x *CommitRequest) GetSchemas() map[string]*SchemaChange {
 		return x.Schemas
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetTrims() string {
+	if x != nil {
+		return x.Trims
+	}
+	return ""
 }
 
 // SchemaChange names the columns of the files that a change adds to one table.
@@ -1611,7 +1621,7 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12+\n" +
 	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\"!\n" +
 	"\aRefused\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"\x89\x04\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xa0\x04\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
@@ -1622,7 +1632,8 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"durability\x18\a \x01(\x0e2\x16.keelson.v1.DurabilityR\n" +
 	"durability\x12@\n" +
-	"\aschemas\x18\b \x03(\v2&.keelson.v1.CommitRequest.SchemasEntryR\aschemas\x1a:\n" +
+	"\aschemas\x18\b \x03(\v2&.keelson.v1.CommitRequest.SchemasEntryR\aschemas\x12\x15\n" +
+	"\x05trims\x18\xd2\x01 \x01(\tR\x05trims\x1a:\n" +
 	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +

@@ -166,6 +166,9 @@ func CommitRequestOf(c model.Change) *CommitRequest {
 	if c.NotAfter != 0 {
 		request.NotAfter = TimeOf(c.NotAfter)
 	}
+	if !c.Trims.IsZero() {
+		request.Trims = c.Trims.String()
+	}
 	request.Schemas = mapValues(c.Schemas, func(s model.SchemaChange) *SchemaChange {
 		return &SchemaChange{
 			KnownBytes: uint32(s.KnownBytes), KnownHash: s.KnownHash, Added: []byte(s.Added), CompleteAsOf: s.CompleteAsOf, Digest: []byte(s.Digest),
@@ -190,6 +193,12 @@ func (r *CommitRequest) Model() (model.Change, error) {
 			return model.Change{}, model.Refuse(model.Invalid, "notAfter is not a valid timestamp")
 		}
 		change.NotAfter = cmp.Or(saturate(r.NotAfter), -1) // zero would lift the limit
+	}
+	if r.Trims != "" {
+		change.Trims, err = ParseID("trims", r.Trims)
+		if err != nil {
+			return model.Change{}, err
+		}
 	}
 	change.Schemas = mapValues(r.Schemas, func(s *SchemaChange) model.SchemaChange {
 		return model.SchemaChange{

@@ -122,7 +122,7 @@ type Change struct {
 	AsOf uint64
 	// Trims, unless zero, is the ID of a change that such a delete had refused. This one holds the same rows, less those that
 	// the deletes up to AsOf have taken, and so may have no file. An undo of the delete lists the refused files in its
-	// place. It is refused as a Conflict if an undo has come since AsOf. It needs a writer, and level 6.
+	// place. It is refused as a Conflict if an undo has come since AsOf. It needs level 6.
 	Trims ID
 	// Durability says what the answer waits for. It is no part of the change, so a retry may choose differently.
 	Durability Durability

@@ -88,7 +88,7 @@ func (s *Service) vet(ctx context.Context, change model.Change) (begun []string,
 	switch {
 	case len(change.Remove) > 0:
 		return nil, model.Refuse(model.Denied, "removing files needs the admin right")
-	case len(change.Add) == 0:
+	case len(change.Add) == 0 && len(change.Schemas) > 0:
 		return nil, model.Refuse(model.Denied, "completing a schema needs the admin right")
 	case view == nil:
 		return nil, model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
