@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ type unfinished struct {
 	// deleted is the index of the pending delete.
 	deleted uint64
 	release func()
+	// restored lets seals through. A restore ends the release's jobs anyway, and a restored cluster that changed its
+	// leader before its first checkpoint could otherwise never write one.
+	restored atomic.Bool
 }
 
 func leaveUnfinished(t *testing.T, b builds) *unfinished {
@@ -40,7 +44,8 @@ func leaveUnfinished(t *testing.T, b builds) *unfinished {
 	u := &unfinished{cluster: start(t, config), expired: readings(hoursAgo(100), 90), raw: readings(hoursAgo(3), 90)}
 	hold := func(part string) func() {
 		return rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
-			return r.Method == http.MethodPut && strings.Contains(r.Key, part)
+			passes := len(r.Body) == 0 && u.restored.Load()
+			return r.Method == http.MethodPut && strings.Contains(r.Key, part) && !passes
 		}}).Lift
 	}
 	u.setChain()
@@ -143,6 +148,7 @@ func (u *unfinished) restore(b builds, args ...string) {
 		u.check(n.Wipe())
 		n.Binary = b.current
 	}
+	u.restored.Store(true)
 	argv := []string{b.current, "restore", "--bucket", u.Store.Location(), "--s3-endpoint", u.Store.URL, "--yes"}
 	run(u.t, u.Environ(), append(argv, args...)...).expect(u.t, 0)
 	u.check(u.Start(u.ctx()))
