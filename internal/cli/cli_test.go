@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -204,5 +205,29 @@ func TestAListingIsPrintedAsOneMessage(t *testing.T) {
 		if err := errors.Join(printListing(&out, listing), protojson.Unmarshal([]byte(out.String()), got)); err != nil || !proto.Equal(got, want) {
 			t.Errorf("printed %s: %v", out.String(), err)
 		}
+	}
+}
+
+func (*scriptedNode) SetRollup(context.Context, *connect.Request[api.SetRollupRequest]) (*connect.Response[api.SetRollupResponse], error) {
+	return connect.NewResponse(&api.SetRollupResponse{Index: 7}), nil
+}
+
+func (n *scriptedNode) ListPolicies(context.Context, *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
+	return connect.NewResponse(&api.ListPoliciesResponse{Policies: n.status.GetPolicies()}), nil
+}
+
+func TestSettingAPausedPolicySaysThatItStaysPaused(t *testing.T) {
+	n := &scriptedNode{status: &api.GetStatusResponse{Policies: []*api.Policy{{Kind: "rollup", Table: "wind", Into: "wind_1m", Paused: true}}}}
+	for into, want := range map[string]bool{"wind_1m": true, "wind_1h": false} {
+		code, said := n.keelson(t, "", "policy", "rollup", "wind", "--into", into, "--window", "1m")
+		if code != 0 || strings.Contains(said, "keelson policy resume rollup wind --into wind_1m") != want {
+			t.Errorf("into %s it exits with %d: %s", into, code, said)
+		}
+	}
+}
+
+func TestASpaceAfterACommaIsNoPartOfATagsName(t *testing.T) {
+	if got := tagNames([]string{"site", " turbine ", `\ odd`}); !slices.Equal(got, []string{"site", "turbine", " odd"}) {
+		t.Errorf("got %q", got)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/server/health"
 )
 
 type policyCommand struct {
@@ -56,6 +57,7 @@ func (c *policyRetention) Run(ctx context.Context, s *session) error {
 		return c.failure(err)
 	}
 	defer offerUndo(ctx, s, saved.Index)
+	defer notePause(ctx, s, "retention", c.Table, "")
 	return s.showf(saved, "%s keeps %s of data, from index %d.", c.Table, formatDuration(c.Keep), saved.Index)
 }
 
@@ -80,7 +82,18 @@ func (c *policyRollup) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return c.failure(err)
 	}
+	defer notePause(ctx, s, "rollup", c.Table, c.Into)
 	return s.showf(saved, "%s rolls up into %s every %s, from index %d.", c.Table, c.Into, formatDuration(c.Window), saved.Index)
+}
+
+// notePause says if a policy that has just been set is paused. The order is saved, so nothing here may fail it.
+func notePause(ctx context.Context, s *session, kind, table, into string) {
+	listed, _ := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{Table: table})
+	for _, policy := range listed.GetPolicies() {
+		if policy.Kind == kind && policy.Table == table && policy.Into == into && policy.Paused {
+			fmt.Fprintf(s.Err, "The %s is paused, and does nothing until `%s`.\n", kind, health.ResumeCommand(policy))
+		}
+	}
 }
 
 type policyStripe struct {

@@ -30,6 +30,7 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 	if c.Field == "" {
 		return c.runInfluxQL(ctx, s, len(tags) > 0)
 	}
+	c.GroupBy = tagNames(c.GroupBy)
 	request := &api.QueryRequest{
 		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Exact: true, Rounded: c.Rounded, Every: optionalDuration(c.Every),
 		MinTime: optionalTime(c.From), MaxTime: optionalTime(c.To),

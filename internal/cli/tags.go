@@ -37,3 +37,11 @@ func (f tagFlags) tags() (map[string]string, error) {
 	}
 	return tags, nil
 }
+
+// tagNames takes the spaces from around the names of a list. A backslash keeps one that a name begins with.
+func tagNames(typed []string) (names []string) {
+	for _, name := range typed {
+		names = append(names, strings.ReplaceAll(strings.TrimSpace(name), `\ `, " "))
+	}
+	return names
+}

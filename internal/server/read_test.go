@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -246,6 +248,17 @@ func TestAWatchOnACutOffNodeSendsWhatItHasAndEnds(t *testing.T) {
 	if events != 1 {
 		t.Errorf("got %d events, want 1", events)
 	}
+}
+
+func TestANodeThatSaysItLeadsGivesOnlyLinearizableReads(t *testing.T) {
+	r := start(t)
+	r.add("wind", 1)
+	r.solo.Change(func(s *servertest.Solo) { s.News.Leading, s.CutOff = true, true })
+	var wrong error
+	if _, read, err := r.node.Select(t.Context(), everything("wind"), model.Freshness{}); err == nil && !read.Linearizable {
+		wrong = errors.New("it answered from a state that may be old")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestASelectionWithNoSpanIsOfAllTime(t *testing.T) {

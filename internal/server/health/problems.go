@@ -197,10 +197,10 @@ func describeLate(policy *api.Policy, all []*api.Policy) advice {
 	}
 	text += advise(" is %v late.", policy.Late.AsDuration().Round(time.Second))
 	if policy.Paused {
-		text += advise(" It is paused. `%s` resumes it.", resumeCommand(policy))
+		text += advise(" It is paused. `%s` resumes it.", ResumeCommand(policy))
 	}
 	if paused := pausedBelow(policy, all); paused != nil {
-		text += advise(" The rollup into %q is paused. `%s` resumes it.", paused.Into, resumeCommand(paused))
+		text += advise(" The rollup into %q is paused. `%s` resumes it.", paused.Into, ResumeCommand(paused))
 	}
 	if idle := policy.Idle.AsDuration(); idle > maxIdle && !policy.Paused {
 		text += advise(" Nothing has landed for %v.", idle.Round(time.Second))
@@ -226,7 +226,8 @@ func pausedBelow(rollup *api.Policy, all []*api.Policy) *api.Policy {
 	return pausedBelow(all[i], all)
 }
 
-func resumeCommand(policy *api.Policy) string {
+// ResumeCommand returns the command that ends a policy's pause.
+func ResumeCommand(policy *api.Policy) string {
 	if policy.Into == "" {
 		return hint.Command("policy", "resume", policy.Kind, policy.Table)
 	}

@@ -1,10 +1,13 @@
 package health
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -44,4 +47,19 @@ func TestStatusNamesTheZonesWhoseLossWouldStopSaves(t *testing.T) {
 			t.Errorf("%s: %q are critical, %q would be without the first writer, and the problems are %v", name, critical, withoutFirst, status.Problems)
 		}
 	}
+}
+
+// A zone is only reported, so nobody knows that of writers which have been down since the others started.
+func TestAZoneThatHoldsTheMajorityIsNamedWhileItsWritersAreSilent(t *testing.T) {
+	var found problems
+	found.inZones([]*api.Member{
+		{Voter: true, Report: &api.Report{Live: true, Zone: "a"}},
+		{Voter: true, Report: &api.Report{Live: true, Zone: "b"}},
+		{Voter: true, Report: &api.Report{}},
+	})
+	var wrong error
+	if len(found) == 0 {
+		wrong = errors.New("the silent writer is taken to be in a zone of its own")
+	}
+	known.Bug(t, wrong)
 }
