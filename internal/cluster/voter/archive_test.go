@@ -107,6 +107,24 @@ func TestOnlyWhatWaitsForTheArchiveNeedsIt(t *testing.T) {
 	}
 }
 
+func TestAWriterThatTurnsOnArchiveCommitsConfirmsNoCommitWithout(t *testing.T) {
+	s, _, followers := start(t, writers(3))
+	denyArchive(true, s.Nodes...)
+	s.Settings.ArchiveCommits = true
+	followers[0].Crash()
+	followers[0].Start()
+	var replies []*sim.Reply
+	for range 200 {
+		replies = append(replies, s.Commit(followers[0]))
+		s.Run(5 * ms)
+	}
+	if slices.ContainsFunc(replies, func(r *sim.Reply) bool { return r.Done && r.Err == nil }) {
+		t.Error("a commit was confirmed")
+	}
+	denyArchive(false, s.Nodes...)
+	replies[len(replies)-1].Succeeds(timers.ArchiveAnswer)
+}
+
 func TestAPlainCommitIsArchivedWithinFourTenthsOfASecond(t *testing.T) {
 	s, _, followers := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.BucketLatency = 60 * ms })
