@@ -147,3 +147,20 @@ A second model found that each argument rules out less than it claims. It built 
 | Where they have not, as in the test, add the two | The argument holds, by another pair. A later point was new in one history, and corrected one of the backup's in the other. The sums are the same, and adding counts that point twice. |
 
 So no fix gives either window in full.
+
+## Text that means two things
+
+A piece of an export without its comments has the same bytes as a correction that a client sends to that bucket. One must be refused and the other taken, so no rule can tell them apart.
+Refusing every write that names no bucket would stop the clients that the manual has allowed to do that. Only an empty `db` is refused.
+
+The same holds for a text that reads both as a string which was cut off before sound lines, and as one long string in a refused line. To refuse all of it would drop the sound lines, which was [the earlier bug](bugs/cut-string-swallows-good-lines.md).
+
+Two lines with no timestamp that are sent 200 ms apart, across the turn of a second, get different seconds only if the writers' clocks agree better than that. No exchange of messages bounds that error by less than a round trip.
+
+## What a file or a double does not hold
+
+A file of the first two releases has no checksum of its footer, and the catalog has none of the file. If every copy of a field's name is damaged alike, the result is a valid file of another field. A merge gives it a seal, but can only seal what it reads.
+
+A rollup keeps a sum of floats in one double, or two. An exact sum needs up to 2,098 bits, and the windows that exist have lost the rest. Exact sums of raw points alone would make answers differ more between tables, so that was not built.
+
+DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. That was not tried.

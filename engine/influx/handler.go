@@ -49,6 +49,7 @@ type handler struct {
 	memory  model.Memory
 	// fitting is a lock, which a forecast holds while it is computed.
 	fitting chan struct{}
+	created createdDatabases
 }
 
 // ServeHTTP sends nothing until the whole answer is made, even if it is chunked. So the status and the label are true
@@ -127,7 +128,7 @@ func (s *session) execute(ctx context.Context, statement influxql.Statement) (er
 			return s.selectWholeSteps(ctx, statement.Clone()) // The request may be answered again.
 		}
 	case *influxql.CreateDatabaseStatement:
-		return createDatabase(statement)
+		return s.createDatabase(statement)
 	case *influxql.ShowDatabasesStatement:
 		return s.showDatabases(ctx)
 	case *influxql.ShowRetentionPoliciesStatement:

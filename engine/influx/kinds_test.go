@@ -2,13 +2,16 @@ package influx_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -105,4 +108,31 @@ func TestAValueInDoubleQuotesPicksNoSeries(t *testing.T) {
 	c.answers(`SELECT sum(kw) FROM m WHERE site = "north" OR kw < 0`, "")
 	c.answers(`SHOW SERIES WHERE site = "north"`, "")
 	c.answers("SELECT sum(kw) FROM m WHERE site = owner", "m [0 100]")
+}
+
+func TestANumberAmongStringsStaysANumber(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=4i 1", "m v=4 2", `m v="4" 3`)
+	for _, columns := range []string{"first(v), last(v)", "mode(v), last(v)"} {
+		if got := c.ask("SELECT " + columns + " FROM m").Series[0].Values[0][1:]; !reflect.DeepEqual(got, []any{json.Number("4"), "4"}) {
+			t.Errorf("%s gives %#v", columns, got)
+		}
+	}
+	c.answers("SELECT count(distinct(v)) FROM m", "m [0 2]")
+}
+
+// failsToAnswer is for a known bug. A refusal would be a fix.
+func (s server) failsToAnswer(statement, want string) (wrong error) {
+	if got := s.ask(statement); got.Error == "" && spell(got) != want {
+		return fmt.Errorf("%s gives %s, and not %s", statement, spell(got), want)
+	}
+	return nil
+}
+
+func TestASumOfFloatsIsRoundedOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=1e16 1", "m v=1 2", "m v=-1e16 3")
+	known.Bug(t, c.failsToAnswer("SELECT sum(v) FROM m", "m [0 1]"))
 }

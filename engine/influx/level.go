@@ -133,7 +133,7 @@ func (s *selection) addSources(ctx context.Context, l *level, sources influxql.S
 
 func (s *selection) addTables(ctx context.Context, l *level, m *influxql.Measurement) error {
 	s.meter.rest()
-	tables, err := s.tablesOf(ctx, m, "")
+	tables, err := s.tablesToSelect(ctx, m)
 	if err != nil {
 		return err
 	}

@@ -64,13 +64,16 @@ func compare(a, b points.Point) int {
 	return cmp.Or(cmp.Compare(x.high, y.high), cmp.Compare(x.low, y.low))
 }
 
-// identityOf returns the same for equal values of one kind.
+// identityOf returns the same for equal values.
 func identityOf(p points.Point) points.Point {
 	switch {
 	case p.Kind == points.Text:
 		return points.Point{Kind: p.Kind, Text: p.Text}
+	case p.Kind == points.Boolean:
 	case asNumber[float64](p) == 0: // A float has two zeros.
-		return points.Point{Kind: p.Kind}
+		return floatAt(0, 0)
+	case math.Abs(asNumber[float64](p)) < points.ExactBelow:
+		return floatAt(0, asNumber[float64](p))
 	}
 	return points.Point{Kind: p.Kind, Bits: p.Bits}
 }

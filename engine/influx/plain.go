@@ -151,7 +151,7 @@ func (w *plainWriter) writeTyped(p points.Point, t influxql.DataType) error {
 	case influxql.Boolean:
 		return w.out.writeValue(p.Bits != 0)
 	case influxql.String:
-		return w.out.writeValue(asText(p))
+		return w.out.writeValue(native(p))
 	}
 	if value := asNumber[float64](p); !math.IsNaN(value) {
 		return w.out.writeFloat(value)

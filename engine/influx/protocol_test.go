@@ -137,7 +137,7 @@ func TestATableIsInTheDatabaseThatItsWritesNamed(t *testing.T) {
 	c.answers("SHOW RETENTION POLICIES", "[autogen 0s 168h0m0s 1 true] [weekly 0s 168h0m0s 1 false]")
 	c.answers("SHOW MEASUREMENTS", "measurements [anywhere] [plain] [short]")
 	c.answers("SHOW MEASUREMENTS ON staging", "measurements [anywhere] [staged]")
-	c.answers("SELECT v FROM /./", "anywhere [1 4]; plain [1 1]; short [1 2]")
+	c.answers("SELECT v FROM /./", "anywhere [1 4]; plain [1 1]")
 	c.answers(`SELECT v FROM grid.autogen.plain, weekly.short, staging..staged`, "plain [1 1]; short [1 2]; staged [1 3]")
 	c.refuses("SELECT v FROM staged", `written to database "staging"`)
 	c.refuses("SELECT v FROM weekly.plain", `retention policy "autogen"`)

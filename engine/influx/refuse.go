@@ -12,12 +12,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// createDatabase has nothing to do, since a database begins with its first write. It does not pass over a retention
+// createDatabase stores nothing, since a database begins with its first write. It does not pass over a retention
 // in silence, or the caller would believe that old points expire.
-func createDatabase(statement *influxql.CreateDatabaseStatement) error {
+func (h *handler) createDatabase(statement *influxql.CreateDatabaseStatement) error {
 	if keep := statement.RetentionPolicyDuration; keep != nil && *keep != 0 {
 		return refuseStatement(&influxql.CreateRetentionPolicyStatement{})
 	}
+	h.created.add(statement.Name)
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (s *session) show(name string, columns []string, rows nameRows, p page) err
 	return nil
 }
 
-// showDatabases includes the request's own, since CREATE DATABASE leaves no trace and a client may look for it.
+// showDatabases includes the request's own, since CREATE DATABASE leaves no trace on other nodes and a client may look for it.
 func (s *session) showDatabases(ctx context.Context) error {
 	tables, err := s.measurements(ctx, place{})
 	if err != nil {
@@ -51,6 +51,9 @@ func (s *session) showDatabases(ctx context.Context) error {
 	}
 	if s.database != "" || len(rows) == 0 {
 		rows[[2]string{cmp.Or(s.database, defaultDatabase)}] = true
+	}
+	for _, name := range s.created.all() {
+		rows[[2]string{name}] = true
 	}
 	return s.show("databases", []string{"name"}, rows, page{})
 }
@@ -77,7 +80,11 @@ func (s *session) showRetentionPolicies(ctx context.Context, statement *influxql
 }
 
 func (s *session) showMeasurements(ctx context.Context, statement *influxql.ShowMeasurementsStatement) error {
-	tables, err := s.tablesIn(ctx, nil, statement.Database)
+	asked := place{cmp.Or(statement.Database, s.database), statement.RetentionPolicy}
+	if statement.WildcardDatabase {
+		asked.database = ""
+	}
+	tables, err := s.measurements(ctx, asked)
 	if err != nil {
 		return err
 	}

@@ -63,13 +63,27 @@ func (s *session) measurements(ctx context.Context, in place) ([]string, error) 
 	return slices.Sorted(maps.Keys(tables)), err
 }
 
-// tablesOf expands a pattern, which matches no rollup. A table that is named in the wrong place is refused, since
-// an empty panel would not say why.
-func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, database string) ([]string, error) {
+// placeAsked returns the one that a source names, or else its statement, or else the request.
+func (s *session) placeAsked(m *influxql.Measurement, database string) place {
 	asked := place{cmp.Or(m.Database, database, s.database), cmp.Or(m.RetentionPolicy, s.retentionPolicy)}
 	if asked.retentionPolicy == "default" { // Grafana's editor offers this name.
 		asked.retentionPolicy = ""
 	}
+	return asked
+}
+
+// tablesToSelect keeps a pattern to one retention policy of its database. The others often hold the same points, downsampled.
+func (s *session) tablesToSelect(ctx context.Context, m *influxql.Measurement) ([]string, error) {
+	asked := s.placeAsked(m, "")
+	if m.Regex != nil && asked.database != "" {
+		asked.retentionPolicy = cmp.Or(asked.retentionPolicy, defaultRetentionPolicy)
+	}
+	return s.tablesOf(ctx, m, asked)
+}
+
+// tablesOf expands a pattern, which matches no rollup. A table that is named in the wrong place is refused, since
+// an empty panel would not say why.
+func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked place) ([]string, error) {
 	if m.Regex != nil {
 		tables, err := s.measurements(ctx, asked)
 		return slices.DeleteFunc(tables, func(table string) bool { return !m.Regex.Val.MatchString(table) }), err
@@ -94,7 +108,7 @@ func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, databa
 		return nil, err
 	}
 	for _, m := range sources.Measurements() {
-		tables, err := s.tablesOf(ctx, m, database)
+		tables, err := s.tablesOf(ctx, m, s.placeAsked(m, database))
 		if err != nil {
 			return nil, err
 		}

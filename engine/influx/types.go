@@ -2,7 +2,6 @@ package influx
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -186,7 +185,7 @@ func native(p points.Point) any {
 	return nil
 }
 
-// convertible reports whether a type can take a point. A boolean is the number 0 or 1, and anything can be text.
+// convertible reports whether a type can take a point. A boolean is the number 0 or 1, and anything can be among strings.
 func convertible(p points.Point, t influxql.DataType) bool {
 	switch t {
 	case influxql.String:
@@ -207,14 +206,7 @@ func asNumber[N float64 | int64 | uint64](p points.Point) N {
 	return N(p.Bits)
 }
 
-func asText(p points.Point) string {
-	if p.Kind == points.Text {
-		return p.Text
-	}
-	return fmt.Sprint(native(p))
-}
-
-// convert returns a point that is convertible as a value of a type.
+// convert returns a point that is convertible as a value of a type. Among strings, each point keeps its own.
 func convert(p points.Point, t influxql.DataType) points.Point {
 	switch t {
 	case dataTypes[p.Kind]:
@@ -224,8 +216,6 @@ func convert(p points.Point, t influxql.DataType) points.Point {
 		p.Kind, p.Bits = points.Integer, uint64(asNumber[int64](p))
 	case influxql.Unsigned:
 		p.Kind, p.Bits = points.Unsigned, asNumber[uint64](p)
-	case influxql.String:
-		p.Kind, p.Text = points.Text, asText(p)
 	}
 	return p
 }

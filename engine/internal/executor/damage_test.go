@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -118,4 +120,13 @@ func TestDamageIsFoundBeyondTheTailOfALargeFile(t *testing.T) {
 		}
 		body[at] ^= 1
 	}
+}
+
+func TestDamageThatLeavesAReleasedFooterConsistentIsFound(t *testing.T) {
+	n := nodeWith(bytes.ReplaceAll(enginetest.Released(t, "fresh"), []byte("kw"), []byte("kx")))
+	var wrong error
+	if cells, err := contents(n, model.AllTime(), "kw"); err == nil && len(cells) != 60 {
+		wrong = fmt.Errorf("%d of 60 points are read", len(cells))
+	}
+	known.Bug(t, wrong)
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -222,4 +223,16 @@ func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := newFakeNode()
+	n.MustWrite(t, "m power=1 1001")
+	n.MustWrite(t, "m power=1 1002")
+	var wrong error
+	if got := askDuckDB(t, n, "m", "select count(*) from points('power')"); got != "2\n" {
+		wrong = fmt.Errorf("it counts %s", got)
+	}
+	known.Bug(t, wrong)
 }

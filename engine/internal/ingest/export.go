@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A request is of one bucket, or its points could overwrite each other across buckets. An InfluxDB export
@@ -22,8 +23,16 @@ func followExport(batch points.Batch, parser *points.Parser, o *options) (again 
 	case !batch.Mixed && o.origin == "" && batch.Section.Database != "":
 		o.origin, err = o.originOf(batch.Section)
 		return true, err
+	case !batch.Mixed && o.leavesPolicyOpen(batch.Section):
+		return false, model.Refuse(model.Invalid, "nothing was saved: this export is of the retention policy %.60q, whose points could overwrite those of the default one: "+
+			"say where they go with rp, or as bucket=DB/RP, where autogen is the default", batch.Section.RetentionPolicy)
 	}
 	return false, nil
+}
+
+// leavesPolicyOpen reports whether a section is of a retention policy of its own, and the request names only a database.
+func (o options) leavesPolicyOpen(section points.Section) bool {
+	return cmp.Or(section.RetentionPolicy, "autogen") != "autogen" && o.bucket != "" && o.policy == "" && !strings.Contains(o.bucket, "/")
 }
 
 func (o options) originOf(section points.Section) (origin, error) {

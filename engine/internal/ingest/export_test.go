@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // section holds one point, as `influx_inspect export` writes it. All are of one series and one time.
@@ -56,4 +58,37 @@ func TestAnExportThatNamesItsOwnBucketOverwritesNoOther(t *testing.T) {
 	if reply := n.Post(section("test", "autogen", 4)); reply.Code != http.StatusUnprocessableEntity || n.Total(t, "m", "f").Sum != 1 {
 		t.Errorf("%d %s", reply.Code, reply.Body)
 	}
+}
+
+func TestAnExportOfASecondPolicyGoesNowhereUnasked(t *testing.T) {
+	n := newFakeNode()
+	n.PostTo("/write?db=grid", section("grid", "autogen", 1))
+	for _, target := range []string{"/write?db=grid", "/api/v2/write?bucket=grid", "/write?db=grid&rp=year"} {
+		if reply := n.PostTo(target, section("grid", "year", 2)); reply.Code != http.StatusBadRequest || n.Total(t, "m", "f").Sum != 1 {
+			t.Errorf("%s: %d %s", target, reply.Code, reply.Body)
+		}
+	}
+	if reply := n.PostTo("/write?db=grid&rp=autogen", section("grid", "year", 2)); reply.Code != http.StatusNoContent {
+		t.Errorf("into the default policy, by name: %d %s", reply.Code, reply.Body)
+	}
+}
+
+func TestAnEmptyDatabaseOverwritesNoOther(t *testing.T) {
+	n := newFakeNode()
+	n.PostTo("/write?db=grid", "m f=1 1")
+	if reply := n.PostTo("/write?db=&rp=", "m f=2 1"); reply.Code != http.StatusBadRequest || n.Total(t, "m", "f").Sum != 1 {
+		t.Errorf("%d %s", reply.Code, reply.Body)
+	}
+}
+
+func TestAPieceOfAnExportThatHasLostItsCommentsOverwritesNothing(t *testing.T) {
+	n := newFakeNode()
+	n.PostTo("/write?db=prod", section("prod", "autogen", 1))
+	_, piece, _ := strings.Cut(section("test", "autogen", 4), "data\n")
+	n.PostTo("/write?db=prod", piece)
+	var wrong error
+	if sum := n.Total(t, "m", "f").Sum; sum != 1 {
+		wrong = fmt.Errorf("the point of prod has become %v", sum)
+	}
+	known.Bug(t, wrong)
 }

@@ -93,7 +93,7 @@ func (in *Service) write(r *http.Request, o options) error {
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *Service) saveLines(client context.Context, w write, held *account, turn *cores.Turn, text []byte, o options) error {
-	parser, read := points.Parser{Precision: o.precision}, time.Now()
+	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	columns := &columnCharge{held: held}
 	var refusal error

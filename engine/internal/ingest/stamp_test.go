@@ -1,10 +1,13 @@
 package ingest
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestAnOldReadingOfTheClustersClockStampsNoLine(t *testing.T) {
@@ -37,4 +40,24 @@ func TestAnOldReadingOfTheClustersClockStampsNoLine(t *testing.T) {
 			time.Sleep(time.Minute) // for the queue's pause
 		})
 	}
+}
+
+// The first line reaches a writer whose clock is 150 ms fast, which is too little to be corrected.
+func TestUntimedLinesOfDifferentSecondsBothCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		for _, fast := range []time.Duration{150 * time.Millisecond, 0} {
+			time.Sleep(900 * time.Millisecond)
+			n.WallClock = func() time.Time { return time.Now().Add(fast) }
+			if reply := n.PostTo("/write?precision=s", "m f=1"); reply.Code != http.StatusNoContent {
+				t.Fatal(reply.Body)
+			}
+		}
+		var wrong error
+		if count := n.Total(t, "m", "f").Count; count != 2 {
+			wrong = fmt.Errorf("%d of 2 points are left", count)
+		}
+		time.Sleep(time.Minute) // for the queue's pause
+		known.Bug(t, wrong)
+	})
 }

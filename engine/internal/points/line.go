@@ -46,7 +46,7 @@ var errTooManyColumns = fmt.Errorf("a line may have at most %d tags and fields",
 
 func (l *line) read(s *scanner, precision time.Duration, now time.Time) (err error) {
 	s.unescaped = s.unescaped[:0]
-	switch l.table, err = s.token(tableAlphabet); {
+	switch l.table, err = s.token(s.grammar().table); {
 	case err != nil:
 		return err
 	case len(l.table) == 0:
@@ -93,7 +93,7 @@ func (l *line) readTags(s *scanner) error {
 }
 
 func (t *tag) read(s *scanner) (err error) {
-	switch t.name, err = s.token(nameAlphabet); {
+	switch t.name, err = s.token(s.grammar().tag); {
 	case err != nil:
 		return err
 	case len(t.name) == 0:
@@ -103,7 +103,7 @@ func (t *tag) read(s *scanner) (err error) {
 	case string(t.name) == "time":
 		return errors.New(`a tag may not be named "time"`)
 	}
-	if t.value, err = s.token(nameAlphabet); err == nil && len(t.value) == 0 {
+	if t.value, err = s.token(s.grammar().tag); err == nil && len(t.value) == 0 {
 		return fmt.Errorf("expected tag value after tag key %q, but none found", t.name)
 	}
 	return err
@@ -115,7 +115,7 @@ func (l *line) readValues(s *scanner) (err error) {
 			return errTooManyColumns
 		}
 		v := extend(&l.values)
-		switch v.name, err = s.token(nameAlphabet); {
+		switch v.name, err = s.token(s.grammar().field); {
 		case err != nil:
 			return err
 		case len(v.name) == 0:
@@ -156,7 +156,7 @@ func (v *value) read(s *scanner) (err error) {
 
 func (v *value) readText(s *scanner) (err error) {
 	v.kind, v.bits = Text, 0
-	switch v.text, err = s.token(textAlphabet); {
+	switch v.text, err = s.token(s.grammar().text); {
 	case err != nil:
 		return err
 	case !s.take('"'):

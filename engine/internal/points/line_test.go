@@ -52,12 +52,12 @@ func theirs(text []byte) string {
 		spelled += fmt.Sprintf("%q=%q ", t.name, t.value)
 	}
 	for err == nil {
-		var name []byte
-		var value lineprotocol.Value
-		if name, value, err = d.NextField(); name == nil {
+		name, kind, word, malformed := d.NextFieldBytes()
+		if err = malformed; name == nil {
 			break
 		}
-		if string(name) == "time" {
+		value, malformed := lineprotocol.NewValueFromBytes(kind, word)
+		if malformed != nil || string(name) == "time" || kind == lineprotocol.Float && bytes.ContainsAny(word, "_xX") {
 			return ""
 		}
 		spelled += fmt.Sprintf("%q:%T:%#v ", name, value.Interface(), value.Interface())
@@ -110,4 +110,12 @@ func FuzzLine(f *testing.F) {
 			t.Fatalf("%q:\n got %s\nwant %s", text, got, want)
 		}
 	})
+}
+
+func TestABodyInAnotherEncodingIsNamedAsSuch(t *testing.T) {
+	for text, cause := range map[string]string{"\xff\xfem\x00\r\x00\n": "UTF-16", "m\x00 \x00\r\x00\n": "UTF-16", "\x1f\x8b\x08\r\x00": "gzip"} {
+		if named := new(Parser).Parse([]byte(text)).Named; !strings.Contains(named[0].Cause, cause) {
+			t.Errorf("%q: %v", text, named)
+		}
+	}
 }

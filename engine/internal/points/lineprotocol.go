@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -24,6 +25,8 @@ const (
 type Parser struct {
 	// Precision is the unit of timestamps, or Guessed.
 	Precision time.Duration
+	// Version1 reads escapes as InfluxDB 1 does. The sections of an export are always read so.
+	Version1 bool
 	// Now is the time of the lines that name none.
 	Now time.Time
 	// Door is called when a table is first named. What it returns judges each line, by its time.
@@ -82,7 +85,7 @@ var ErrClosed = errors.New("the table does not take it")
 func (p *Parser) Parse(text []byte) Batch {
 	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
 	p.section, p.outside = nil, nil
-	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF"))}
+	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF")), version1: p.Version1}
 	for malformed := 0; p.batch.Err == nil && s.nextEntry(); {
 		start := s.at
 		err := p.line.read(s, p.Precision, p.Now)
@@ -105,7 +108,7 @@ func (p *Parser) Parse(text []byte) Batch {
 			continue
 		}
 		s.skipEntry(start, func(at int) bool { return p.sound(s.text, at) })
-		p.refuse(s.text, start, explain(s.text[start:s.at], err))
+		p.refuse(s.text, start, explain(s.text, s.text[start:s.at], err))
 		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
 			break
@@ -144,12 +147,18 @@ func (p *Parser) wasCut(s *scanner, start int) bool {
 
 // sound reports whether the next entry from a position, if there is one, is well formed.
 func (p *Parser) sound(text []byte, at int) bool {
-	from := &scanner{text: text, at: at}
+	from := &scanner{text: text, at: at, version1: p.Version1}
 	return !from.nextEntry() || new(line).read(from, p.Precision, p.Now) == nil
 }
 
 // explain adds to the fault of an entry what else its sender should know.
-func explain(entry []byte, err error) error {
+func explain(text, entry []byte, err error) error {
+	switch head := string(text[:min(len(text), 2)]); {
+	case head == "\x1f\x8b":
+		return errors.New("the body is gzip: send it with the header Content-Encoding: gzip")
+	case head == "\xff\xfe" || head == "\xfe\xff" || strings.Count(head, "\x00") == 1:
+		return errors.New("the body seems to be UTF-16: send it as UTF-8")
+	}
 	if more := bytes.Count(bytes.TrimSuffix(entry, []byte("\n")), []byte("\n")); more > 0 {
 		err = fmt.Errorf("with the next %d lines, which are inside its string: %w", more, err)
 	}

@@ -1,6 +1,7 @@
 package points
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -122,6 +123,9 @@ func parseNumber(word []byte, v *value) (err error) {
 		v.kind = Unsigned
 		v.bits, err = strconv.ParseUint(string(stem), 10, 64)
 	default:
+		if bytes.ContainsAny(word, "_xX") { // Go's own spellings would turn a garbled value into another number.
+			return strconv.ErrSyntax
+		}
 		var f float64
 		if f, err = strconv.ParseFloat(string(word), 64); err == nil && math.IsInf(f, 0) {
 			return errNotFinite

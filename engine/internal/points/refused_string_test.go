@@ -1,8 +1,11 @@
 package points
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestTheStringOfARefusedLineIsNotTakenForLines(t *testing.T) {
@@ -13,4 +16,14 @@ func TestTheStringOfARefusedLineIsNotTakenForLines(t *testing.T) {
 			t.Errorf("with the end %q, %d lines are taken and %d refused", end, batch.Taken, batch.Refused)
 		}
 	}
+}
+
+func TestAStringThatAlsoReadsAsCutOffIsNotTakenForLines(t *testing.T) {
+	parser := Parser{Precision: time.Second, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
+	batch := parser.Parse([]byte("logs level=oops,msg=\"rejected:\nwind kw=999 1\nnote text=\",unit=\" 1\n"))
+	var wrong error
+	if batch.Tables["wind"] != nil {
+		wrong = errors.New("a line inside the string was taken")
+	}
+	known.Bug(t, wrong)
 }

@@ -15,6 +15,8 @@ type scanner struct {
 	// unescaped holds the tokens of the present line that had an escape.
 	unescaped []byte
 	export
+	// version1 is as in a Parser.
+	version1 bool
 }
 
 // alphabet says what each byte means within one kind of token.
@@ -51,11 +53,33 @@ func newAlphabet(ends, escaped, meant string, controls bool) *alphabet {
 
 func isControl(c rune) bool { return c < ' ' || c == 0x7f }
 
+// grammar has the alphabet of each kind of token.
+type grammar struct{ table, tag, field, text *alphabet }
+
 var (
-	tableAlphabet = newAlphabet(", ", ", ", ", ", false)
-	nameAlphabet  = newAlphabet(",= ", ",= ", ",= ", false)
-	textAlphabet  = newAlphabet(`"`, `\"nrt`, "\\\"\n\r\t", true)
+	nameAlphabet = newAlphabet(",= ", ",= ", ",= ", false)
+	newerGrammar = grammar{
+		table: newAlphabet(", ", ", ", ", ", false), tag: nameAlphabet, field: nameAlphabet,
+		text: newAlphabet(`"`, `\"nrt`, "\\\"\n\r\t", true),
+	}
+	// version1Grammar is that of InfluxDB 1, whose clients and exports rely on it.
+	version1Grammar = grammar{
+		table: newAlphabet(", ", `,= "`, `,= "`, false), tag: nameAlphabet.allowing('\t'), field: newAlphabet(",= ", `,= "`, `,= "`, false),
+		text: newAlphabet(`"`, `\"`, `\"`, true),
+	}
 )
+
+func (a alphabet) allowing(c byte) *alphabet {
+	a.class[c] = plain
+	return &a
+}
+
+func (s *scanner) grammar() *grammar {
+	if s.version1 || s.section.Database != "" {
+		return &version1Grammar
+	}
+	return &newerGrammar
+}
 
 // token returns bytes that are valid until the next line.
 func (s *scanner) token(a *alphabet) ([]byte, error) {
