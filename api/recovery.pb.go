@@ -1020,7 +1020,9 @@ type AuditBucketResponse struct {
 	RecognizedCount uint64   `protobuf:"varint,16,opt,name=recognized_count,json=recognizedCount,proto3" json:"recognized_count,omitempty"`
 	Recognized      []string `protobuf:"bytes,17,rep,name=recognized,proto3" json:"recognized,omitempty"`
 	// Adopted files whose key holds an object of their size that is not known to have the adopted bytes. They are among the missing.
-	Unrecognized  []string `protobuf:"bytes,18,rep,name=unrecognized,proto3" json:"unrecognized,omitempty"`
+	Unrecognized []string `protobuf:"bytes,18,rep,name=unrecognized,proto3" json:"unrecognized,omitempty"`
+	// Adopted originals that the store refuses to read, such as archived ones.
+	Locked        []string `protobuf:"bytes,19,rep,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *AuditBucketResponse) GetRecognized() []string {
 func (x *AuditBucketResponse) GetUnrecognized() []string {
 	if x != nil {
 		return x.Unrecognized
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetLocked() []string {
+	if x != nil {
+		return x.Locked
 	}
 	return nil
 }
@@ -1375,7 +1384,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
 	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
-	"\x12AuditBucketRequest\"\xf6\x04\n" +
+	"\x12AuditBucketRequest\"\x8e\x05\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x18\n" +
@@ -1401,7 +1410,8 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"recognized\x18\x11 \x03(\tR\n" +
 	"recognized\x12\"\n" +
-	"\funrecognized\x18\x12 \x03(\tR\funrecognized\"\xfd\x01\n" +
+	"\funrecognized\x18\x12 \x03(\tR\funrecognized\x12\x16\n" +
+	"\x06locked\x18\x13 \x03(\tR\x06locked\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +

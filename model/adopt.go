@@ -46,4 +46,22 @@ type Original struct {
 	Remarks []string
 	// HidesErased says that reads of the file leave out the rows of the task's Erased. Otherwise an object that has any is refused.
 	HidesErased bool
+	// Companion, unless it is zero, is stored before the file is added.
+	Companion Companion
+}
+
+// Companion is a small object that the executor reads beside an original. Its key lies under OwnPrefix and follows from its
+// body, so files may share it, and it is never deleted.
+type Companion struct {
+	Key  string
+	Body []byte
+}
+
+// SpanChecker is an Executor that has files whose Span was never held against their rows. Such a file is checked before
+// retention or a delete drops it unread.
+type SpanChecker interface {
+	// DoubtsSpan does no I/O.
+	DoubtsSpan(*File) bool
+	// CheckSpan returns an error unless the Span holds every row.
+	CheckSpan(context.Context, Objects, *File) error
 }

@@ -16,7 +16,7 @@ const readingBytes, largeObjectBytes = 128 << 20, 8 << 20
 // describe reads an object. It returns an error only if that is not the object's fault.
 func (r *run) describe(ctx context.Context, c *candidate) error {
 	reader := r.readerOf(c.listed)
-	for _, step := range []func(context.Context, *candidate, *objectReader) error{r.readValues, r.checkReadsVersions, r.refuseOwnRepeats, r.digest} {
+	for _, step := range []func(context.Context, *candidate, *objectReader) error{r.readValues, r.checkReadsVersions, r.refuseOwnRepeats, r.digest, r.storeCompanion} {
 		if err := step(ctx, c, reader); err != nil || c.outcome != adoptable {
 			return err
 		}
@@ -91,6 +91,19 @@ func (r *run) digest(ctx context.Context, c *candidate, reader *objectReader) er
 		c.digest, err = bucket.NeededDigest(ctx, reader, reader.task.Key, c.Size)
 		return err
 	})
+}
+
+func (r *run) storeCompanion(ctx context.Context, c *candidate, _ *objectReader) error {
+	companion := c.original.Companion
+	c.original.Companion = model.Companion{} // A page would hold a thousand.
+	if r.DryRun || companion.Key == "" {
+		return nil
+	}
+	_, err := r.Store.Create(ctx, companion.Key, companion.Body)
+	if err != nil && !errors.Is(err, bucket.ErrPrecondition) {
+		return bucketFailure(err)
+	}
+	return nil
 }
 
 // validate refuses an object whose key, or whose mapping, no catalog could hold.

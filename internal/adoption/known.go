@@ -107,6 +107,8 @@ func (k *known) addReleased(t garbage.Tombstone, deletes tableDeletes) {
 	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
 	switch alias, _ := model.ParseAlias(t.Key); {
 	case !strings.HasPrefix(alias.Object, k.prefix):
+	case alias.Owned && original.GetLost():
+		k.add(t.Key, "", condemnedKey)
 	case alias.Owned:
 		k.add(t.Key, table, condemnedKey)
 		if deletes.emptied > alias.Rank {

@@ -89,6 +89,9 @@ func verdictOf(audit *api.Audit) error {
 	if n := audit.Bucket.MissingCount + audit.Bucket.WrongSizeCount; n > 0 {
 		findings = append(findings, "the bucket lacks "+count(n, "live file")+" as listed")
 	}
+	if len(audit.Bucket.Locked) > 0 {
+		findings = append(findings, "the store refuses to read some adopted originals")
+	}
 	if len(namesBy((*api.Audit_Replica).GetHash, audit)) > 1 {
 		findings = append(findings, "the replicas differ")
 	}
@@ -136,6 +139,9 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	if n := uint64(len(b.Unrecognized)); n > 0 {
 		printFindings(out, "Adopted files whose key holds an object of their size, which is not known to have their bytes", n, b.Unrecognized, printable)
 		fmt.Fprintln(out, `Keep those objects, and see "If an original changes" in docs/operating/bring-your-own-data.md.`)
+	}
+	if n := uint64(len(b.Locked)); n > 0 {
+		printFindings(out, "Adopted originals that are archived, or that the node may not read", n, b.Locked, printable)
 	}
 	printDrops(out, b)
 }

@@ -24,8 +24,16 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 	case jobs.Delete:
 		return w.prepareRewrites(ctx, view, record, job)
 	default:
-		return effects{result: &logpb.JobResult{Dropped: inputsOf(job.Drop)}}
+		return w.prepareDrops(ctx, view, record, job.Drop)
 	}
+}
+
+func (w *worker) prepareDrops(ctx context.Context, view *state.View, record *logpb.Job, files []model.File) effects {
+	dropped, failure := w.droppable(ctx, view, record, files)
+	if len(dropped) == 0 && failure != nil {
+		return effects{failure: failure}
+	}
+	return effects{result: &logpb.JobResult{Dropped: inputsOf(dropped)}} // The next job meets any others, and names one.
 }
 
 // prepareAgain computes what a job that has failed would do to the bucket now. It needs no more than

@@ -38,9 +38,20 @@ func NewRemains(view *state.View, store bucket.Store) Remains {
 	return r
 }
 
-// MayDiffer reports whether the name of an original's remnant can be another than its own.
-func (r Remains) MayDiffer(alias model.Alias) bool {
-	return alias.VersionID != "" || r.reused[alias.Object]
+// ForOperator asks only if the answer can be another name than the original's own. If the store does not answer it names the
+// adopted version, which it is always safe to delete.
+func (r Remains) ForOperator(ctx context.Context, alias model.Alias) Remnant {
+	if alias.VersionID == "" && !r.reused[alias.Object] {
+		return Remnant{Name: alias.Original()}
+	}
+	remnant, err := r.Of(ctx, alias)
+	switch {
+	case err == nil:
+		return remnant
+	case alias.VersionID != "":
+		return Remnant{Name: alias.Original()}
+	}
+	return Remnant{}
 }
 
 // Of returns an error unless the store has answered plainly.

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -33,10 +34,12 @@ func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *
 		return err
 	})
 	copies = slices.DeleteFunc(copies, func(c *fileCopy) bool { return c == nil })
-	if failure != nil && len(job.Drop)+len(copies) == 0 {
+	dropped, undroppable := w.droppable(ctx, view, record, job.Drop)
+	failure = cmp.Or(failure, undroppable)
+	if failure != nil && len(dropped)+len(copies) == 0 {
 		return effects{failure: failure}
 	}
-	e := effects{result: &logpb.JobResult{ReadIndex: view.Position().Index, Dropped: inputsOf(job.Drop)}, failure: failure}
+	e := effects{result: &logpb.JobResult{ReadIndex: view.Position().Index, Dropped: inputsOf(dropped)}, failure: failure}
 	if failure == nil {
 		reportPasses(e.result, view, job)
 	}

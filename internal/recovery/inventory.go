@@ -30,11 +30,15 @@ type Inventory struct {
 	// Recognized has the keys of the live originals in whose place it has found a copy. Unrecognized has those of the absent
 	// ones in whose place is an object of the same size.
 	Recognized, Unrecognized []string
+	// Locked has the keys of the live originals that the store refuses to read.
+	Locked []string
 
 	runtime machine.Runtime
 	view    *state.View
 	seed    maphash.Seed
 	keys    []known // by hash
+	// archived holds the hashes of the keys whose objects are.
+	archived map[uint64]bool
 	// last is the highest key that has been listed.
 	last string
 }
@@ -47,7 +51,7 @@ type known struct {
 // TakeInventory lists the whole bucket. It passes to unknown each object that looks like a file's,
 // but is not live, in grace, held or a seal.
 func TakeInventory(ctx context.Context, runtime machine.Runtime, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
-	v := &Inventory{runtime: runtime, view: view, seed: maphash.MakeSeed()}
+	v := &Inventory{runtime: runtime, view: view, seed: maphash.MakeSeed(), archived: map[uint64]bool{}}
 	dead, deadCount := view.Jobs().DeadKeys()
 	v.keys = make([]known, 0, uint64(view.Catalog().Len())+deadCount)
 	for file := range filesOf(view) {
@@ -91,6 +95,9 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 			v.Objects, v.last = v.Objects+1, max(v.last, o.Key)
 			if k := cmp.Or(v.find(o.Key), v.find(contentName(o.Key, o.ETag))); k != nil {
 				k.size = o.Size
+				if o.Archived {
+					v.archived[k.hash] = true
+				}
 			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
 				if err := unknown(o); err != nil {
 					return err

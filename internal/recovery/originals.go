@@ -41,7 +41,9 @@ func (v *Inventory) recognize(ctx context.Context, store bucket.Store) error {
 		release(key)
 	}
 	for original := range v.view.Jobs().Kept() {
-		release(original.Key)
+		if model.IsKept(original.Key) { // A late DELETE of any other must find no note.
+			release(original.Key)
+		}
 	}
 	outcomes := make([]bucket.Recognition, len(doubted))
 	err := each(v.runtime, doubted, recognizeWidth, func(i int, file model.File) (err error) {
@@ -60,7 +62,7 @@ func (v *Inventory) recognize(ctx context.Context, store bucket.Store) error {
 
 func (v *Inventory) doubts(key string) bool {
 	alias, adopted := model.ParseAlias(key)
-	return adopted && (alias.VersionID != "" || v.sizeOf(key) == Absent)
+	return adopted && (alias.VersionID != "" || v.sizeOf(key) == Absent || v.archived[v.hash(key)])
 }
 
 func (v *Inventory) take(file model.File, outcome bucket.Recognition) {
@@ -73,6 +75,9 @@ func (v *Inventory) take(file model.File, outcome bucket.Recognition) {
 		v.Recognized = append(v.Recognized, model.ObjectKey(file.Key))
 	case bucket.Unrecognized:
 		v.Unrecognized = append(v.Unrecognized, model.ObjectKey(file.Key))
+	case bucket.Locked:
+		size = v.sizeOf(file.Key)
+		v.Locked = append(v.Locked, model.ObjectKey(file.Key))
 	case bucket.Resized, bucket.Vacant:
 	}
 	v.find(file.Key).size = size

@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -120,4 +122,50 @@ func TestASeriesWithNoPointIsNotListed(t *testing.T) {
 	expect("r", "in its rollup")
 	n.MustMerge(t, model.Merge{Inputs: n.FilesOf("m", model.AllTime()), Files: 1}, "turbine")
 	expect("m", "in its copy")
+}
+
+func TestTheSpanOfAFileThatAnEarlierReleaseAdoptedIsDoubted(t *testing.T) {
+	for _, honest := range []bool{true, false} {
+		body := withFooter(t, []foreignRow{{Time: 1}, {Time: 9}}, 0, func(c *format.ColumnMetaData) {
+			if !honest {
+				c.Statistics.MaxValue = c.Statistics.MinValue
+			}
+		})
+		n, file := newAdopter(), &model.File{Key: model.Alias{Object: "f", ETag: "e"}.Key(), Bytes: uint64(len(body)), Meta: []byte("kpq?time=at")}
+		n.Objects[file.Key] = body
+		if err := n.Executor.CheckSpan(t.Context(), n, file); !n.Executor.DoubtsSpan(file) || (err == nil) != honest {
+			t.Errorf("with a true footer: %v; got %v", honest, err)
+		}
+	}
+}
+
+func TestLaterDamageToAnOriginalIsNotReadAsData(t *testing.T) {
+	for _, count := range []int64{10, 50_000} { // The seal of the second lies in an object.
+		var rows []foreignRow
+		for time := range count {
+			rows = append(rows, foreignRow{time, "a", new(1.0), nil})
+		}
+		n := newAdopter()
+		adopt(t, n, rows)
+		body := n.Objects[n.Files[0].Key]
+		copy(body, bytes.ReplaceAll(body, []byte("\x02kw"), []byte("\x02kv"))) // Parquet's own checksums cover no name.
+		if got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw"}); !strings.Contains(fmt.Sprint(err), "fails its checksum") {
+			t.Errorf("with %d rows: got %v and %v", count, got, err)
+		}
+	}
+}
+
+func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.T) {
+	body := withFooter(t, []foreignRow{{Time: 1, KW: new(1.0)}, {Time: 9, KW: new(1.0)}}, 0, func(c *format.ColumnMetaData) { c.Statistics.MaxValue = c.Statistics.MinValue })
+	n, alias := newAdopter(), model.Alias{Object: "f", ID: model.NewID(), ETag: "e"}
+	n.Objects[alias.Key()] = body
+	file := model.File{ID: alias.ID, Key: alias.Key(), Table: "m", Span: model.Span{Min: 1, Max: 1}, Rows: 2, Bytes: uint64(len(body)), Meta: []byte("kpq?time=at")}
+	if err := n.Admit(model.Change{Add: []model.File{file}}); err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw", MinTime: api.TimeOf(5)}); err == nil && len(got) == 0 {
+		wrong = errors.New("the later row is left out, with no error")
+	}
+	known.Bug(t, wrong)
 }

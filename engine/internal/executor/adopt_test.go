@@ -41,6 +41,9 @@ func adoptBody(n *fakeNode, body []byte, erased ...model.Delete) (model.Original
 	found, err := n.Executor.DescribeOriginal(ctx, n, model.OriginalTask{
 		Key: alias.Key(), Size: int64(len(body)), Erased: erased, Mapping: model.Mapping{Time: "at", Tags: []string{"turbine", "site"}},
 	})
+	if found.Companion.Key != "" {
+		n.Objects[found.Companion.Key] = found.Companion.Body
+	}
 	if err == nil {
 		file := model.File{ID: alias.ID, Key: alias.Key(), Table: "m", Span: found.Span, Rows: found.Rows, Bytes: uint64(len(body)), Meta: found.Meta}
 		err = n.Admit(model.Change{Add: []model.File{file}})

@@ -107,15 +107,22 @@ func fetchIfSmall(ctx context.Context, objects model.Objects, files []model.File
 		return objects, nil
 	}
 	data, err := objects.GetRange(ctx, files[0].Key, 0, int64(files[0].Bytes))
-	return fetched(data), reading.Blame(&files[0], err)
+	return fetched{objects, files[0].Key, data}, reading.Blame(&files[0], err)
 }
 
-// fetched is the one object that a rewrite reads.
-type fetched []byte
+// fetched holds the one file that a rewrite reads.
+type fetched struct {
+	others model.Objects
+	key    string
+	data   []byte
+}
 
-func (f fetched) GetRange(_ context.Context, _ string, offset, length int64) ([]byte, error) {
-	if offset < 0 || length < 0 || offset+length > int64(len(f)) {
+func (f fetched) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if key != f.key {
+		return f.others.GetRange(ctx, key, offset, length)
+	}
+	if offset < 0 || length < 0 || offset+length > int64(len(f.data)) {
 		return nil, io.ErrUnexpectedEOF
 	}
-	return f[offset : offset+length : offset+length], nil
+	return f.data[offset : offset+length : offset+length], nil
 }

@@ -31,6 +31,8 @@ const (
 	boundsKey = "bounds"
 	// filledKey says that every row has a value.
 	filledKey = "full"
+	// sealKey leads to the checksums of its bytes.
+	sealKey = "seal"
 )
 
 // Meta returns what the catalog keeps of a mapping.
@@ -54,16 +56,35 @@ func (f *Findings) AddTo(meta []byte) []byte {
 	return meta
 }
 
+// WithSeal adds to a meta a label that needs no escapes.
+func WithSeal(meta []byte, label string) []byte { return fmt.Appendf(meta, "&%s=%s", sealKey, label) }
+
+// SealIn returns the label of WithSeal, or "".
+func SealIn(meta []byte) string {
+	m, _ := parseMeta(meta) // Open reports that.
+	return m.seal
+}
+
+// IsUnchecked reports whether a meta is that of a file which was adopted by its footer alone.
+func IsUnchecked(meta []byte) bool {
+	if !IsMeta(meta) {
+		return false
+	}
+	m, _ := parseMeta(meta) // Open reports that.
+	return !m.checked
+}
+
 // meta is the parsed form of one.
 type meta struct {
 	model.Mapping
+	seal                         string
 	checked, tagsBounded, filled bool
 	erased                       []model.Delete
 }
 
 func parseMeta(text []byte) (meta, error) {
 	values, err := url.ParseQuery(string(bytes.TrimPrefix(text, []byte(metaPrefix))))
-	m := meta{checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey), filled: values.Has(filledKey)}
+	m := meta{seal: values.Get(sealKey), checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey), filled: values.Has(filledKey)}
 	m.Mapping = model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
 	if err == nil && values.Has("unit") {
 		m.TimeUnit, err = time.ParseDuration(values.Get("unit"))

@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -190,6 +191,16 @@ func TestFoldersAreReadAsHiveWritesThem(t *testing.T) {
 	if _, _, err := readAll("zone=%00/f", body, model.Mapping{Time: "time", Tags: []string{"zone"}}); err == nil || !strings.Contains(err.Error(), "zero byte") {
 		t.Errorf("a zero byte in a folder's tag: %v", err)
 	}
+}
+
+func TestAPartOfALargeRowGroupNeedsOnlyItsOwnBytes(t *testing.T) {
+	const size = 4 << 30
+	whole := Group{Rows: 1 << 20, Chunks: []Chunk{{End: size, Unpacked: size}}}
+	var wrong error
+	if part := whole.divided()[0].Chunks[0]; part.End-part.Start > 2*groupBytes {
+		wrong = fmt.Errorf("it fetches %d MiB", (part.End-part.Start)>>20)
+	}
+	known.Bug(t, wrong)
 }
 
 // BenchmarkRead reads one field of 32 row groups.

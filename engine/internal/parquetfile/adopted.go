@@ -14,21 +14,25 @@ import (
 
 // An adopted file has the same Reader as the engine's own. Package foreign stands in for its footer and its pages.
 
-// OpenFile is Open for a file of the catalog, which may be an adopted one.
-func OpenFile(ctx context.Context, fetch Fetch, file *model.File) (*Reader, error) {
-	return openFile(ctx, object{fetch: fetch, lead: TailBytes}, file)
+// OpenFile is Open for a file of the catalog, which may be an adopted one. The objects may hold its seal.
+func OpenFile(ctx context.Context, objects model.Objects, fetch Fetch, file *model.File) (*Reader, error) {
+	return openFile(ctx, object{fetch: fetch, lead: TailBytes}, objects, file)
 }
 
 // OpenSparingly is OpenFile for a reader that wants only a few of the columns. It first fetches so many bytes of the end.
-func OpenSparingly(ctx context.Context, fetch Fetch, file *model.File, tailBytes int64) (*Reader, error) {
-	return openFile(ctx, object{fetch: fetch, lead: tailBytes, gap: gapBytes}, file)
+func OpenSparingly(ctx context.Context, objects model.Objects, fetch Fetch, file *model.File, tailBytes int64) (*Reader, error) {
+	return openFile(ctx, object{fetch: fetch, lead: tailBytes, gap: gapBytes}, objects, file)
 }
 
-func openFile(ctx context.Context, o object, file *model.File) (*Reader, error) {
+func openFile(ctx context.Context, o object, objects model.Objects, file *model.File) (_ *Reader, err error) {
 	if !foreign.IsMeta(file.Meta) {
 		return open(ctx, o, int64(file.Bytes))
 	}
-	if err := o.fetchUnsealedFooter(ctx, int64(file.Bytes)); err != nil {
+	o.seal, err = looseSeal(ctx, objects, file)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.fetchForeignFooter(ctx, int64(file.Bytes)); err != nil {
 		return nil, err
 	}
 	return parseAdopted(o, file)
@@ -57,7 +61,7 @@ func parseAdopted(o object, file *model.File) (_ *Reader, err error) {
 	return r, nil
 }
 
-func (o *object) fetchUnsealedFooter(ctx context.Context, size int64) error {
+func (o *object) fetchForeignFooter(ctx context.Context, size int64) error {
 	o.tail = extent{offset: size}
 	trailer, err := o.from(ctx, max(size-trailerBytes, 0))
 	switch end := string(trailer[max(len(trailer)-len(magic), 0):]); {
@@ -143,6 +147,6 @@ func (o *object) sourceWith(ctx context.Context, ranges []byteRange) (foreign.So
 		if i := slices.Index(ranges, byteRange{c.Start, c.End}); i >= 0 {
 			return extents[i], nil
 		}
-		return o.get(ctx, byteRange{c.Start, c.End})
+		return o.get(ctx, o.blocksOf(byteRange{c.Start, c.End}))
 	}, err
 }

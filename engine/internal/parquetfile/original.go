@@ -30,11 +30,11 @@ type Original struct {
 	meta   []byte
 }
 
-// Open reads the footer. The file's span is not known yet, and must be all time.
+// Open reads the footer. A span that is not known yet must be all time.
 func (o *Original) Open(ctx context.Context, file *model.File) error {
 	const footerFraction = 512
 	stored := object{fetch: o.FetchFooter, lead: min(blockBytes+int64(file.Bytes)/footerFraction, TailBytes)}
-	if err := stored.fetchUnsealedFooter(ctx, int64(file.Bytes)); err != nil {
+	if err := stored.fetchForeignFooter(ctx, int64(file.Bytes)); err != nil {
 		return err
 	}
 	reader, err := cores.Do(ctx, o.Cores, func() (*Reader, error) { return parseAdopted(stored, file) })
@@ -72,6 +72,10 @@ func (o *Original) maybeTags() (names []string) {
 // Describe returns what the catalog must know. Retention drops a file unread by its span, and one value that cannot be
 // decoded stops the rollups of its table. So it reads every value, and holds each against the bounds in the footer.
 func (o *Original) Describe(ctx context.Context) (model.Original, error) {
+	label, companion, err := o.reader.object.makeSeal(ctx)
+	if err != nil {
+		return model.Original{}, err
+	}
 	var findings foreign.Findings
 	for group := range o.reader.groups {
 		if err := o.check(ctx, group, &findings); err != nil {
@@ -80,7 +84,8 @@ func (o *Original) Describe(ctx context.Context) (model.Original, error) {
 	}
 	span, err := o.span(ctx)
 	found := model.Original{
-		Description: model.Description{Span: span, Rows: o.Rows(), Meta: findings.AddTo(o.meta)},
+		Description: model.Description{Span: span, Rows: o.Rows(), Meta: foreign.WithSeal(findings.AddTo(o.meta), label)},
+		Companion:   companion,
 		TagValues:   o.reader.foreign.FolderValues(),
 	}
 	for _, c := range o.reader.columns[1:] {
@@ -117,15 +122,12 @@ func (o *Original) check(ctx context.Context, group int, findings *foreign.Findi
 	return nil
 }
 
-func (o *Original) span(ctx context.Context) (model.Span, error) {
+func (o *Original) span(ctx context.Context) (_ model.Span, err error) {
 	span := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
 	for number, g := range o.reader.foreign.Groups {
 		times := []int64{g.Span.Min, g.Span.Max}
 		if !g.Bounded {
-			err := o.decode(ctx, number, g.Chunks[:1], func(source foreign.Source) (err error) {
-				times, err = o.reader.foreign.Times(source, number)
-				return err
-			})
+			times, err = o.times(ctx, number)
 			if err != nil {
 				return span, err
 			}
@@ -133,6 +135,24 @@ func (o *Original) span(ctx context.Context) (model.Span, error) {
 		span = model.Span{Min: min(span.Min, slices.Min(times)), Max: max(span.Max, slices.Max(times))}
 	}
 	return span, nil
+}
+
+// CheckTimes returns an error unless each is within the bounds that the footer states.
+func (o *Original) CheckTimes(ctx context.Context) error {
+	for number := range o.reader.groups {
+		if _, err := o.times(ctx, number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Original) times(ctx context.Context, group int) (times []int64, err error) {
+	err = o.decode(ctx, group, o.reader.foreign.Groups[group].Chunks[:1], func(source foreign.Source) (err error) {
+		times, err = o.reader.foreign.Times(source, group)
+		return err
+	})
+	return times, err
 }
 
 // Places is that of a model.Locator.

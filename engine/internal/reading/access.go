@@ -64,7 +64,7 @@ func (a *Access) keptFooter(file *model.File) *parquetfile.Reader {
 // open reads the end of a file, through the given objects, and keeps it with the parsed footer.
 func (a *Access) open(ctx context.Context, objects model.Objects, file *model.File, tailBytes int64) (*parquetfile.Reader, error) {
 	reader, err := load(ctx, a.cache, &a.footers, footerKey(file), (*parquetfile.Reader).Size, func() (*parquetfile.Reader, error) {
-		reader, err := parquetfile.OpenSparingly(ctx, fetchOf(objects, file), file, tailBytes)
+		reader, err := parquetfile.OpenSparingly(ctx, objects, fetchOf(objects, file), file, tailBytes)
 		if err != nil {
 			return nil, Blame(file, err)
 		}

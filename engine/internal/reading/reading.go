@@ -92,7 +92,7 @@ type Request struct {
 
 // Open reads a file's footer.
 func Open(ctx context.Context, objects model.Objects, file *model.File) (*parquetfile.Reader, error) {
-	reader, err := parquetfile.OpenFile(ctx, fetchOf(objects, file), file)
+	reader, err := parquetfile.OpenFile(ctx, objects, fetchOf(objects, file), file)
 	return reader, Blame(file, err)
 }
 

@@ -52,9 +52,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 		return nil, errNoDelete(view, req.Msg.Index)
 	}
 	if req.Msg.Index != 0 && len(res.Deletes[0].Originals) > 0 {
-		if err := s.nameRemnants(ctx, view, listed[0], res.Deletes[0]); err != nil {
-			return nil, err
-		}
+		s.nameRemnants(ctx, view, listed[0], res.Deletes[0])
 	}
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil

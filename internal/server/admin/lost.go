@@ -45,7 +45,7 @@ func (s Maintenance) checkLost(ctx context.Context, file model.File) error {
 	switch {
 	case err != nil:
 		return model.Refuse(model.Unreachable, "the bucket does not say whether it has %s: %v", key, err)
-	case found == bucket.Readable:
+	case found == bucket.Readable, found == bucket.Locked:
 		return model.Refuse(model.Precondition, "the object %s is in the bucket; if it is damaged, say so, and it will be deleted", key)
 	case found == bucket.Recognized:
 		return model.Refuse(model.Precondition, "the object %s is a copy of the adopted bytes, and can now be read; `keelson audit` recognizes every such copy", key)

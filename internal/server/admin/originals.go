@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,28 +15,25 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const remnantsAtOnce = 64
+const remnantsAtOnce, remnantsLimit = 64, 3 * time.Second
 
 // nameRemnants corrects the originals that a delete asks its operator to delete. The state knows only the versions that were
 // adopted. Once one of those is gone, the delete waits for what its key holds instead.
-func (s Maintenance) nameRemnants(ctx context.Context, view *state.View, erasure *logpb.Erasure, d *api.Deletion) error {
+func (s Maintenance) nameRemnants(ctx context.Context, view *state.View, erasure *logpb.Erasure, d *api.Deletion) {
 	aliases := view.Jobs().KeptFor([]*logpb.Erasure{erasure}, listedOriginals)[erasure].Unused
 	remains, remnants := maintenance.NewRemains(view, s.store), make([]maintenance.Remnant, len(aliases))
-	asking, ctx := errgroup.WithContext(ctx)
+	ctx, cancel := context.WithTimeout(ctx, remnantsLimit)
+	defer cancel()
+	var asking errgroup.Group
 	asking.SetLimit(remnantsAtOnce)
 	for i, key := range aliases {
-		asking.Go(func() (err error) {
+		asking.Go(func() error {
 			alias, _ := model.ParseAlias(key)
-			remnants[i].Name = alias.Original()
-			if remains.MayDiffer(alias) {
-				remnants[i], err = remains.Of(ctx, alias)
-			}
-			return err
+			remnants[i] = remains.ForOperator(ctx, alias)
+			return nil
 		})
 	}
-	if err := asking.Wait(); err != nil {
-		return model.Refuse(model.Unreachable, "the bucket does not say which versions of the originals it has: %v", err)
-	}
+	_ = asking.Wait() // None fails.
 	d.Originals, d.WaitsFor = nil, "the leader to notice that the kept originals are gone"
 	for i, remnant := range remnants {
 		switch {
@@ -48,5 +46,4 @@ func (s Maintenance) nameRemnants(ctx context.Context, view *state.View, erasure
 	if len(d.Originals) > 0 {
 		d.WaitsFor = health.AwaitsDeletionOf(d.Originals[0])
 	}
-	return nil
 }

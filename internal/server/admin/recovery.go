@@ -83,6 +83,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	}
 	res.Objects, res.RecognizedCount = inventory.Objects, uint64(len(inventory.Recognized))
 	res.Recognized = inventory.Recognized[:min(len(inventory.Recognized), maxFindings)]
+	res.Locked = inventory.Locked[:min(len(inventory.Locked), maxFindings)]
 	res.Unrecognized = inventory.Unrecognized[:min(len(inventory.Unrecognized), maxFindings)]
 	for file, size := range inventory.Mismatches() {
 		switch _, live := after.Catalog().Lookup(file.Table, file.ID, file.Span); {

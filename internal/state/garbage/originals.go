@@ -90,14 +90,21 @@ func (s *State) Adopt(change *model.Change, env jobs.Env) error {
 	return nil
 }
 
-// rememberOriginal takes a tombstone that has been collected.
+// rememberOriginal takes a tombstone that has been collected. The deletion of a version uncovers the one before it, which was
+// not handed over. So from level 6 such an original also counts as kept, until the leader has found its key empty.
 func (s *State) rememberOriginal(t Tombstone) {
-	switch {
-	case model.IsKept(t.Key):
-		s.pushTombstone(&s.kept, Tombstone{Key: t.Key, Burial: &logpb.Burial{Table: t.Burial.GetTable(), Original: t.Burial.GetOriginal()}})
-	case model.IsAlias(t.Key):
-		s.pushTombstone(&s.condemned, Tombstone{Key: t.Key})
+	alias, adopted := model.ParseAlias(t.Key)
+	if !adopted {
+		return
 	}
+	if alias.Owned {
+		s.pushTombstone(&s.condemned, Tombstone{Key: t.Key})
+		if alias.VersionID == "" || t.Burial.GetOriginal() == nil {
+			return
+		}
+		s.adoptions = &logpb.Adoptions{Last: s.LastAdoption(), Count: s.adoptions.GetCount() + 1}
+	}
+	s.pushTombstone(&s.kept, Tombstone{Key: t.Key, Burial: &logpb.Burial{Table: t.Burial.GetTable(), Original: t.Burial.GetOriginal()}})
 }
 
 // MayHoldRowsOf reports whether a kept original may hold rows that a delete has taken.
@@ -120,7 +127,7 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 	for _, erasure := range erasures {
 		open[erasure.Table] = append(open[erasure.Table], erasure)
 	}
-	for t := range v.aliasesIn(append([]cow.Queue{v.kept}, v.deadQueues()...)) {
+	for t := range v.outliving() {
 		table := t.Burial.GetTable()
 		open[table] = slices.DeleteFunc(open[table], func(erasure *logpb.Erasure) (enough bool) {
 			if !t.MayHoldRowsOf(erasure) {
@@ -143,6 +150,22 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 		}
 	}
 	return found
+}
+
+// outliving yields the originals that no collection is going to delete.
+func (v *Bin) outliving() iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
+		for t := range v.aliasesIn([]cow.Queue{v.kept}) {
+			if !yield(t) {
+				return
+			}
+		}
+		for t := range v.aliasesIn(v.deadQueues()) {
+			if model.IsKept(t.Key) && !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // Readopted yields the alias of each file that was adopted at a key which an earlier one has had.
@@ -194,7 +217,8 @@ func (s *State) InheritCondemned(later *Bin) {
 	}
 	for t := range later.Released() {
 		if !model.IsKept(t.Key) && !known[t.Key] {
-			s.rememberOriginal(t)
+			known[t.Key] = true
+			s.rememberOriginal(Tombstone{Key: t.Key})
 		}
 	}
 	if s.adoptions == nil && s.condemned.Len() > 0 {

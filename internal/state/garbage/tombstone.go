@@ -154,7 +154,7 @@ func (s *State) Bury(files []model.File, env jobs.Env) {
 		if len(s.holds) > 0 && files[i].Index <= newest {
 			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest, Table: burial.GetTable(), Index: burial.GetIndex()}
 		}
-		if model.IsKept(files[i].Key) {
+		if model.IsKept(files[i].Key) || model.IsAlias(files[i].Key) && env.Level >= level.Six {
 			burial.Original = keptOriginal(&files[i], env.Lost)
 		}
 		s.buryKey(files[i].Key, burial, env.Clock)

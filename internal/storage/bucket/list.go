@@ -79,7 +79,10 @@ func (s *S3) relative(out *s3.ListObjectsV2Output) (page []Object, err error) {
 		}
 		// The prefix itself is a key when a console has made a "folder" for it.
 		if key, ours := strings.CutPrefix(key, s.location.Prefix); ours && key != "" {
-			page = append(page, Object{Key: key, Size: aws.ToInt64(entry.Size), Modified: aws.ToTime(entry.LastModified), ETag: Unquoted(aws.ToString(entry.ETag))})
+			page = append(page, Object{
+				Key: key, Size: aws.ToInt64(entry.Size), Modified: aws.ToTime(entry.LastModified), ETag: Unquoted(aws.ToString(entry.ETag)),
+				Archived: entry.StorageClass == types.ObjectStorageClassGlacier || entry.StorageClass == types.ObjectStorageClassDeepArchive,
+			})
 		}
 	}
 	return page, nil

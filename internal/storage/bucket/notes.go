@@ -16,6 +16,9 @@ import (
 
 const notesPrefix = ownPrefix + "copies/"
 
+// noteKey does not begin the name with the id, which would make the note look like an orphaned file.
+func noteKey(file model.ID) string { return notesPrefix + "of-" + file.String() }
+
 // Copy is what an object is known by, besides its key.
 type Copy struct {
 	// ETag has no quotes.
@@ -38,7 +41,7 @@ type note struct {
 }
 
 func readNote(ctx context.Context, send func(context.Context, Request) (Reply, error), file model.ID) (note, error) {
-	key := notesPrefix + file.String()
+	key := noteKey(file)
 	reply, err := send(ctx, Request{Op: Get, Key: key})
 	found := note{ownETag: reply.ETag}
 	switch {
@@ -54,7 +57,7 @@ func readNote(ctx context.Context, send func(context.Context, Request) (Reply, e
 
 func (n note) write(ctx context.Context, store Store, file model.ID) error {
 	body, _ := json.Marshal(n) // It holds only strings.
-	_, err := Replace(ctx, store, notesPrefix+file.String(), body, n.ownETag)
+	_, err := Replace(ctx, store, noteKey(file), body, n.ownETag)
 	return err
 }
 
@@ -93,12 +96,17 @@ const (
 	// Resized says that its key holds an object of another size, and Vacant that it holds none.
 	Resized
 	Vacant
+	// Locked says that the store refuses to read the object, as it does an archived one.
+	Locked
 )
 
 // Recognize looks for an adopted file's bytes, and notes a copy in which it finds them. The size is zero if it is not known.
 func Recognize(ctx context.Context, store Store, alias model.Alias, size int64) (Recognition, error) {
 	client := ClientOf(store)
 	reply, err := client.Do(ctx, Request{Op: GetRange, Key: alias.Key(), Length: 1})
+	if errors.Is(err, ErrDenied) {
+		return Locked, nil
+	}
 	lost := errors.Is(err, ErrNotFound) || errors.Is(err, ErrRange)
 	if !lost && (err != nil || alias.VersionID == "" || alias.VersionID == reply.VersionID) {
 		return Readable, err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
@@ -102,4 +103,15 @@ func TestACopyOfAnOriginalIsReadAndDeletedOnlyIfItHasTheAdoptedBytes(t *testing.
 			t.Errorf("%s: the copy has outlived its file's delete: %v", upload, err)
 		}
 	}
+}
+
+func TestALateDeleteSparesANewUploadInABucketWithoutVersions(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	_, err := store.Create(t.Context(), "old/f", []byte("a new upload"))
+	handedOver := model.Alias{Object: "old/f", ID: model.NewID(), ETag: "earlier", Owned: true}
+	if err = errors.Join(err, store.Delete(t.Context(), []string{handedOver.Key()})); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err = store.Get(t.Context(), "old/f")
+	known.Bug(t, err)
 }

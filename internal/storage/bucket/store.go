@@ -59,6 +59,8 @@ type Object struct {
 	Modified time.Time
 	// ETag has no quotes.
 	ETag string
+	// Archived is set for a storage class that cannot be read without being restored.
+	Archived bool
 }
 
 // Store is a bucket, with keys relative to its prefix. Every write is conditional.

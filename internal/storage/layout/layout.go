@@ -9,6 +9,7 @@
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
 //	_keelson/copies/FILE                 where the bytes of an adopted file are now; see package bucket
+//	_keelson/seals/DIGEST                the checksums of an adopted file; see model.Companion
 //	_keelson/probe/...                   scratch objects of the check of the store
 package layout
 
