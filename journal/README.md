@@ -71,6 +71,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Whose object is it?](ownership.md): Why does the sweep keep to the cluster's folder?
 - [Which format gets an empty table](first-format.md): Who wins if points and a foreign file arrive at once?
 - [Adopting Parquet in place](adoption.md): How can another program's files be used and deleted safely?
+- [An adoption that checks what it takes](checked-adoption.md): How are repeated rows found, and how is a copy of an original known?
 - [Checkpoints in the bucket](checkpoints.md): How is a large state written every 30 s?
 - [Holding a backup's objects](holds.md): Why does a backup copy nothing?
 - [Evidence for a restore](restore-evidence.md): How does a restore know that it has everything, and that it is ours?

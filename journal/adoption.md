@@ -1,7 +1,7 @@
 # Adopting Parquet in place
 
 Existing Parquet, of which a user may have 400 TB, could not be brought in. A file's key had to start with a fresh id, and a renamed copy was listed but could not be queried.
-Unless a number is given, an option was argued and not built.
+Unless a number is given, an option was argued and not built. [A later design](checked-adoption.md) reads every value, refuses repeats and follows copies.
 
 ## What the catalog calls an original
 

@@ -115,3 +115,15 @@ func TestALateDeleteSparesANewUploadInABucketWithoutVersions(t *testing.T) {
 	_, _, err = store.Get(t.Context(), "old/f")
 	known.Bug(t, err)
 }
+
+func TestACopyOfAnEncryptedOriginalOfAnEarlierReleaseIsRecognized(t *testing.T) {
+	store := buckettest.NewVersions()
+	alias := store.Upload("old/f", buckettest.Version{Body: "rows", ETag: "opaque"})
+	store.Expire(alias)
+	store.Upload("old/f", buckettest.Version{Body: "rows", ETag: "moved"})
+	if _, err := bucket.Recognize(t.Context(), store, alias, 4); err != nil {
+		t.Fatal(err)
+	}
+	_, err := store.GetRange(t.Context(), alias.Key(), 0, 1)
+	known.Bug(t, err)
+}

@@ -1,0 +1,13 @@
+# Erased rows returned by a second adoption
+
+**Found** at 13e2537 by a tester (a model): `going-back-forgets-the-originals-of-an-erasure`.
+
+**How it showed.** After a restore to before an adoption, a repeated delete was `erased` while the original held its rows, and the next adoption brought all 60 back. A drop and a new adoption did the same.
+
+**Cause.** The restore forgot the kept originals of the history that it ended, and an adoption knew nothing of earlier deletes.
+
+**Fix.** The restore carries over those that a delete had reached. A second adoption puts the deletes since the first into the file's meta, and the reader gives those rows no cells. To repeat the deletes instead would have taken rows that were written since. Below level 6, or if the deletes do not fit, the file is refused.
+
+**Cost.** A drop and a new adoption no longer take back a mistaken delete. A copy under another key does. So does `backups copy`, which exists for that; no delete is `erased` while a backup holds its rows.
+
+**Test.** `TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory`, `TestRowsThatWereErasedStayOutOfANewAdoption`.
