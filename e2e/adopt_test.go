@@ -249,3 +249,15 @@ func TestADropOfKeptOriginalsIsUndoneUnlessTheyWereAdoptedAgain(t *testing.T) {
 	c.adopt("other", "old", "--yes").expect(t, 0, "Adopted 1 file")
 	c.try("undo", index, "--yes").expect(t, 1, `it adopts "old/f.parquet" again`)
 }
+
+func TestDropFileDeletesNoNewUploadToAKeyThatWasHandedOver(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.upload("old/f.parquet", c.parquetOf(readings(hoursAgo(3), 60)))
+	c.adopt("wind", "old", "--yes", "--delete-originals").expect(t, 0)
+	c.upload("old/f.parquet", c.parquetOf(readings(hoursAgo(2), 60)))
+	c.try("drop-file", "wind", "old/f.parquet").expect(t, 1, "move it to another key first")
+	c.check(c.objects().Delete(c.ctx(), []string{"old/f.parquet"}))
+	c.keelson("drop-file", "wind", "old/f.parquet")
+}
