@@ -489,8 +489,10 @@ type CopyFilesRequest struct {
 	// Up to 256 files as the backup lists them, with their pending deletes and expired spans.
 	Files []*File `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
 	// If set, only the rows between these times are copied, with both.
-	MinTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	MinTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	// Of a rollup's files: the length of their windows, so that no query of the copy takes a part of one.
+	Window        *durationpb.Duration `protobuf:"bytes,230,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,13 @@ func (x *CopyFilesRequest) GetMinTime() *timestamppb.Timestamp {
 func (x *CopyFilesRequest) GetMaxTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *CopyFilesRequest) GetWindow() *durationpb.Duration {
+	if x != nil {
+		return x.Window
 	}
 	return nil
 }
@@ -1356,14 +1365,15 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xe2\x01\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x96\x02\n" +
 	"\x10CopyFilesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12&\n" +
 	"\x05files\x18\x04 \x03(\v2\x10.keelson.v1.FileR\x05files\x125\n" +
 	"\bmin_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"=\n" +
+	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x122\n" +
+	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\"=\n" +
 	"\x11CopyFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\"\x13\n" +
@@ -1486,35 +1496,36 @@ var file_keelson_v1_recovery_proto_depIdxs = []int32{
 	23, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
 	21, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
 	21, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	23, // 10: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	23, // 11: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	17, // 12: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	19, // 13: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 14: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 15: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 16: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 17: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 18: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
-	9,  // 19: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	11, // 20: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	12, // 21: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	14, // 22: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	16, // 23: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 24: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 25: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 26: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	24, // 27: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	8,  // 28: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
-	10, // 29: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	24, // 30: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	13, // 31: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	15, // 32: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	17, // 33: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
+	23, // 11: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	23, // 12: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	17, // 13: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	19, // 14: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 15: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 16: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 17: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 18: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 19: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	9,  // 20: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	11, // 21: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	12, // 22: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	14, // 23: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	16, // 24: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 25: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 26: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 27: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	24, // 28: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	8,  // 29: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	10, // 30: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	24, // 31: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	13, // 32: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	15, // 33: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	17, // 34: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }

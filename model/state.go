@@ -24,6 +24,7 @@ type State interface {
 // Lineage links a table to its source and its rollups.
 type Lineage struct {
 	// Source is the table of which this one is a rollup, with windows of Grain. Both are zero for raw rows.
+	// The copy of a rollup has only a Grain.
 	Source string
 	Grain  time.Duration
 	// Cleared is set if that rollup makes no more windows.
@@ -45,7 +46,7 @@ type Coverage struct {
 	Frozen []Span
 	// Widened holds the windows that would be whole, had a delete not taken more from them than from the tables below.
 	Widened []Span
-	// Surplus holds the windows that may count points which were deleted from the raw table. None of them is whole.
+	// Surplus holds the windows that may count points which were deleted or overwritten in the raw table. None of them is whole.
 	// Dropped holds those that count no point which was written since that table was last dropped.
 	Surplus, Dropped []Span
 	// Expired holds the times that the table's retention has ever passed.

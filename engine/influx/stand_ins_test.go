@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -67,9 +68,12 @@ func TestAClearedRollupHidesNoNewerPoint(t *testing.T) {
 	c.expire("wind", hour(13), hour(12))
 	c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
 	c.write(fmt.Sprint("wind,turbine=t2 kw=500 ", hour(20).UnixMilli()))
-	c.refuses("SELECT sum(kw) FROM wind", "may each hold points that the other lacks")
+	c.refuses("SELECT sum(kw) FROM wind", "deleted or overwritten")
 	c.answers("SELECT sum(kw) FROM wind WHERE turbine = 't2'", "wind [0 500]")
 	c.answers("SELECT sum(kw) FROM wind WHERE time >= 18h", "wind [64800000 530]")
+	c.expire("wind", hour(25), hour(24))
+	c.refuses("SELECT sum(kw) FROM wind", "deleted or overwritten")
+	c.answers("SELECT sum(kw) FROM wind WHERE time >= 1d", "wind [86400000 24]")
 }
 
 func TestAPartialWindowStandsInOnlyForTablesThatAgreeWithIt(t *testing.T) {
@@ -125,11 +129,12 @@ func TestARangeNeverCountsAllOfAWindowThatItCuts(t *testing.T) {
 func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	c := rolledUpByDay(t)
 	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{
-		Id: model.NewID().String(), Into: "copy", First: true, Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
+		Id: model.NewID().String(), Into: "copy", First: true, Window: durationpb.New(day), Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
 	}))
 	check(t, err)
 	for _, columns := range []string{"kw", "kw::float", "*", "median(kw)"} {
 		c.refuses("SELECT "+columns+" FROM copy", "has no single points")
 	}
+	c.refuses("SELECT count(kw) FROM copy WHERE time < 6h", "cuts")
 	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -43,6 +44,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	total, read := &api.CopyFilesResponse{}, 0
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to}
+		request.Window = durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
 		case err != nil && read == 0 && api.RefusalIn(err) != nil:

@@ -4,7 +4,7 @@
 
 **Cause.** Where no rollup was whole, the planner guessed that the widest had the most, and put it in place of the legs that it had planned.
 
-**Fix.** A table that is not whole is read only where no other may have points of its own. Otherwise their totals are compared, and the query is refused if they differ. See [the design](../stand-ins.md).
+**Fix.** A table that is not whole is read only where no other may have points of its own. Otherwise their totals are compared, and the query is refused if they differ. From level 6 a frozen window that has missed a write is surplus, so that a corrected point does not get its old value back when the correction expires. See [the design](../stand-ins.md).
 
 **Cost.** Such windows are read twice. While a finer rollup's retention passes through a wider window that is not whole, a range that includes the expired part is refused, though the old guess was right there.
 

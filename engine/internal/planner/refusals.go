@@ -66,8 +66,8 @@ func (q Query) refuseEdges(tiers []Tier) error {
 
 // RefuseSurplus is for an answer about a table that depends on windows which may count deleted points.
 func RefuseSurplus(table string, windows Leg) error {
-	return model.Refuse(model.Precondition, "the points %v remain only in the rollup %q, which may also count points that were deleted from %q there: "+
-		"leave that time out, or query the rollup by its own name, or delete those points again with --cut-windows widen and then run `keelson policy vouch` for that time",
+	return model.Refuse(model.Precondition, "some points %v remain only in the rollup %q, which may also count points that were deleted or overwritten in %q: "+
+		"leave that time out, or query the rollup by its own name, or run `keelson policy vouch` for that time once `--cut-windows widen` has taken any such points",
 		spanSet{windows.Span}, windows.Table, table)
 }
 

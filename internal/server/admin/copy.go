@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,7 +41,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
 	if err == nil && len(copies) > 0 {
-		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies}, partOfCopy(view.Level(), req.Msg.First))
+		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(view.Level(), req.Msg.First))
 	}
 	res := &api.CopyFilesResponse{Files: uint64(len(copies))}
 	for _, file := range copies {
@@ -66,6 +67,13 @@ func partOfCopy(at level.Level, first bool) state.CopyPart {
 		return state.FirstOfCopy
 	}
 	return state.RestOfCopy
+}
+
+func originsOfCopy(req *api.CopyFilesRequest) map[string]string {
+	if window := req.Window.AsDuration(); window > 0 {
+		return map[string]string{req.Into: tables.OriginOfCopy(window)}
+	}
+	return nil
 }
 
 func parseCopy(req *api.CopyFilesRequest) (id model.ID, files []model.File, span model.Span, err error) {

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // Lineage is as in model.State.
 func (v *View) Lineage(table string) model.Lineage {
 	t := v.Table(table)
-	lineage := model.Lineage{Grain: t.Grain, Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
+	lineage := model.Lineage{Grain: cmp.Or(t.Grain, copiedWindow(t.Origin)), Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
 	if t.Rollup != nil {
 		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
@@ -50,6 +51,21 @@ func (t *Table) emptiedAfter(index uint64) bool {
 	return slices.ContainsFunc(t.deletesAfter(index), func(d PendingDelete) bool {
 		return d.Span == model.AllTime() && len(d.Tags) == 0 && d.Shard == nil && d.Striping.All()
 	})
+}
+
+const copiedWindows = "copied-windows="
+
+// OriginOfCopy returns that of a table which holds a copy of a rollup's windows. Their files do not say how long those are.
+func OriginOfCopy(window time.Duration) string { return copiedWindows + window.String() }
+
+// copiedWindow undoes OriginOfCopy. It is zero for any other origin.
+func copiedWindow(origin string) time.Duration {
+	text, isCopy := strings.CutPrefix(origin, copiedWindows)
+	if !isCopy {
+		return 0
+	}
+	window, _ := time.ParseDuration(text)
+	return max(window, 0)
 }
 
 func narrows(origin, wider string) bool { return strings.HasPrefix(origin, wider+"&") }

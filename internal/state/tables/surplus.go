@@ -11,7 +11,8 @@ import (
 )
 
 // A rollup goes on counting deleted points where a delete has kept a window, and where it has outlived a drop of its
-// raw table. From level 6 it records those windows, so that no query of the raw table shows such points again.
+// raw table. It counts overwritten ones where it has missed a correction for good.
+// From level 6 it records those windows, so that no query of the raw table shows such points again.
 
 // markSurplus records that some windows of a rollup may count deleted points, and so may those that are made from them.
 func (s *State) markSurplus(r *Tier, span model.Span) {

@@ -1,9 +1,11 @@
 package tables_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -78,4 +80,19 @@ func TestAWindowIsWholeThoughARetentionOnceWentPastIt(t *testing.T) {
 		p.land("minutes", "hours")
 		p.equal("whole", p.State.View().Coverage("minutes", older).Whole, []model.Span{older})
 	})
+}
+
+func TestAKeptWindowIsSurplusAtLevel5(t *testing.T) {
+	p := plannerAt(t, level.Five)
+	window := p.minuteAgo(3 * day)
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.add("raw", window)
+	p.land("minutes")
+	p.expire("raw", day)
+	p.must(p.erase("raw", model.Span{Min: window.Min, Max: window.Min + 5}, logpb.RowDelete_CUT_KEEP))
+	var wrong error
+	if len(p.State.View().Coverage("minutes", window).Whole) > 0 {
+		wrong = errors.New("it may stand in for the raw table")
+	}
+	known.Bug(t, wrong)
 }

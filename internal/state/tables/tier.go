@@ -171,13 +171,12 @@ func (s *State) freeze(r *Tier, span model.Span, env jobs.Env) {
 		return
 	}
 	s.forfeit(r, span)
+	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.dirty.Spans(span)) { // They may have waited for a delete or a correction.
+		s.markSurplus(r, waiting)
+	}
 	r = s.edit(r.Into).Rollup
 	r.frozen.Add(span)
-	owed := slices.DeleteFunc(r.dirty.Cut(span), func(waiting spans.Stretch) bool { return !waiting.IsOwed() })
-	for _, windows := range owed {
-		s.markSurplus(r, windows.Span)
-	}
-	if len(owed) > 0 {
+	if slices.ContainsFunc(r.dirty.Cut(span), spans.Stretch.IsOwed) {
 		s.keepErased(r.Into, span, env)
 	}
 }

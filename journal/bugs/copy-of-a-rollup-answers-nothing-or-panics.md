@@ -1,0 +1,11 @@
+# The copy of a rollup answered nothing, or panicked
+
+**Found** by a model that tested the manual. `SELECT power` of a table from `backups copy` gave no rows and no error. `last` was refused, and a range that cut a window took all of it.
+
+**Cause.** Queries knew a rollup by its source, and the copy has none.
+
+**Fix.** A file's shard now says that it holds windows, so single points are refused and `first` and `last` are read. A new copy also records the length of its windows as the table's origin, which needs no new level.
+
+**Left.** A copy that an earlier release made has no such record, so there each window counts at its start, as the manual has said. A delete on any copy goes by the start too.
+
+**Test.** `TestACopyOfARollupAnswersAsTheRollupDoes`.
