@@ -21,6 +21,8 @@ const (
 	CompactorFrames model.Part = "compactor_frames"
 	// Catalog is the cache of a reader that does not hold its whole catalog.
 	Catalog model.Part = "catalog"
+	// Blocks are those of a paged catalog that reads have fetched, and are not done with.
+	Blocks model.Part = "blocks"
 )
 
 // kind says how a part's holders behave, and so what may be asked of them.
@@ -74,6 +76,7 @@ var shares = map[model.Part]row{
 	model.CacheMemory:    {spare, share{0, 100}, share{0, 500}, share{0, 50}},
 
 	Catalog:         {spare, share{0, 400}, share{0, 400}, share{0, 400}},
+	Blocks:          {work, share{0, 125}, share{40, 125}, share{0, 125}},
 	Requests:        {work, share{30, 56}, share{20, 56}, share{5, 56}},
 	Reads:           {work, share{10, 28}, share{20, 28}, share{5, 28}},
 	Decoding:        {step, share{10, 21}, share{10, 21}, share{5, 21}},

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"io"
+	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
@@ -78,15 +80,27 @@ func (p *paced) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
-func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roster.Member, minIndex uint64) (fetched *state.State, err error) {
+// fetchSnapshot has a reader do without the files if it has no room for them, which may show only once they are offered.
+func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roster.Member, minIndex uint64) (*state.State, error) {
 	purpose := peer.Purpose{Kind: peer.Snapshot, MinIndex: minIndex}
 	if n.cfg.Role == model.Reader {
 		purpose.MaxBytes = n.pager.MaxBytes()
 	}
+	if view := n.cfg.Replica.View(); n.cfg.Role == model.Reader && view != nil && view.Level() >= level.Five {
+		fetched, err := n.readSnapshot(ctx, self, from, purpose, n.pager.MaxNewBytes())
+		if !errors.Is(err, snapshot.ErrTooDifferent) {
+			return fetched, err
+		}
+		purpose.MaxBytes = n.pager.MaxNewBytes()
+	}
+	return n.readSnapshot(ctx, self, from, purpose, math.MaxUint64)
+}
+
+func (n *Node) readSnapshot(ctx context.Context, self peer.Identity, from roster.Member, purpose peer.Purpose, room uint64) (fetched *state.State, err error) {
 	conn, err := n.dial(ctx, self, from, purpose)
 	if err != nil {
 		return nil, err
 	}
-	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.ReadBeside(conn, n.cfg.Replica.View()) }, conn.untilSilent(timers.SilentSnapshot))
+	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.ReadBeside(conn, n.cfg.Replica.View(), room) }, conn.untilSilent(timers.SilentSnapshot))
 	return fetched, err
 }

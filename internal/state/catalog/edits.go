@@ -78,6 +78,13 @@ func (e Edits) Tables() iter.Seq[[]byte] {
 	}
 }
 
+// Edited yields the table of each edit, even of one that changes no listing yet.
+func (e Edits) Edited() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		e.all(func(_ byte, record packed.Record) bool { return yield(tableOf(record.Key)) })
+	}
+}
+
 func (e Edits) each(table string, visit func(kind byte, record packed.Record)) {
 	for kind, record := range e.all {
 		if kind <= removed && string(tableOf(record.Key)) == table {

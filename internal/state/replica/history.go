@@ -28,6 +28,8 @@ type history struct {
 	bytes, room int
 	// wanted is the first index that Retain asks for, or zero.
 	wanted uint64
+	// lastEdits outlasts the chunks.
+	lastEdits lastEdits
 }
 
 // FitHistory sizes the history for a process that may hold so many bytes alive.
@@ -71,6 +73,7 @@ type entry struct {
 }
 
 func (h *history) add(index, hashBefore uint64, edits catalog.Edits, hidden []tables.Hidden) {
+	h.lastEdits.note(index, edits)
 	size := entryHeader + len(edits)
 	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+h.chunks[n-1].noteBytes+size > cap(h.chunks[n-1].data) {
 		for h.overflows() {

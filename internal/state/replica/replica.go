@@ -63,7 +63,7 @@ func (r *Replica) Restore(s *state.State) {
 	if r.view != nil && !continues(r.view, view) {
 		r.freshness, r.lag = freshness{}, freshness{}
 	}
-	r.history, r.watermarks = history{floor: view.Position().Index, room: r.history.room}, watermarks{view.Watermark()}
+	r.history, r.watermarks = history{floor: view.Position().Index, room: r.history.room, lastEdits: lastEditsSince(view.Position().Index)}, watermarks{view.Watermark()}
 	r.wakeAll()
 	r.publish(view)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -18,6 +19,8 @@ const (
 	fillWidth = 4
 	// pagesAtOnce is how much of the index is read at a time: about a pack.
 	pagesAtOnce = 256
+	// fullRest is how long a fill rests that has found the cache's room taken by work.
+	fullRest = 30 * time.Second
 )
 
 var errFull = errors.New("the cache is full")
@@ -29,6 +32,8 @@ type filler struct {
 	base    *snapshot.Manifest
 	planned int64
 	plan    plan
+	// metFull is when the plan last found the cache full.
+	metFull time.Time
 }
 
 // plan is what is left to load.
@@ -79,6 +84,10 @@ func (f *filler) fill(ctx context.Context, base *snapshot.Manifest) error {
 			return err
 		}
 		f.base, f.planned, f.plan = base, room, planFor(runs, room-indexBytes, base.JobBytes())
+		f.metFull = time.Time{}
+	}
+	if f.Runtime.Now().Sub(f.metFull) < fullRest {
+		return nil
 	}
 	_, lacking := f.cache.peek(f.plan.newestFirst)
 	err := f.read(ctx, base, f.ranges(), f.plan.newestFirst, lacking, func(_ int, part packed.Part) error {
@@ -89,6 +98,10 @@ func (f *filler) fill(ctx context.Context, base *snapshot.Manifest) error {
 	})
 	if err == nil && f.plan.whole {
 		return f.makeWhole(ctx)
+	}
+	if errors.Is(err, errFull) && f.plan.whole && f.room() >= f.planned {
+		f.metFull = f.Runtime.Now()
+		return nil
 	}
 	if err == nil || errors.Is(err, errFull) {
 		f.plan = plan{}

@@ -36,7 +36,8 @@ type batch struct {
 	files catalog.View
 	// query.Through is nil in the last batch.
 	query catalog.Query
-	bytes int64
+	// It holds so many bytes. Up to fetched of them are not shared with the cache.
+	bytes, fetched int64
 }
 
 func (b batch) yieldRows(yield func(*catalog.Row) bool) bool {
@@ -51,8 +52,12 @@ func (b batch) yieldRows(yield func(*catalog.Row) bool) bool {
 // batches yields those of a query in order. It ends after an error.
 func (p *Pager) batches(ctx context.Context, view *state.View, q catalog.Query, runs int) iter.Seq2[batch, error] {
 	return func(yield func(batch, error) bool) {
+		memory := p.newAllowance()
+		defer func() { memory.release() }()
 		for q, runs := q, runs; ; runs = min(growth*runs, maxBatchRuns) {
-			b, err := p.batch(ctx, view, q, runs)
+			memory.release()
+			memory = p.newAllowance()
+			b, err := p.batch(ctx, view, memory, q, runs)
 			if !yield(b, err) || err != nil || b.query.Through == nil {
 				return
 			}
@@ -61,9 +66,15 @@ func (p *Pager) batches(ctx context.Context, view *state.View, q catalog.Query, 
 	}
 }
 
-func (p *Pager) batch(ctx context.Context, view *state.View, q catalog.Query, runs int) (batch, error) {
-	return obtain(ctx, p, view, Request{Query: &q, Files: runs * filesPerRun},
-		func(ctx context.Context, from source) (batch, error) { return from.batch(ctx, view.Catalog(), q, runs) },
+func (p *Pager) batch(ctx context.Context, view *state.View, memory *allowance, q catalog.Query, runs int) (batch, error) {
+	return obtain(ctx, p, view, memory, Request{Query: &q, Files: runs * filesPerRun},
+		func(ctx context.Context, from source) (batch, error) {
+			from, err := from.forTable(ctx, view, q.Table)
+			if err != nil {
+				return batch{}, err
+			}
+			return from.batch(ctx, view.Catalog(), q, runs)
+		},
 		func(reply Reply) (batch, error) {
 			b, err := reply.batch(q)
 			b.files = b.files.HidingAs(view.Catalog())
@@ -71,11 +82,11 @@ func (p *Pager) batch(ctx context.Context, view *state.View, q catalog.Query, ru
 		})
 }
 
-// source reads the parts of a base from the cache and, if it may fetch, from the bucket.
+// source reads the parts of a base from the cache and, if it has memory to fetch, from the bucket.
 type source struct {
 	*Pager
-	base    *snapshot.Manifest
-	fetches bool
+	base   *snapshot.Manifest
+	memory *allowance
 }
 
 func manifestOf(files catalog.View) *snapshot.Manifest {
@@ -93,19 +104,14 @@ func (s source) batch(ctx context.Context, files catalog.View, q catalog.Query, 
 	if !s.base.HasIndex() {
 		return batch{}, errNoIndex
 	}
-	if s.fetches {
+	if s.memory != nil {
 		limit = min(growth*limit, maxBatchRuns)
 	}
-	runs, through, err := s.locate(ctx, q, limit)
+	runs, through, err := s.firstRuns(ctx, q, limit)
 	if err != nil {
 		return batch{}, err
 	}
-	if q.Through = through; through != nil {
-		ranges := q.Ranges()
-		runs = slices.DeleteFunc(runs, func(run snapshot.Run) bool {
-			return !slices.ContainsFunc(ranges, func(r packed.Range) bool { return r.Overlaps(run.Low, run.High) })
-		})
-	}
+	q.Through = through
 	parts, err := s.parts(ctx, snapshot.PartsOf(runs))
 	if err != nil {
 		return batch{}, err
@@ -118,7 +124,36 @@ func (s source) batch(ctx context.Context, files catalog.View, q catalog.Query, 
 		}
 		size += len(stored.Block.Data) + len(stored.Edits.Data)
 	}
-	return batch{files.Over(packed.ViewOf(opened...)), q, int64(size)}, nil
+	b := batch{files: files.Over(packed.ViewOf(opened...)), query: q, bytes: int64(size)}
+	if s.memory != nil {
+		b.fetched = b.bytes
+	}
+	return b, nil
+}
+
+// firstRuns returns those of a batch, and where that ends. It takes fewer if there is no memory to fetch so many.
+func (s source) firstRuns(ctx context.Context, q catalog.Query, limit int) ([]snapshot.Run, *catalog.Cursor, error) {
+	for ; ; limit = max(limit/2, runsFor(1)) {
+		runs, through, err := s.locate(ctx, q, limit)
+		if err != nil {
+			return nil, nil, err
+		}
+		if through != nil {
+			cut := q
+			cut.Through = through
+			ranges := cut.Ranges()
+			runs = slices.DeleteFunc(runs, func(run snapshot.Run) bool {
+				return !slices.ContainsFunc(ranges, func(r packed.Range) bool { return r.Overlaps(run.Low, run.High) })
+			})
+		}
+		bytes := snapshot.BytesOf(snapshot.PartsOf(runs))
+		switch {
+		case s.memory == nil || s.memory.spend(bytes):
+			return runs, through, nil
+		case limit <= runsFor(1):
+			return runs, through, s.deposit(ctx, s.memory, fetchedCopies*bytes)
+		}
+	}
 }
 
 // locate returns, in order, up to so many runs of each class of a query. If a class has more, it also returns
@@ -185,7 +220,7 @@ func (s source) parts(ctx context.Context, wanted []snapshot.Location) ([]packed
 	if len(lacking) == 0 {
 		return parts, nil
 	}
-	if !s.fetches {
+	if s.memory == nil {
 		return nil, errUncached
 	}
 	s.counts.fromBucket.Add(1)
@@ -225,6 +260,9 @@ func (s source) tables(ctx context.Context, files catalog.View) ([]string, error
 	if err != nil {
 		return nil, err
 	}
+	if s.memory != nil {
+		s.memory.empty()
+	}
 	filled, thinned := files.EditedTables()
 	emptied := map[string]bool{}
 	for some := range slices.Chunk(thinned, readWidth) {
@@ -246,6 +284,10 @@ func (s source) tables(ctx context.Context, files catalog.View) ([]string, error
 }
 
 func (s source) isEmpty(ctx context.Context, files catalog.View, table string) (bool, error) {
+	if s.memory != nil { // Many tables are looked at side by side.
+		s.memory = s.newAllowance()
+		defer s.memory.release()
+	}
 	for q := (catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}); ; {
 		b, err := s.batch(ctx, files, q, runsFor(1))
 		if err != nil || !b.yieldRows(func(*catalog.Row) bool { return false }) {

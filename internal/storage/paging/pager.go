@@ -47,6 +47,10 @@ type Config struct {
 type Pager struct {
 	Config
 	cache *cache
+	// line orders the reads that wait for memory. pinned is what the calls of Files that are under way have fetched.
+	line    machine.Semaphore
+	pinned  atomic.Int64
+	standIn atomic.Pointer[standIn]
 	// bucketFailed is when a writer last had to stand in for the bucket.
 	bucketFailed atomic.Pointer[time.Time]
 	// lost is the last base of which a part was found to be missing or damaged.
@@ -58,7 +62,7 @@ type Pager struct {
 
 // New returns a pager whose cache is empty. From now on it holds the effects that the replica applies to the budget.
 func New(cfg Config) *Pager {
-	p := &Pager{Config: cfg, cache: newCache(cfg.Budget)}
+	p := &Pager{Config: cfg, cache: newCache(cfg.Budget), line: cfg.Runtime.NewSemaphore(1)}
 	cfg.Replica.AfterEachEdit(p.fit)
 	return p
 }
@@ -95,13 +99,20 @@ func (p *Pager) Files(ctx context.Context, view *state.View, selection model.Sel
 		return view.Files(selection), nil
 	}
 	var pinned []batch
+	var bytes, fetched int64
+	defer func() { p.pinned.Add(-fetched) }()
 	room := max(p.room(), leastPinned)
 	for b, err := range p.batches(ctx, view, catalog.Query{Selection: selection}, maxBatchRuns) {
 		if err != nil {
 			return nil, err
 		}
-		if room -= b.bytes; room < 0 {
+		bytes += b.bytes
+		if bytes > room {
 			return nil, model.Refuse(model.Overloaded, "this reader has too little memory to hold the selected files of table %q at once: select a shorter time, or ask a larger node", selection.Table)
+		}
+		fetched += b.fetched
+		if p.pinned.Add(b.fetched) > room && b.fetched > 0 {
+			return nil, errNoRoomToFetch
 		}
 		pinned = append(pinned, b)
 	}
@@ -121,9 +132,11 @@ func (p *Pager) Tables(ctx context.Context, view *state.View) ([]string, error) 
 	if view.Catalog().Base() == nil {
 		return slices.Collect(view.Tables()), nil
 	}
-	tables, err := obtain(ctx, p, view, Request{},
+	memory := p.newAllowance()
+	tables, err := obtain(ctx, p, view, memory, Request{},
 		func(ctx context.Context, from source) ([]string, error) { return from.tables(ctx, view.Catalog()) },
 		func(reply Reply) ([]string, error) { return reply.Tables, nil })
+	memory.release()
 	fetching, failure := p.Fetching(ctx, view, 1)
 	tables = slices.DeleteFunc(tables, fetching.HidesAllOf)
 	return tables, cmp.Or(err, failure())
@@ -179,15 +192,18 @@ const (
 	patience    = 10 * time.Second
 )
 
-// obtain gets something from the cache, or else from the bucket, or else from a writer.
-func obtain[T any](ctx context.Context, p *Pager, view *state.View, request Request,
+// obtain gets something from the cache, or else from the bucket, or else from a writer. The caller must release the memory.
+func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allowance, request Request,
 	read func(context.Context, source) (T, error), take func(Reply) (T, error),
 ) (T, error) {
 	base := manifestOf(view.Catalog())
-	if result, err := read(ctx, source{p, base, false}); err == nil {
+	if result, err := read(ctx, source{p, base, nil}); err == nil {
 		return result, nil
 	} else if ctx.Err() != nil {
 		return result, ctx.Err()
+	}
+	if err := p.deposit(ctx, memory, depositBytes); err != nil {
+		return *new(T), err
 	}
 
 	bucketsTurn := 0
@@ -201,11 +217,11 @@ func obtain[T any](ctx context.Context, p *Pager, view *state.View, request Requ
 	hedging := machine.Hedging{Delay: bucketPatience, Tries: 1 + writerTurns, Most: 1 + writerTurns}
 	result, err := machine.Hedge(bounded, p.Runtime, hedging, func(ctx context.Context, turn int) (result T, err error) {
 		if turn == bucketsTurn {
-			result, err = read(ctx, source{p, base, true})
+			result, err = read(ctx, source{p, base, memory})
 			ofBucket.Store(&err)
 			return result, err
 		}
-		reply, err := p.Ask(ctx, max(0, turn-1), request)
+		reply, err := p.Ask(ctx, max(0, turn-1), request.within(memory))
 		if err == nil {
 			result, err = take(reply)
 		}

@@ -67,8 +67,9 @@ type rig struct {
 	writer     *replica.Replica
 	writerDown atomic.Bool
 	store      *store
-	// manifest is the newest checkpoint's.
+	// manifest is the newest checkpoint's, and key is where it is.
 	manifest *snapshot.Manifest
+	key      string
 	keeper   keeper
 }
 
@@ -109,6 +110,7 @@ func (r *rig) checkpoint() checkpoint.Draft {
 	}
 	key := checkpoint.ManifestKey(view, r.log.ID())
 	must(r.store.Create(r.t.Context(), key, must(draft.Manifest.Encode())))
+	r.key = key
 	r.manifest = must(checkpoint.ReadBase(r.t.Context(), r.Runtime, r.store.Memory, key))
 	return draft
 }

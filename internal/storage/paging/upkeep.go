@@ -30,21 +30,31 @@ const (
 
 // Pages reports whether a reader should page a checkpoint. One whose view is whole goes on serving that while
 // it fetches what it lacks, if there is room.
-func (p *Pager) Pages(m *snapshot.Manifest) bool {
+func (p *Pager) Pages(ctx context.Context, m *snapshot.Manifest) bool {
 	bytes := m.CatalogBytes() + m.JobBytes()
-	if view := p.Replica.View(); view == nil || view.Catalog().Paged() {
+	view := p.Replica.View()
+	switch {
+	case view == nil || view.Catalog().Paged():
 		return bytes > min(p.room(), smallCatalog)
+	case uint64(bytes) <= p.MaxNewBytes():
+		return false
+	case uint64(bytes) > p.MaxBytes():
+		return true
 	}
-	return uint64(bytes) > p.MaxBytes()
+	lacking, err := m.Beside(view).LackingBytes(ctx, checkpoint.Ranges(p.Runtime, p.Background, readWidth))
+	return err != nil || lacking > p.MaxNewBytes()
 }
 
-// MaxBytes returns the size of the largest catalog that a reader has room to load whole. It is never zero.
+// MaxNewBytes returns how much of a catalog a reader has room to load beside the one that it serves. It is never zero.
+func (p *Pager) MaxNewBytes() uint64 { return uint64(p.room() + 1) }
+
+// MaxBytes returns the size of the largest catalog that a reader may have room to load whole, if that shares all of its own.
 func (p *Pager) MaxBytes() uint64 {
-	bytes := p.room() + 1
+	bytes := p.MaxNewBytes()
 	if view := p.Replica.View(); view != nil && !view.Catalog().Paged() {
-		bytes += view.PageableBytes() // The two share most of that.
+		bytes += uint64(view.PageableBytes())
 	}
-	return uint64(bytes)
+	return bytes
 }
 
 // Run keeps as much of the replica's catalog in memory as there is room for, until ctx ends.
@@ -162,7 +172,7 @@ func (p *Pager) warm(ctx context.Context, base *snapshot.Manifest) error {
 	if _, err := p.load(ctx, base, from, slices.Compact(pages)); err != nil {
 		return err
 	}
-	cached := source{p, base, false}
+	cached := source{p, base, nil}
 	for _, within := range ranges {
 		pages, err := cached.parts(ctx, snapshot.LocationsOf(base.Pages(within)))
 		if err != nil {

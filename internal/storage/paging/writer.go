@@ -50,7 +50,7 @@ func (r Reply) batch(q catalog.Query) (batch, error) {
 	if err := files.Apply(r.Files); err != nil {
 		return batch{}, err
 	}
-	b := batch{files.Freeze(), q, int64(len(r.Files))}
+	b := batch{files.Freeze(), q, int64(len(r.Files)), int64(len(r.Files))}
 	if r.More {
 		for file := range b.files.Files(q) {
 			b.query.Through = new(catalog.CursorAt(file))

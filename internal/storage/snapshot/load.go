@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,6 +51,17 @@ func (m *Manifest) heldParts() func(packed.Digest) []byte {
 			return run.Stored().Edits.Data
 		}
 	}
+}
+
+// lacking returns the bytes that need a fetch, of the jobs and of some parts that hold files.
+func (m *Manifest) lacking(files []Location) (bytes uint64) {
+	held := m.heldParts()
+	for _, at := range slices.Concat(files, m.sections[len(m.sections)-1]) {
+		if held(at.Digest) == nil {
+			bytes += uint64(at.Length)
+		}
+	}
+	return bytes
 }
 
 // Load rebuilds the state that a manifest describes, fetching up to width packs at once. With a

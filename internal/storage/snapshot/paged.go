@@ -144,8 +144,21 @@ func (m *Manifest) mapOf(parts []packed.Part) (*packed.Map, error) {
 func (m *Manifest) CatalogBytes() int64 { return int64(m.index.maps[filesMap].bytes) }
 
 // JobBytes returns those of the parts that hold the jobs. If they are many, they are tombstones.
-func (m *Manifest) JobBytes() (total int64) {
-	for _, at := range m.sections[mapCount] {
+func (m *Manifest) JobBytes() int64 { return BytesOf(m.sections[mapCount]) }
+
+// LackingBytes returns how much of the files and the jobs a load would hold beside the view that it was given.
+func (m *Manifest) LackingBytes(ctx context.Context, from Ranges) (uint64, error) {
+	pages, err := m.Read(ctx, from, LocationsOf(m.Pages(packed.Range{})))
+	if err != nil {
+		return 0, err
+	}
+	files, err := m.partsIn(pages, packed.Range{})
+	return m.lacking(files), err
+}
+
+// BytesOf adds up the lengths of some parts.
+func BytesOf(parts []Location) (total int64) {
+	for _, at := range parts {
 		total += int64(at.Length)
 	}
 	return total

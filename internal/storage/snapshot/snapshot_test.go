@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -174,7 +175,7 @@ func TestAStateThatIsLoadedBesideAnOlderOneSharesItsBlocks(t *testing.T) {
 	held.Follow()
 	before := streamOf(t, held.View())
 	l.Commit(l.Traffic(100), largestTable(l.State.View())[:10])
-	loaded, err := ReadBeside(bytes.NewReader(streamOf(t, l.State.View())), held.View())
+	loaded, err := ReadBeside(bytes.NewReader(streamOf(t, l.State.View())), held.View(), math.MaxUint64)
 	check(t, err)
 	if !bytes.Equal(streamOf(t, loaded.View()), streamOf(t, l.State.View())) || !bytes.Equal(before, streamOf(t, held.View())) {
 		t.Fatal("the new state is not the one that was sent, or the old one has changed")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -121,10 +122,13 @@ func writePacks(w io.Writer, packs []*Pack) error {
 }
 
 // Read reads what Write wrote, and nothing beyond it.
-func Read(r io.Reader) (*state.State, error) { return ReadBeside(r, nil) }
+func Read(r io.Reader) (*state.State, error) { return ReadBeside(r, nil, math.MaxUint64) }
 
-// ReadBeside is Read for a node that holds a state. See Manifest.Beside.
-func ReadBeside(r io.Reader, held *state.View) (*state.State, error) {
+// ErrTooDifferent says that a snapshot shares too little with the state that is held for both to fit in memory.
+var ErrTooDifferent = errors.New("there is no room for the snapshot beside the state that is held")
+
+// ReadBeside is Read for a node that holds a state, and has room for so many more bytes of files and jobs. See Manifest.Beside.
+func ReadBeside(r io.Reader, held *state.View, room uint64) (*state.State, error) {
 	// The buffer grows with what arrives, not with what the header claims.
 	var data bytes.Buffer
 	if _, err := io.CopyN(&data, r, int64(headerBytes)); err != nil {
@@ -140,6 +144,9 @@ func ReadBeside(r io.Reader, held *state.View) (*state.State, error) {
 	manifest, err := ParseManifest(data.Bytes())
 	if err != nil {
 		return nil, err
+	}
+	if manifest.Beside(held).lacking(manifest.sections[filesMap]) > room {
+		return nil, ErrTooDifferent
 	}
 	// The packs that Load does without are in the stream too.
 	unread := manifest.packs
