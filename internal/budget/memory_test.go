@@ -234,3 +234,22 @@ func TestALaterCacheGetsAnEqualShare(t *testing.T) {
 		t.Errorf("they hold %d and %d bytes", first.bytes, second.bytes)
 	}
 }
+
+func TestATaskThatIsLargerThanItsPartCountsInFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wants = testHeap * 85 / 100
+		b := New(Config{Heap: testHeap})
+		folds, writes := newFullCache(b, model.FoldMemory), b.Part(model.IngestMemory).Empty()
+		writes.Grow(b.Part(model.IngestMemory).keeps)
+		began := time.Now()
+		time.AfterFunc(time.Second, writes.Release)
+		held, err := b.Memory(model.RewriteMemory).Reserve(t.Context(), "", wants)
+		if waited := time.Since(began); err != nil || waited != time.Second || wants+folds.bytes > testHeap {
+			t.Fatalf("it began after %v, beside folds of %d bytes: %v", waited, folds.bytes, err)
+		}
+		held.Release()
+		if b.held != folds.bytes {
+			t.Errorf("%d bytes are still held", b.held-folds.bytes)
+		}
+	})
+}

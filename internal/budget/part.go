@@ -174,14 +174,26 @@ func (w *waiter) grant() bool {
 	case p.held-p.excess+bytes-excess > p.limit():
 		p.awaited = true
 		return false
-	case !p.commonsHas(bytes):
+	case !p.commonsHas(bytes), bytes < w.wants && !p.budget.idle(w.wants):
 		p.awaited, p.budget.awaited = true, p.budget.awaited || p.kind == work
 		return false
 	}
 	w.large, w.reserved, w.bytes, w.excess = w.isLarge(), bytes, bytes, excess
+	w.overdraft = w.wants - bytes
 	w.count(1)
 	p.add(bytes)
 	return true
+}
+
+// idle reports whether other work leaves so many bytes of the room unused, or holds too little to matter.
+func (b *Budget) idle(bytes int64) bool {
+	used := b.held
+	for _, p := range b.parts {
+		if p.kind == spare || p.kind == standing {
+			used -= p.held
+		}
+	}
+	return used+bytes <= b.room || used <= b.room/leastRoomFraction
 }
 
 // Reservation implements model.Reservation. The zero value with a Part is an empty one.
@@ -192,12 +204,17 @@ type Reservation struct {
 	table            string
 	large            bool
 	reserved, excess int64
+	// overdraft is what was asked for beyond all that the part can reach. The task uses it all the same, so it counts
+	// as held, and caches give way to it. It comes out of what other parts keep and leave idle.
+	overdraft int64
 }
 
-// count adds what was granted to the part's backlogs, or with -1 takes it out.
+// count adds what was granted to the budget and the part's backlogs, or with -1 takes it out.
 func (r *Reservation) count(sign int64) {
 	p := r.Part
-	if p.excess += sign * r.excess; r.large {
+	p.budget.held += sign * r.overdraft
+	p.excess += sign * r.excess
+	if r.large {
 		p.large += sign * r.reserved
 	}
 	if r.table != "" {
@@ -268,7 +285,7 @@ func (r *Reservation) Release() {
 // resize looks at the waiters only if it may have helped one, since every request to the node comes this way.
 func (r *Reservation) resize(by int64) {
 	p := r.Part
-	helps := by < 0 && len(p.budget.waiters) > 0 && (p.waiting > 0 || p.borrowed(0) > 0 || p.kind == standing && p.budget.awaited)
+	helps := by < 0 && len(p.budget.waiters) > 0 && (p.waiting > 0 || p.borrowed(0) > 0 || p.budget.awaited)
 	r.bytes += by
 	if p.add(by); helps {
 		p.budget.dispatch()

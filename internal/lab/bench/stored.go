@@ -85,7 +85,9 @@ func (r *run) stored(ctx context.Context) error {
 
 func (c *localCluster) processesOf(role model.Role) (processes []Process) {
 	for _, node := range c.processes.Nodes(role) {
-		processes = append(processes, Process{node.PID(), node.Data})
+		if node.Running() { // The id of one that has ended may be another program's by now.
+			processes = append(processes, Process{node.PID(), node.Data})
+		}
 	}
 	return processes
 }
