@@ -125,7 +125,7 @@ func (p *Part) Reserve(ctx context.Context, table string, bytes int64) (model.Re
 // dispatch grants what it can, in order of arrival.
 //
 // Every waiter is granted in the end. It is charged less than its part could hold alone, and once it is the
-// first to lack room, nothing that came later takes any of what it needs.
+// first to lack room, nothing that came later takes any of what it needs. Only one with an overdraft also needs a lull.
 func (b *Budget) dispatch() {
 	b.awaited = false
 	for _, p := range b.parts {

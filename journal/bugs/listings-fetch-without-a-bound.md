@@ -6,7 +6,7 @@
 
 **Fix.** A batch that must fetch waits for a small deposit in a part of its own, and halves itself until it can pay for its blocks. It holds that until it has been listed. Queries share one bound on what they have fetched.
 
-**A wrong guess.** At first the smallest batch went ahead on its deposit alone. With 1 KB of `meta` that is 700 KB, and the test caught it. It now goes back into line for what it needs.
+**A wrong guess.** The test found more under way than the part allows, and the smallest batches were blamed. The cause was the first listing, which had the part to itself and so could borrow all of the commons. A batch now takes a quarter of the part at most.
 
 **Not done.** Two listings that lack the same block still each fetch it. That costs time, and no longer memory.
 

@@ -72,12 +72,12 @@ func (a *allowance) credit(bytes int64) bool {
 	return true
 }
 
-// spend reports whether the step may fetch so many more bytes.
+// spend reports whether the step may fetch so many more bytes. It always leaves most of the part to others.
 func (a *allowance) spend(bytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	bytes *= fetchedCopies
-	if a.ended || !a.held.Grow(max(bytes-a.unspent, 0)) {
+	if a.ended || bytes > a.held.Part.Limit()/4 || !a.held.Grow(max(bytes-a.unspent, 0)) {
 		return false
 	}
 	a.unspent = max(a.unspent-bytes, 0)
