@@ -160,7 +160,7 @@ func (r *reader) LoadCheckpoint() {
 		store := r.cfg.Bucket.As(transfer.Archive)
 		var paged func(*snapshot.Manifest) bool
 		if r.cfg.Role == model.Reader { // A compactor runs the rules, which need every file.
-			paged = func(m *snapshot.Manifest) bool { return r.node.pager.Pages(ctx, m) }
+			paged = r.node.pager.Pages
 		}
 		loaded, err := checkpoint.LoadAs(ctx, r.cfg.Runtime, store, r.epoch, r.cfg.Replica.View(), paged)
 		if err != nil {

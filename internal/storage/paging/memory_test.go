@@ -90,7 +90,7 @@ func TestAReaderLoadsBesideItsCatalogOnlyWhatFits(t *testing.T) {
 		r.checkpoint()
 		var stream bytes.Buffer
 		_, err := snapshot.ReadBeside(must(&stream, snapshot.Write(&stream, r.writer.View())), r.Replica.View(), r.MaxNewBytes())
-		if pages := r.Pages(t.Context(), r.manifest); pages == fits || errors.Is(err, snapshot.ErrTooDifferent) == fits {
+		if pages := r.Pages(r.manifest); pages == fits || errors.Is(err, snapshot.ErrTooDifferent) == fits {
 			t.Errorf("it pages the checkpoint: %t; a snapshot gives %v", pages, err)
 		}
 	}

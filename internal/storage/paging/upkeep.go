@@ -24,13 +24,15 @@ const (
 	firstPlace = 0.125
 	// catchUpPatience bounds how long a new reader puts off its upkeep.
 	catchUpPatience = 10 * time.Second
+	// indexPatience bounds the look at a checkpoint's index that may spare a reader from paging it.
+	indexPatience = 3 * time.Second
 	// smallCatalog is one pack. Such a catalog is loaded whole as soon as it would be paged.
 	smallCatalog = 8 << 20
 )
 
 // Pages reports whether a reader should page a checkpoint. One whose view is whole goes on serving that while
 // it fetches what it lacks, if there is room.
-func (p *Pager) Pages(ctx context.Context, m *snapshot.Manifest) bool {
+func (p *Pager) Pages(m *snapshot.Manifest) bool {
 	bytes := m.CatalogBytes() + m.JobBytes()
 	view := p.Replica.View()
 	switch {
@@ -41,6 +43,8 @@ func (p *Pager) Pages(ctx context.Context, m *snapshot.Manifest) bool {
 	case uint64(bytes) > p.MaxBytes():
 		return true
 	}
+	ctx, cancel := p.Runtime.WithTimeout(context.Background(), indexPatience)
+	defer cancel()
 	lacking, err := m.Beside(view).LackingBytes(ctx, checkpoint.Ranges(p.Runtime, p.Background, readWidth))
 	return err != nil || lacking > p.MaxNewBytes()
 }
