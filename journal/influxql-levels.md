@@ -32,7 +32,7 @@ So conditions, types and grouping have one implementation for both. The statemen
 
 That removed the [stand-in time zones](time-zones.md), because the fill walks the planner's own steps. Five kinds of refusal that only protected the old builder became answers.
 
-Streaming a subquery would hold less. But a fleet's total needs all of its series at once, and a column's type is known only once all rows are. So the rows are held, and charged at 72 bytes a value. At first that halved the raw points that a subquery could take. Now each series' points give way to its rows.
+Streaming a subquery would hold less. But a fleet's total needs all of its series at once, and a column's type is known only once all rows are. So the rows are held, and charged at 40 bytes a value. At first that halved the raw points that a subquery could take. Now each series' points give way to its rows, and [a read keeps only what it still holds](bugs/subquery-of-raw-points-refused.md).
 
 ## How it was checked
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -126,4 +127,24 @@ func TestAVariableMayListEveryTurbineOfTheLargestFleet(t *testing.T) {
 		values = append(values, fmt.Sprintf(`s%d\/wt-%d`, i%8, i))
 	}
 	c.answers("SELECT v FROM m WHERE k =~ /^("+strings.Join(values, "|")+")$/ fill(null)", "m [0 1]")
+}
+
+func TestASmallReaderAnswersASubqueryOfAMillionLines(t *testing.T) {
+	need.Long(t)
+	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: cappedMemory})
+	const hours, turbines = 24, 700
+	for hour := range hours {
+		var lines []string
+		for i := range 60 * turbines {
+			lines = append(lines, fmt.Sprintf("m,k=t%d amps=%d,volts=2 %d", i%turbines, i%turbines, (hour*60+i/turbines)*60_000))
+		}
+		c.write(lines...)
+	}
+	c.answers("SELECT count(p), mean(p) FROM (SELECT amps * volts AS p FROM m)", "m [0 1008000 699]")
+	for _, order := range []string{"", " ORDER BY time DESC"} { // A long series is kept in pieces, which cut through instants.
+		rest := " WHERE time < 30m" + order
+		if wrong := difference(c.ask("SELECT amps FROM (SELECT amps FROM m)"+rest), c.ask("SELECT amps FROM m"+rest)); wrong != "" {
+			t.Error(rest, wrong)
+		}
+	}
 }

@@ -23,15 +23,13 @@ type group struct {
 	members []*member
 }
 
-// dropPoints returns how many it had. A subquery's rows then take the memory that the read has paid for.
-func (g group) dropPoints() (count int) {
+// dropPoints returns the memory that this frees, which a subquery's further rows can then take.
+func (g group) dropPoints() (bytes int) {
 	for _, m := range g.members {
-		for _, some := range m.points {
-			count += len(some)
-		}
+		bytes += m.listBytes()
 		m.points = nil
 	}
-	return count
+	return bytes
 }
 
 // evaluate computes the rows of a plan whose sources have been read.
@@ -54,7 +52,7 @@ func (s *selection) evaluate(p *plan, out sink) error {
 			e.giveJoinedRows()
 		}
 		e.free(e.scratch)
-		s.meter.free(g.dropPoints() * keptPointBytes)
+		s.meter.free(g.dropPoints())
 		if err := s.meter.work(len(p.calls) * len(g.members)); err != nil {
 			return err
 		}
@@ -88,7 +86,7 @@ func (s *selection) arrange(p *plan) (groups []group, _ error) {
 			singles = append(singles, group{m.table, m.tags.Subset(p.own.tags), r.members[i : i+1 : i+1]})
 		}
 	}
-	slices.SortFunc(singles, func(a, b group) int {
+	slices.SortStableFunc(singles, func(a, b group) int {
 		x, y := a.members[0], b.members[0]
 		return cmp.Or(compareGroups(a, b), cmp.Compare(x.read.position, y.read.position), cmp.Compare(x.tags.ID(), y.tags.ID()), cmp.Compare(x.series, y.series))
 	})

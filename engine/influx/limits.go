@@ -32,10 +32,10 @@ const (
 	nameBytes   = 96
 	inputBytes  = 1024
 	seriesBytes = 768
-	// These are that of a member while it is read, of a sample and of a point in a list that grows, and of a bare value.
+	// These are that of a member while it is read, of a sample in a list that grows, of a point, and of a bare value.
 	cursorBytes    = 256
 	heldPointBytes = 160
-	keptPointBytes = 72
+	pointBytes     = 40
 	valueBytes     = 32
 	// turnLength is how many values are handled before other work may have the core.
 	turnLength = 16384

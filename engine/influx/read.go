@@ -65,6 +65,23 @@ func (r *read) fields() []string {
 	return union(selected, r.filter.fields)
 }
 
+// listBytes returns the memory of its points, without their strings.
+func (m *member) listBytes() (bytes int) {
+	for _, some := range m.points {
+		bytes += nameBytes + cap(some)*pointBytes
+	}
+	return bytes
+}
+
+func (m *member) textBytes() (bytes int) {
+	for _, some := range m.points {
+		for i := range some {
+			bytes += len(some[i].Text)
+		}
+	}
+	return bytes
+}
+
 func (m *member) firstTime() int64 {
 	first := int64(math.MaxInt64)
 	for _, some := range m.points {
@@ -146,11 +163,26 @@ func (s *selection) run(ctx context.Context, r *read) error {
 	case in.rowsWanted > 0:
 		return s.readLimited(ctx, r, selector)
 	}
-	found, err := s.snapshot.Points(ctx, selector)
-	for _, series := range found {
-		r.addMember(series.Series).points = series.Fields
+	return s.readPoints(ctx, r, selector)
+}
+
+// readPoints keeps only the memory that the points take in the end, which is about half of what reading them does.
+func (s *selection) readPoints(ctx context.Context, r *read, selector query.Selector) error {
+	found, err := func() ([]query.SeriesPoints, error) {
+		release := s.snapshot.Mark()
+		defer release()
+		return s.snapshot.Points(ctx, selector)
+	}()
+	if err != nil {
+		return err
 	}
-	return err
+	bytes := 0
+	for _, series := range found {
+		m := r.addMember(series.Series)
+		m.points = series.Fields
+		bytes += seriesBytes + len(m.series) + m.listBytes() + m.textBytes()
+	}
+	return s.meter.hold(bytes)
 }
 
 func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selector) error {

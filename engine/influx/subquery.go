@@ -13,6 +13,8 @@ import (
 // No column can have this name, since the parser ends its text at that byte.
 const everyRow = "\x00"
 
+const longList = 4096
+
 // readSubquery evaluates a subquery as if it stood alone, and keeps its rows as the points of a table.
 func (s *selection) readSubquery(ctx context.Context, r *read) error {
 	if err := s.readAll(ctx, r.subquery); err != nil {
@@ -27,6 +29,7 @@ func (s *selection) readSubquery(ctx context.Context, r *read) error {
 	if err := s.evaluate(r.subquery, rows); err != nil || s.ascending {
 		return err
 	}
+	slices.Reverse(r.members)
 	for _, m := range r.members { // A table's points are in order of time.
 		for _, some := range m.points {
 			slices.Reverse(some)
@@ -43,21 +46,34 @@ type subquerySink struct {
 	fields    []string
 	positions map[string]int
 	member    *member
+	// full is set once the member has a long list with no room left. The series then goes on in another, since growing would copy it.
+	full bool
 }
 
 func (s *subquerySink) beginSeries(table string, tags eval.Tags) {
 	s.member = &member{read: s.read, table: table, tags: tags, points: make(map[string][]points.Point, len(s.fields))}
-	s.read.members = append(s.read.members, s.member)
+	s.read.members, s.full = append(s.read.members, s.member), false
 }
 
 func (s *subquerySink) addRow(at int64, values []any) error {
+	if s.full {
+		s.beginSeries(s.member.table, s.member.tags)
+	}
+	grown := 0
 	for _, name := range s.fields {
 		p := points.Point{Kind: points.Text, Text: s.member.tags.Value(name)}
 		if i, isColumn := s.positions[name]; isColumn {
 			p = pointOf(values[i])
 		}
 		p.Time = at
-		s.member.points[name] = append(s.member.points[name], p)
+		list := s.member.points[name]
+		if list == nil {
+			grown += nameBytes
+		}
+		room := cap(list)
+		list = append(list, p)
+		grown += (cap(list) - room) * pointBytes
+		s.member.points[name], s.full = list, len(list) >= longList && len(list) == cap(list)
 	}
-	return s.meter.hold(len(s.fields) * keptPointBytes)
+	return s.meter.hold(grown)
 }
