@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -23,6 +24,14 @@ func TestAWriteThatWaitedThroughAPauseUndoesNoCorrection(t *testing.T) {
 		table := fmt.Sprint("wind", i)
 		c.eventually("it takes points", func(ctx context.Context) error { return c.postLines(ctx, paused, "other kw=1 1") })
 		paused.Freeze()
+		c.eventually("the signal has stopped every thread", func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if _, err := paused.Status(ctx); err == nil {
+				return errors.New("it still answers")
+			}
+			return nil
+		})
 		first := make(chan error)
 		go func() { first <- c.postLines(c.ctx(), paused, table+" kw=1 1") }()
 		time.Sleep(1500 * time.Millisecond)
