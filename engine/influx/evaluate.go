@@ -46,9 +46,12 @@ func (s *selection) evaluate(p *plan, out sink) error {
 	for _, g := range groups {
 		e.group, e.passed = g, 0
 		clear(row.values)
-		if len(p.calls) == 0 {
+		switch len(p.calls) {
+		case 0:
 			e.giveRawRows()
-		} else {
+		case 1:
+			e.giveRowsOfOneCall()
+		default:
 			e.giveJoinedRows()
 		}
 		e.free(e.scratch)
@@ -151,6 +154,17 @@ func (e *evaluation) precedes(a, b int64) bool { return a != b && a < b == e.asc
 
 func (e *evaluation) giveRawRows() {
 	for s := range e.merged(e.group.members, e.plan.inputs[0]) {
+		e.setRefs(s.aux)
+		if !e.give(s.Time) {
+			return
+		}
+	}
+}
+
+// giveRowsOfOneCall has nothing to join, and so holds no value.
+func (e *evaluation) giveRowsOfOneCall() {
+	for s := range e.apply(e.plan.calls[0].Call, e.plan.inputs[0], 0) {
+		e.row.values[0] = native(s.Point)
 		e.setRefs(s.aux)
 		if !e.give(s.Time) {
 			return

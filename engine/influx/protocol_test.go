@@ -113,6 +113,7 @@ func TestAQueryStopsWhenItsClientHangsUp(t *testing.T) {
 	}))
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/query?q=SELECT+v+FROM+m", nil)
 	check(t, err)
+	request.Header.Set(api.LinearizableHeader, "true") // A reader that lags would have no file to read.
 	if response, err := http.DefaultClient.Do(request); err == nil {
 		response.Body.Close()
 		t.Fatal("the query was answered without the bucket")
