@@ -6,6 +6,6 @@
 
 **Fix.** A read keeps only the memory of its finished points. A long series of rows is kept in full pieces, and charged by their size.
 
-**Cost.** A subquery whose series are all in one group still holds 40 bytes for each of its values, beside its points.
+**Cost.** A subquery whose series are all in one group still holds 40 bytes for each of its values, beside its points. And a reader of 512 MiB refuses a subquery that fills 4.3 million steps. The last release answered that, if the outer statement grouped by the same tag.
 
 **Tests.** `TestASmallReaderAnswersASubqueryOfAMillionLines`.
