@@ -30,6 +30,7 @@ func TestAWriterThatWasRemovedStaysOutOfTheRestoredCluster(t *testing.T) {
 		members := c.nodes["w1"].replica.Roster()
 		return len(members.Retired) > 0
 	})
+	c.await("the removal is archived, as the order of a real one is", func() bool { return c.order("w1") == nil })
 	backup := c.backUp()
 	c.stopAll()
 	c.restore(backup, 1)

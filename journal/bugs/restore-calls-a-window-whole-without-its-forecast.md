@@ -11,3 +11,5 @@
 **Cost.** More ranges to vouch for. The times of points that no state shows, as behind a hole, are still doubted only up to the present.
 
 **Test.** `TestPointsAheadOfTheClockThatAreGivenUpAreDoubted`.
+
+The model of points had the same bug: it forgot a lost point that lay ahead of the restore, and demanded that its window be called whole. It now demands the opposite.

@@ -82,7 +82,7 @@ func (t *table) hull() Span {
 }
 
 // Forget follows a restore that went back to this model from a later one, and lost a span of time. The points
-// that were saved in that span are lost, and so no window of theirs is whole. Only below level 4 may a later point for an earlier
+// that were saved in that span are lost, and so no window of theirs is whole, even one that is yet to come. Only below level 4 may a later point for an earlier
 // time leave no trace. The doubt begins earlier by the lag of the backup's clocks.
 func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 	var delay time.Duration // Points may have been on their way for so long.
@@ -92,6 +92,11 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 		}
 	}
 	m.doubted = append(m.doubted, Span{span.From - lag - delay, span.To + 1})
+	for _, t := range later.tables {
+		if until := t.hull().To; t.raw() && until > span.To { // A file that is given up may reach so far.
+			m.doubted = append(m.doubted, Span{span.To, until})
+		}
+	}
 	m.disowning = slices.Concat(m.disowning, []*Model{later})
 	m.Skew(later.skew)
 	for name, t := range m.tables {
@@ -99,7 +104,7 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 			continue
 		}
 		for p, s := range later.table(name).points {
-			traced := s.shown && span.holds(p.Time) || (s.shown || s.cause == expired) && p.Time < span.To
+			traced := s.shown || s.cause == expired && p.Time < span.To
 			if _, told := t.points[p]; !told && traced && later.table(name).raw() {
 				t.points[p] = standing{cause: lost}
 				for _, above := range m.upward(t)[1:] {
