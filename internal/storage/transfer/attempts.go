@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 type attempts struct {
 	policy
 	underWay, copied, failed int
+	// timedOut counts the failed requests that were never answered.
+	timedOut int
 	// sentEarly is set once the early copy has gone, which copied does not count.
 	sentEarly bool
 	// sent is when the last request was sent. The first failed at failing, and the last at failedAt.
@@ -42,7 +45,7 @@ func (a *attempts) due(usual time.Duration) (time.Time, bool) {
 		if at.Before(a.still) {
 			at = a.still
 		}
-		return at, a.copied < a.copies
+		return at, a.persists || a.copied < a.copies
 	case a.failed == 0:
 		return time.Time{}, true
 	case errors.Is(a.failure, bucket.ErrDenied), errors.Is(a.failure, errors.ErrUnsupported):
@@ -58,6 +61,9 @@ func (a *attempts) due(usual time.Duration) (time.Time, bool) {
 	}
 	return a.failedAt.Add(pause), a.failed < tries
 }
+
+// silent reports whether the call is to end in place of its next copy. Its caller then learns of the fault, and begins anew.
+func (a *attempts) silent() bool { return a.persists && a.underWay > 0 && a.timedOut >= a.tries }
 
 // copiesEarly reports whether the next request is the early copy.
 func (a *attempts) copiesEarly() bool { return a.early > 0 && a.underWay > 0 && !a.sentEarly }
@@ -108,6 +114,9 @@ func (a *attempts) fail(now time.Time, err error) {
 	}
 	a.underWay, a.failed, a.failedAt = a.underWay-1, a.failed+1, now
 	a.doubt = a.doubt || !bucket.IsRefusal(err)
+	if errors.Is(err, context.DeadlineExceeded) {
+		a.timedOut++
+	}
 	if errors.Is(err, bucket.ErrConflict) { // It may come from the call's own copy.
 		err = cmp.Or(a.failure, err)
 	}

@@ -120,6 +120,8 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 			return due, true
 		case len(c.underWay) > 0 && !c.attempts.copiesEarly() && c.attempts.look(now, c.moved.Load()):
 			continue
+		case c.attempts.silent():
+			return now, false
 		}
 		if wake, goesOn = c.queueUp(now); !wake.IsZero() || !goesOn {
 			return wake, goesOn
@@ -203,10 +205,12 @@ func (c *call) send(ctx context.Context, now time.Time) {
 		c.began = now
 	}
 	c.attempts.send(now)
-	if latest := len(c.underWay) - 1; t.crowded && latest >= 0 {
-		c.underWay[latest].cancel()
-		c.underWay = c.underWay[:latest]
-		c.attempts.replace()
+	switch open := len(c.underWay); {
+	case t.crowded && open > 0:
+		c.giveUp(open - 1)
+		c.attempts.persists = false // No request would last long enough to get a slow answer, or to time out.
+	case c.attempts.persists && open > c.attempts.copies:
+		c.giveUp(1) // The first may only be slow.
 	}
 	ctx, a.cancel = context.WithCancel(ctx)
 	c.underWay = append(c.underWay, a)
@@ -216,6 +220,13 @@ func (c *call) send(ctx context.Context, now time.Time) {
 		c.finish(ctx, t, a.err, c.runtime.Now().Sub(now), waited, policy.bytesTime)
 		c.ended.Offer(a)
 	})
+}
+
+// giveUp ends a request that is under way, to make room for a copy.
+func (c *call) giveUp(i int) {
+	c.underWay[i].cancel()
+	c.underWay = slices.Delete(c.underWay, i, i+1)
+	c.attempts.replace()
 }
 
 func (c *call) exchangeWithin(ctx context.Context, timeout time.Duration) (bucket.Reply, error) {

@@ -85,6 +85,9 @@ type policy struct {
 	// bytesTime is added to the delay, for the request's size.
 	bytesTime time.Duration
 	copies    int
+	// persists is set if other work waits for the call. It then gets copies for as long as it lasts, of which only so many
+	// are under way at once. Otherwise it would sit out its lost requests long after a silent store has returned.
+	persists bool
 	// The pause after a failure doubles, up to lastPause.
 	pause time.Duration
 	// A call ends once so many of its requests have failed. A store that throttles is working, and gets more tries.
@@ -118,6 +121,9 @@ func policyOf(class Class, r bucket.Request) policy {
 		p.copies = 16
 	default: // A whole object or a page may be slow because it is large.
 		p.delay, p.copies = timers.MaxHedge, 3
+	}
+	if r.Op != bucket.Delete && (class == Archive || class == Maintenance && r.Op != bucket.List) {
+		p.maxDelay, p.persists = timers.SilentBucket, true
 	}
 	if class == Trial && r.Op != bucket.GetRange { // A comparison takes many rounds, and counts each failure anyway.
 		p.throttledTries, p.patience, p.throttledPatience = p.tries, trialPatience, trialPatience

@@ -283,3 +283,49 @@ func TestReadsThatAllHangGetFewCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkGoesOnSoonAfterASilentStoreReturns(t *testing.T) {
+	for name, c := range map[string]struct {
+		class transfer.Class
+		op    bucket.Op
+	}{
+		"the archive's write":   {transfer.Archive, bucket.Create},
+		"the archive's read":    {transfer.Archive, bucket.Get},
+		"the archive's listing": {transfer.Archive, bucket.List},
+		"a job's upload":        {transfer.Maintenance, bucket.Create},
+		"a job's read":          {transfer.Maintenance, bucket.GetRange},
+	} {
+		for outage := time.Second; outage < 2*time.Minute; outage += 3 * time.Second {
+			synctest.Test(t, func(t *testing.T) {
+				back := time.Now().Add(outage)
+				s := answering(func(int64) (time.Duration, error) {
+					if time.Now().Before(back) {
+						return lost, nil
+					}
+					return 0, nil
+				})
+				store := s.behind(plenty).As(c.class)
+				for err := io.EOF; err != nil; {
+					_, err = store.Do(t.Context(), bucket.Request{Op: c.op, Key: "key"})
+				}
+				if late := time.Since(back); late > 5*time.Second || s.most.Load() > 18 {
+					t.Errorf("%s ended %v after an outage of %v, with up to %d requests open", name, late, outage, s.most.Load())
+				}
+			})
+		}
+	}
+}
+
+func TestAWriteToAStoreThatStaysSilentFails(t *testing.T) {
+	for _, calls := range []int{1, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			store := hanging(0).behind(few).As(transfer.Archive)
+			all(t, calls, time.Duration(calls)*45*time.Second, func(ctx context.Context, _ int) error {
+				if upload(ctx, store, "hung") == nil {
+					t.Error("it succeeded")
+				}
+				return ctx.Err()
+			})
+		})
+	}
+}

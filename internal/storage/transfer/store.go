@@ -230,7 +230,7 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 	}
 	switch {
 	case v.once && r.Op.Writes():
-		p.copies, p.tries, p.throttledTries = 0, 1, 1
+		p.copies, p.persists, p.tries, p.throttledTries = 0, false, 1, 1
 	case v.class == Control && r.Op != bucket.Delete:
 		limit = cmp.Or(limit, c.gauge.controlLimit(r.Op))
 		if v.eager {
