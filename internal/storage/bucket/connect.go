@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -96,15 +97,18 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
 	}
+	skew := new(atomic.Int64)
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	tuned := func(change func(*http.Transport)) func(*s3.Options) {
-		c := finishesRequests{readsDates{settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change), s.clock}}
+		connections := &pool{client: settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change)}
+		c := finishesRequests{readsDates{learnsSkew{connections, skew}, s.clock}}
 		return func(o *s3.Options) { o.HTTPClient = c }
 	}
 	s.copies.Send = s.send
 	s.Methods, s.patiently = Methods{s}, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 })
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys
+		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew}, true
 		o.APIOptions = append(o.APIOptions, s.traffic.install, refuseForeignReplies, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})

@@ -66,6 +66,11 @@ func ProbeLength(ctx context.Context, runtime machine.Runtime, store Store, node
 	return err
 }
 
+// ProbeWriting shows whether a node may write, and changes nothing. A compactor may use If-Match only on a probe's keys.
+func ProbeWriting(ctx context.Context, store Store, node string) error {
+	return Offer(ctx, store, probePrefix+node+probeFolder+absentKey+TrialSuffix, []byte("{}"))
+}
+
 // Probe tries every behaviour that Keelson relies on, on small objects that it then deletes. An error
 // that wraps ErrUnfit is a verdict, and names its reason. It rests only on answers that a sound store
 // could not give, whatever requests were lost or late. Any other error proves nothing, as when the

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -92,11 +93,13 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 		named[alias.Object] = append(named[alias.Object], key)
 	}
 	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, withContentMD5(noFlaw))
+	if errors.Is(classify(err), errors.ErrUnsupported) {
+		return s.deleteSingly(ctx, keys)
+	}
 	if err != nil {
 		return fmt.Errorf("delete %d keys: %w", len(keys), classify(err))
 	}
-	// The SDK reads any page as a result with no errors.
-	if reply, ok := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); ok && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html") {
+	if isWebPage(out.ResultMetadata) {
 		return errors.New("delete: the reply is a web page, and not the store's")
 	}
 	// A 200 says only that the batch was read; each key has its own outcome.
@@ -119,6 +122,37 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 	return left
 }
 
+// deleteSingly is for a store with no batch delete. As in a batch, a key that is denied holds up no other.
+func (s *S3) deleteSingly(ctx context.Context, keys []string) error {
+	left := new(UndeletedError)
+	for _, key := range keys {
+		alias := resolve(key)
+		out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias)})
+		if err == nil && isWebPage(out.ResultMetadata) {
+			err = errForeignReply
+		}
+		err = classify(err)
+		if err == nil || errors.Is(err, ErrNotFound) {
+			continue
+		}
+		err = fmt.Errorf("delete %s: %w", key, err)
+		if !errors.Is(err, ErrDenied) {
+			return err
+		}
+		left.Keys, left.Err = append(left.Keys, key), cmp.Or(left.Err, err)
+	}
+	if left.Err != nil {
+		return left
+	}
+	return nil
+}
+
+// isWebPage reports whether a gateway has answered a delete. The SDK reads any page as a result with no errors.
+func isWebPage(result middleware.Metadata) bool {
+	reply, ok := awsmiddleware.GetRawResponse(result).(*smithyhttp.Response)
+	return ok && reply.StatusCode != http.StatusNoContent && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
+}
+
 func (s *S3) absolute(key string) *string { return new(s.location.Prefix + key) }
 
 // ErrBadRequest marks a 400. S3 also gives that for an object which it cannot decrypt.
@@ -133,6 +167,7 @@ var (
 		"ConditionalRequestConflict":     ErrConflict,
 		"OperationAborted":               ErrConflict,
 		"MissingContentMD5":              errors.ErrUnsupported,
+		"NotImplemented":                 errors.ErrUnsupported,
 		"InvalidRequest":                 errors.ErrUnsupported,
 		"InvalidArgument":                errors.ErrUnsupported,
 		"QuotaExceeded":                  ErrFull,
@@ -161,6 +196,9 @@ func classify(err error) error {
 	}
 	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
 		status = response.HTTPStatusCode()
+	}
+	if code == "RequestTimeTooSkewed" { // Its status is that of a denial, which nobody tries again.
+		return fmt.Errorf("%w: %w", ErrSkewed, err)
 	}
 	for _, outcome := range []error{outcomeByCode[code], outcomeByStatus[status]} {
 		if outcome != nil && !errors.Is(err, outcome) {

@@ -18,11 +18,13 @@ var (
 	ErrDenied       = errors.New("denied")              // 403
 	// ErrRange means that a range starts at or past the end of its object.
 	ErrRange = errors.New("range is outside the object")
+	// ErrSkewed is a 403 for the time of the signature alone. The next request is signed for the store's time.
+	ErrSkewed = errors.New("signed for the wrong time")
 )
 
 // IsRefusal reports whether an error has one of those outcomes.
 func IsRefusal(err error) bool {
-	return slices.ContainsFunc([]error{ErrNotFound, ErrPrecondition, ErrConflict, ErrDenied, ErrRange}, func(outcome error) bool { return errors.Is(err, outcome) })
+	return slices.ContainsFunc([]error{ErrNotFound, ErrPrecondition, ErrConflict, ErrDenied, ErrRange, ErrSkewed}, func(outcome error) bool { return errors.Is(err, outcome) })
 }
 
 // ErrThrottled marks a 503 or 429. It is a reason to back off, not an outcome: S3 does not promise

@@ -1,0 +1,95 @@
+package bucket_test
+
+import (
+	"errors"
+	"net/http"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+func TestAConnectionToASickGatewayIsGivenUp(t *testing.T) {
+	for _, status := range []int{500, 502, 503, 504} {
+		var first sync.Once
+		var sick string
+		store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			first.Do(func() { sick = r.RemoteAddr })
+			w.Header().Set("ETag", `"e"`)
+			if r.RemoteAddr == sick {
+				w.WriteHeader(status)
+			}
+		})
+		_, _, before := store.Get(t.Context(), "k")
+		_, _, after := store.Get(t.Context(), "k")
+		if before == nil || after != nil {
+			t.Errorf("got %v, and then %v", before, after)
+		}
+	}
+}
+
+// clocked is a store whose clock is so far ahead. The replies to what it accepts have the Date of a gateway.
+func clocked(store, gateway time.Duration) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().UTC()
+		signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+		if signed.Sub(now.Add(store)).Abs() > 15*time.Minute {
+			w.Header().Set("Date", now.Add(store).Format(http.TimeFormat))
+			refuse(http.StatusForbidden, "RequestTimeTooSkewed")(w, r)
+			return
+		}
+		w.Header().Set("Date", now.Add(gateway).Format(http.TimeFormat))
+		w.Header().Set("ETag", `"e"`)
+	}
+}
+
+func TestAGatewaysWrongDateFailsNoRequest(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
+		store, _ := scripted(t, clocked(0, ahead))
+		for range 3 {
+			wantBody(t, store, "k", "")
+		}
+	}
+}
+
+func TestANodeWithAWrongClockFailsNoCall(t *testing.T) {
+	store, requests := scripted(t, clocked(time.Hour, time.Hour))
+	for range 3 {
+		wantBody(t, queued(store), "k", "")
+	}
+	if requests.Load() != 4 {
+		t.Errorf("three calls made %d requests", requests.Load())
+	}
+}
+
+func TestAStoreWithNoBatchDeleteGetsSingleOnes(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotImplemented} {
+		deleted := make(chan string, 4)
+		store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			switch key := path.Base(r.URL.Path); {
+			case r.Method != http.MethodDelete:
+				refuse(status, "NotImplemented")(w, r)
+			case key == "locked":
+				refuse(http.StatusForbidden, "AccessDenied")(w, r)
+			case key == "absent":
+				refuse(http.StatusNotFound, "NoSuchKey")(w, r)
+			case key == "intercepted":
+				gatewayPage(w, r)
+			default:
+				deleted <- key
+				w.WriteHeader(http.StatusNoContent)
+			}
+		})
+		err := store.Delete(t.Context(), []string{"a", "locked", "absent", "b"})
+		left, named := errors.AsType[*bucket.UndeletedError](err)
+		if !named || !slices.Equal(left.Keys, []string{"locked"}) || len(deleted) != 2 {
+			t.Errorf("%d keys are deleted: %v", len(deleted), err)
+		}
+		if store.Delete(t.Context(), []string{"intercepted"}) == nil {
+			t.Error("a gateway's page passed for a delete")
+		}
+	}
+}
