@@ -22,6 +22,9 @@ const (
 	minCollectRate   = 250
 )
 
+// slowCollection is the time of a batch beyond which a larger one might get no answer.
+const slowCollection = 8 * time.Second
+
 // collectPace yields to ingest, which shares the bucket's limit. Once it has met that limit, it leaves a
 // third of it free, and creeps from there: a limit may rise, but each meeting holds up a second's writes.
 type collectPace struct{ rate, comfortable int }
@@ -29,11 +32,24 @@ type collectPace struct{ rate, comfortable int }
 func newCollectPace() collectPace { return collectPace{firstCollectRate, garbage.MaxCollect} }
 
 func (p *collectPace) throttled() {
-	p.rate, p.comfortable = max(p.rate/2, minCollectRate), max(p.rate*2/3, firstCollectRate/2)
+	p.rate, p.comfortable = max(p.rate/2, min(p.rate, minCollectRate)), max(p.rate*2/3, firstCollectRate/2)
 }
 
-func (p *collectPace) filled() {
-	p.rate = min(max(min(p.rate+p.rate/4, p.comfortable), p.rate+p.rate/200), garbage.MaxCollect)
+// unanswered halves the request that ran out of time. It knows no floor, since a store may take any time over a key.
+func (p *collectPace) unanswered(keys int) {
+	p.throttled()
+	p.rate = max(min(keys, bucket.MaxBatch)/2, 1)
+}
+
+// filled takes the time of a batch that the pace has cut short.
+func (p *collectPace) filled(took time.Duration) {
+	switch {
+	case took > slowCollection:
+	case p.rate < minCollectRate:
+		p.rate *= 2
+	default:
+		p.rate = min(max(min(p.rate+p.rate/4, p.comfortable), p.rate+p.rate/200), garbage.MaxCollect)
+	}
 }
 
 // collect deletes a second's worth of the objects whose grace has passed, and that no hold keeps.
@@ -45,24 +61,28 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 	rest := idleRest
 	fronts := view.Jobs().Collectable(clockOf(view))
 	for _, batch := range fronts {
-		full := extend(view, batch, l.collectPace.rate/len(fronts))
+		full := extend(view, batch, max(l.collectPace.rate/len(fronts), 1))
 		if batch.Below == 0 {
 			continue
 		}
 		job := l.newJob(jobs.Collection, "", model.Span{})
 		job.Collection = &logpb.Collection{Hold: batch.Hold, Below: batch.Below}
+		var keys []string
 		err := l.do(ctx, job, func(ctx context.Context, view *state.View, job *logpb.Job) effects {
 			// Nothing is deleted before its intent is archived. So the archive always ends in a state whose objects all exist.
 			if err := l.term.AwaitArchived(ctx, job.Index); err != nil {
 				return effects{failure: err}
 			}
-			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectPace.rate > minCollectRate}
+			keys = doomed(view, jobs.BatchOf(job))
+			return effects{result: &logpb.JobResult{}, deletes: keys, paced: l.collectPace.rate > minCollectRate}
 		})
 		switch {
-		case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
+		case errors.Is(err, context.DeadlineExceeded) && len(keys) > 0:
+			l.collectPace.unanswered(len(keys))
+		case errors.Is(err, bucket.ErrThrottled):
 			l.collectPace.throttled()
 		case err == nil && full:
-			l.collectPace.filled()
+			l.collectPace.filled(l.Runtime.Now().Sub(start))
 		}
 		rest = max(0, time.Second-l.Runtime.Now().Sub(start))
 	}
