@@ -137,6 +137,29 @@ func TestThousandsOfSmallWindowsTakeFewJobsAtEachLevel(t *testing.T) {
 	})
 }
 
+func TestWindowsThatMissedTheirTurnGoBeforeABackfill(t *testing.T) {
+	for _, outage := range []time.Duration{8 * time.Second, 5 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.rollUp("raw", "sums", time.Second)
+				for m := range 600 {
+					c.add(heavy("raw", -time.Duration(10+m)*time.Minute))
+				}
+				for s := range 3 {
+					c.write("raw", point(time.Duration(2*s)*time.Second, "a", 7))
+				}
+				time.Sleep(outage)
+				c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, _ model.Budget) {
+					if !(toy{}).Owns(inputs[0]) {
+						c.sleep(20 * time.Second)
+					}
+				}}}))
+				c.until("all three have landed", time.Second, func() bool { return len(c.values("sums")) == 3 })
+			})
+		})
+	}
+}
+
 func TestALiveWindowDoesNotWaitForItsTablesBacklog(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)

@@ -19,6 +19,8 @@ const (
 	outputBytes, maxOutputs = 16 << 20, 16
 	// A window is live until the next has been due for liveFor.
 	liveFor = time.Minute
+	// maxMissed bounds the dirty stretches that a turn searches for windows which have missed their turn.
+	maxMissed = 1024
 
 	// MaxNamed bounds a lane's stretches of unreadable windows that get a job, which fails and so names
 	// them. No lane adds one once there are maxNamedInAll setbacks: more would push the others out of the
@@ -100,14 +102,22 @@ func planRollups(t *turn) {
 	}
 }
 
-// offerLive offers jobs for the newest due window if it has closed lately. An older one is part of the backlog, and
-// shares a job with its neighbours.
+// offerLive offers jobs for the newest due window if it has closed lately, and then for those that have missed their
+// turn as that. Any other is part of the backlog, and shares a job with its neighbours.
 func (r *rollupTurn) offerLive() {
 	latest, due := r.view.Jobs().LatestDue(r.rollup, r.wall())
-	if due && spans.Plus(spans.Plus(latest.Max, r.rollup.Window), r.rollup.Delay) >= r.wall()-int64(liveFor) {
-		r.live = true
+	liveFrom := spans.Plus(spans.Plus(r.wall()-int64(liveFor), -r.rollup.Window), -r.rollup.Delay)
+	r.live = true
+	if due && latest.Max >= liveFrom {
 		r.walkFrom(latest.Min)
-		r.live = false
+	}
+	first, missed := r.view.Jobs().FirstMissed(r.rollup, r.wall(), maxMissed)
+	if missed {
+		r.walkFrom(max(first, liveFrom))
+	}
+	r.live = false
+	if missed && first < liveFrom { // These head the backlog, and leave the room of the live windows free.
+		r.walkFrom(first)
 	}
 }
 

@@ -80,6 +80,24 @@ func (v *View) LatestDue(r *Tier, wall int64) (model.Span, bool) {
 	return model.Span{}, false
 }
 
+// FirstMissed returns the start of the earliest window before an instant that had its points in time, and still waits.
+// It looks back over at most so many dirty stretches.
+func (v *View) FirstMissed(r *Tier, before int64, stretches int) (first int64, found bool) {
+	schedule := v.scheduleOf(r)
+	for ; stretches > 0 && before > math.MinInt64; stretches-- {
+		waiting, more := r.dirty.Last(before - 1)
+		if !more {
+			break
+		}
+		inTime := max(waiting.Min, spans.Plus(schedule.through(waiting.Since), 1))
+		if inTime <= min(waiting.Max, before-1) {
+			first, found = inTime, true
+		}
+		before = waiting.Min
+	}
+	return first, found
+}
+
 // NextDue returns when the next dirty window closes. Nothing else falls due without a change to the
 // target or to a table of its chain.
 func (v *View) NextDue(r *Tier, wall int64) (int64, bool) {
