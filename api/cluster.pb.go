@@ -159,7 +159,7 @@ type Report struct {
 	EpochInDoubt bool `protobuf:"varint,14,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
 	// The bucket refuses so many of the writer's requests, as too many, that its work waits.
 	Throttled bool `protobuf:"varint,15,opt,name=throttled,proto3" json:"throttled,omitempty"`
-	// A reader or compactor cannot read the bucket.
+	// A reader or compactor cannot read the bucket, or a compactor cannot write to it.
 	ReadsFail bool `protobuf:"varint,30,opt,name=reads_fail,json=readsFail,proto3" json:"reads_fail,omitempty"`
 	// From a compactor: the files that it would merge now and has not begun on, and whether they have grown in number for minutes.
 	BacklogFiles uint64 `protobuf:"varint,31,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`

@@ -184,9 +184,13 @@ func (r *reader) awaitSilentBucket(ctx context.Context) error {
 // TestBucket implements learner.World.
 func (r *reader) TestBucket() {
 	r.group.Go(func() {
-		_, err := r.cfg.Bucket.Within(learner.TestTimeout).GetRange(r.ctx, r.testedKey(), 0, 1)
+		store := r.cfg.Bucket.Within(learner.TestTimeout)
+		_, err := store.GetRange(r.ctx, r.testedKey(), 0, 1)
 		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
 			err = nil // The store answers this node as it would any other.
+		}
+		if err == nil && r.cfg.Role == model.Compactor {
+			err = bucket.ProbeWriting(r.ctx, store, r.cfg.Name)
 		}
 		r.with(func(c *learner.Core) { c.BucketTested(err) })
 	})

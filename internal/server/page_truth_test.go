@@ -217,7 +217,7 @@ func TestThePageShowsLatenessAndTheArchivesLag(t *testing.T) {
 		s.Archive = &api.Archive{Index: 5, Lag: durationpb.New(time.Minute)}
 		s.Members[5].Report.ReadsFail = true
 	}), nil)
-	b.await("none is green", `says("#policies .pill.warn", "27 s late") && says(".figure.bad", "Archive behind by1 min") && says("#learners .pill.bad", "cannot read the bucket")`)
+	b.await("none is green", `says("#policies .pill.warn", "27 s late") && says(".figure.bad", "Archive behind by1 min") && says("#learners .pill.bad", "cannot use the bucket")`)
 }
 
 func TestThePageShowsALostZoneAndWhatToRun(t *testing.T) {

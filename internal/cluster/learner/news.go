@@ -124,7 +124,7 @@ func (c *Core) waiting(read model.Read) string {
 		return "catching up"
 	}
 	if c.ready = true; c.reach.verdict(c.awake) == roster.Lacking && c.peers().Reading > 0 {
-		return fmt.Sprintf("it cannot read the bucket, and other %ss can", c.Self.Role)
+		return fmt.Sprintf("it cannot use the bucket, and other %ss can", c.Self.Role)
 	}
 	return ""
 }

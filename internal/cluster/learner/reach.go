@@ -21,7 +21,7 @@ const (
 	passLife = 2 * witnessPause
 )
 
-// reach finds out whether this node can read the bucket.
+// reach finds out whether this node can read the bucket, and on a compactor also write to it.
 //
 // A node leaves the balancer only if a peer is known to do better, and a peer that is asked nothing would never
 // notice a fault. So all learners of a role make the same small read while any of them lacks the bucket. Otherwise a
@@ -75,7 +75,7 @@ func (c *Core) BucketTested(err error) {
 	before := c.reach.verdict(c.awake)
 	c.reach.record(c.awake, err == nil)
 	if after := c.reach.verdict(c.awake); after == roster.Lacking && before != after {
-		c.Logger.Error("cannot read the bucket", "error", err)
+		c.Logger.Error("cannot use the bucket", "error", err)
 	}
 }
 

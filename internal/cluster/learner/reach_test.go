@@ -72,6 +72,17 @@ func TestACompactorWithoutTheBucketIsUnreadyWhileAPeerHasIt(t *testing.T) {
 	s.Await("it is unready", 15*time.Second, func() bool { return unready(s.Nodes[3]) && !unready(s.Nodes[4]) })
 }
 
+func TestACompactorThatCannotWriteIsReported(t *testing.T) {
+	t.Parallel()
+	s := sim.Start(t, sim.Config{Writers: 3, Compactors: 1})
+	compactor := s.Nodes[3]
+	reported := func() bool { return s.Leader().Status().Fleet[compactor.ID()].Condition.Bucket == roster.Lacking }
+	compactor.Deny("/")
+	s.Await("the leader knows", 15*time.Second, reported)
+	compactor.Deny()
+	s.Await("the report ends", 5*time.Second, func() bool { return !reported() })
+}
+
 func TestAReaderThatAloneIsThrottledOrGetsNoAnswerGivesWay(t *testing.T) {
 	need.Long(t)
 	for name, strike := range map[string]func(*sim.Node){

@@ -225,7 +225,7 @@ func (p *problems) inLearnersWork(status *api.GetStatusResponse) {
 		}
 	}
 	if len(lacking) > 0 {
-		p.add(bucketFails, "Readers or compactors that cannot read the bucket: %d, such as %s. Check their keys, their network and the bucket's policy; their logs have the error.",
+		p.add(bucketFails, "Readers that cannot read the bucket, or compactors that cannot read or write it: %d, such as %s. Check their keys, their network and the bucket's policy; their logs have the error.",
 			len(lacking), strings.Join(lacking[:min(len(lacking), 3)], ", "))
 	}
 	if behind != nil {

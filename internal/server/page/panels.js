@@ -41,7 +41,7 @@ const grade = (m) => (m.report?.readsFail ? "bad" : m.report ? grades.find(({ be
 /** @type {(m: Member) => string} */
 function news({ report }) {
   if (!report) return "no news";
-  if (report.live && report.readsFail) return "cannot read the bucket";
+  if (report.live && report.readsFail) return "cannot use the bucket";
   return report.live ? duration(seconds(report.staleness, Infinity)) : `silent for ${duration(seconds(report.silence))}`;
 }
 
