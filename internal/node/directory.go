@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -164,6 +165,19 @@ func (d directory) checkKept() error {
 // midway no id is left with part of its data. Nothing is ever erased.
 func (d directory) setAside(now time.Time) error {
 	return d.moveAside(now, identityFile, logDir, snapshotDir, keepFile, UnarchivedFile)
+}
+
+// formerIDs returns the latest ids that have been set aside and can still be read, newest first.
+func (d directory) formerIDs() (ids []uint64) {
+	const most = 16
+	asides, _ := d.files.List(d.join(disk.SetAsideDir)) // Most directories have none.
+	for _, aside := range slices.Backward(slices.Sorted(slices.Values(asides))) {
+		id := StoredID(d.files, filepath.Join(d.path, disk.SetAsideDir, aside))
+		if id != 0 && len(ids) < most {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (d directory) moveAside(now time.Time, names ...string) error {

@@ -49,7 +49,7 @@ func (c *Core) nextStepFor(p *peer) *logpb.RosterCommand {
 	m, member := c.roster.Member(p.ID)
 	switch {
 	case !member:
-		if p.present() && p.pulse != nil && !p.pulse.GetLeaving() && !c.nameTaken(p) {
+		if p.present() && p.pulse != nil && !p.pulse.GetLeaving() && !c.nameTaken(p) && !c.removedBefore(p) {
 			p.Seat = roster.Learner
 			return &logpb.RosterCommand{Change: &logpb.RosterCommand_Admit{Admit: p.Proto()}}
 		}

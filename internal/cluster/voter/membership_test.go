@@ -134,6 +134,30 @@ func TestARemovedWriterDoesNotReturnOnAnEarlierDirectory(t *testing.T) {
 	}
 }
 
+func TestARemovedWriterDoesNotReturnOnADirectoryThatHasStartedOver(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	n, earlier := followers[0], followers[0].Backup()
+	first := n.ID()
+	n.Wipe()
+	n.Start()
+	s.AwaitReady(n)
+	second := n.ID()
+
+	n.RollBack(earlier)
+	n.Start()
+	s.Await("it has a new id", 5*time.Second, func() bool { return n.ID() != first && n.ID() != second && n.ID() != 0 })
+	n.Crash()
+	s.Ask(leader, &peerpb.Op{Remove: second}).Succeeds(time.Second)
+	equal(t, "writers after the removal", len(s.View().Roster().Writers()), 2)
+
+	n.Start()
+	s.HoldTerm(3 * time.Second)
+	equal(t, "writers", len(s.View().Roster().Writers()), 2)
+	if n.Exit == nil || !strings.Contains(n.Exit.Error(), "an operator removed this writer") {
+		t.Errorf("it exited with %v", n.Exit)
+	}
+}
+
 func TestARestartReplaysTheChangesBehindItsSnapshot(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	s.Run(2 * time.Second) // Each has saved a snapshot with three voters.

@@ -205,12 +205,27 @@ func (c *Core) objectionTo(p *peer) peerpb.Objection {
 		return peerpb.Objection_OBJECTION_OUTLIVED
 	case gone && retired.Replaced && named:
 		return peerpb.Objection_OBJECTION_REPLACED
-	case gone && c.changes.lasts(c.roster.Reconfigured):
+	case (gone || c.removedBefore(p)) && c.changes.lasts(c.roster.Reconfigured):
 		return peerpb.Objection_OBJECTION_REMOVED
 	case c.leading != nil && c.nameTaken(p) && (p.Name == c.Self.Name || slices.ContainsFunc(c.peers.all, outlives)):
 		return peerpb.Objection_OBJECTION_NAME_TAKEN
 	}
 	return peerpb.Objection_OBJECTION_NONE
+}
+
+// removedBefore reports whether a stranger is a removed writer whose directory has started over. The newest of its
+// ids that the roster knows decides.
+func (c *Core) removedBefore(p *peer) bool {
+	for _, id := range append([]uint64{p.ID}, p.pulse.GetFormerIds()...) {
+		if _, member := c.roster.Member(id); member {
+			return false
+		}
+		if retired, gone := c.roster.Retirement(id); gone {
+			_, named := c.roster.Named(p.Name)
+			return !retired.Replaced || !named
+		}
+	}
+	return false
 }
 
 // Receiving reports that part of a long message from a peer has arrived.
