@@ -162,12 +162,7 @@ func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Cla
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
 		Level: level.Newest,
-	}, func() error {
-		if err := n.checkFit(ctx); err != nil {
-			return err
-		}
-		return n.checkVacant(ctx)
-	})
+	}, func(claim discovery.Claim) error { return n.checkMayFound(ctx, claim) })
 	if err := cmp.Or(err, n.checkLevel(claim.Level)); err != nil {
 		return claim, err
 	}
@@ -178,6 +173,21 @@ func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Cla
 	}
 	// Every id has a witness from before its first promise.
 	return claim, discovery.NewKeeper(n.cfg.Bucket, n.cfg.witness(claim.Cluster, id.ID, 0)).Raise(ctx, discovery.Progress{})
+}
+
+// checkMayFound comes before the claim, since only the writer that it names can begin the epoch.
+func (n *Node) checkMayFound(ctx context.Context, claim discovery.Claim) error {
+	if claim.Seed != "" {
+		seed, err := checkpoint.ReadManifest(ctx, n.cfg.Bucket.As(transfer.Archive), claim.Seed)
+		if err != nil {
+			return err
+		}
+		return n.dir.snapshots().CheckRoom(seed.Bytes())
+	}
+	if err := n.checkFit(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(n.checkVacant(ctx), n.dir.snapshots().CheckRoom(0))
 }
 
 // found saves the first state, unless the cluster has already run: this directory is then an early copy of

@@ -74,7 +74,7 @@ func newRuinAt(t *testing.T, at level.Level) ruin {
 	r.Commit([]model.File{r.kept}, nil)
 	must(r.store.Create(t.Context(), "notes.txt", []byte("rows")))
 	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1, Level: at}
-	must(discovery.Stake(t.Context(), r.store, claim, func() error { return nil }))
+	must(discovery.Stake(t.Context(), r.store, claim, mayFound))
 	must(layout.WriteHead(t.Context(), r.store, layout.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
 	return r
 }
@@ -124,8 +124,8 @@ func (r ruin) apply(t *testing.T, restore *recovery.Restore, options recovery.Op
 
 // restored returns the state from which the first writer to come would start.
 func (r ruin) restored(t *testing.T) *state.State {
-	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}, nil))
-	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8}, nil)); claim.Founder != 7 || second != claim {
+	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}, mayFound))
+	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8}, mayFound)); claim.Founder != 7 || second != claim {
 		t.Fatalf("two writers found the claims %+v and %+v", claim, second)
 	}
 	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, claim.Seed))
@@ -317,3 +317,5 @@ func (r ruin) landCheckpoint(t *testing.T) {
 	r.copyOfState(t, key)
 	r.run(t, &logpb.Job{Kind: jobs.Checkpoint, Outputs: []string{key}}, &logpb.JobResult{Checkpoint: &logpb.Checkpoint{Index: index, Keys: []string{key}}})
 }
+
+func mayFound(discovery.Claim) error { return nil }

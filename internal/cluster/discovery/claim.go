@@ -62,14 +62,15 @@ func ReadClaim(ctx context.Context, store bucket.Store) (Claim, error) {
 }
 
 // Stake claims the bucket unless it is claimed already, and returns the claim that stands. Before it
-// makes a claim it calls vacant, whose error it returns. It is safe to repeat after any error.
-func Stake(ctx context.Context, store bucket.Store, claim Claim, vacant func() error) (Claim, error) {
+// makes a claim, or takes up a restore's, it passes that to mayFound, whose error it returns. It is safe to repeat after any error.
+func Stake(ctx context.Context, store bucket.Store, claim Claim, mayFound func(Claim) error) (Claim, error) {
 	standing, etag, err := ReadClaimToReplace(ctx, store)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
-		standing, err = claim, vacant()
+		standing, err = claim, mayFound(claim)
 	case err == nil && standing.Founder == 0:
 		standing.Founder = claim.Founder
+		err = mayFound(standing)
 	default:
 		return standing, err
 	}

@@ -15,7 +15,7 @@ func vacant() error { return nil }
 
 func TestOnlyItsOwnClusterRaisesAClaimAndNoneLowersIt(t *testing.T) {
 	store, own := bucket.NewMemory(time.Now), discovery.Cluster{ID: "test", Epoch: 2}
-	if _, err := discovery.Stake(t.Context(), store, discovery.Claim{Cluster: own, Founder: 1, Level: level.One}, vacant); err != nil {
+	if _, err := discovery.Stake(t.Context(), store, discovery.Claim{Cluster: own, Founder: 1, Level: level.One}, func(discovery.Claim) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {
@@ -44,14 +44,14 @@ func TestAClaimThatIsPutBackMakesNobodyAFounder(t *testing.T) {
 			t.Fatal(err)
 		}
 		joiner := discovery.Claim{Cluster: discovery.Cluster{ID: "second", Epoch: 1}, Founder: 7}
-		if _, err := discovery.Stake(t.Context(), store, joiner, occupied); !errors.Is(err, errTraces) {
+		if _, err := discovery.Stake(t.Context(), store, joiner, func(discovery.Claim) error { return occupied() }); !errors.Is(err, errTraces) {
 			t.Errorf("over %q a joiner got %v", body, err)
 		}
 		if _, err := discovery.KeepClaim(t.Context(), store, own, occupied); !errors.Is(err, errTraces) {
 			t.Errorf("over %q a writer with no right to the bucket got %v", body, err)
 		}
 		_, keeping := discovery.KeepClaim(t.Context(), store, own, vacant)
-		claim, err := discovery.Stake(t.Context(), store, joiner, occupied)
+		claim, err := discovery.Stake(t.Context(), store, joiner, func(discovery.Claim) error { return occupied() })
 		if err = errors.Join(keeping, err); err != nil || claim.Cluster != ours || claim.Level != level.Two || claim.Founder == joiner.Founder {
 			t.Errorf("over %q the claim is now %+v, %v", body, claim, err)
 		}

@@ -44,11 +44,11 @@ func (d Dir) Save(view *state.View) error {
 	if err != nil {
 		return err
 	}
-	needed := int64(logReserve + len(data))
+	needed := int64(len(data))
 	for _, pack := range packs {
 		needed += int64(pack.entry.Bytes)
 	}
-	if err := disk.CheckRoom(d.FS, d.Path, needed); err != nil {
+	if err := d.CheckRoom(needed); err != nil {
 		return err
 	}
 	// One pack at a time, each synced, so that the log's own syncs never queue behind much.
@@ -61,6 +61,16 @@ func (d Dir) Save(view *state.View) error {
 		return err
 	}
 	return d.keepOnly(append(manifest.Packs(), manifestName))
+}
+
+// CheckRoom fails unless so many more bytes would leave the log its reserve. The directory need not exist yet.
+func (d Dir) CheckRoom(bytes int64) error {
+	path := d.Path
+	_, err := d.FS.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Dir(path)
+	}
+	return disk.CheckRoom(d.FS, path, logReserve+bytes)
 }
 
 // base returns the present manifest, or nil if a new snapshot cannot build on it.

@@ -84,6 +84,14 @@ func (m *Manifest) Level() level.Level { return level.FromStored(m.summary.GetRo
 // Summary returns the small part of the state. The caller must not change it.
 func (m *Manifest) Summary() *logpb.Summary { return m.summary }
 
+// Bytes returns the size of all its packs.
+func (m *Manifest) Bytes() (total int64) {
+	for _, pack := range m.packs {
+		total += int64(pack.Bytes)
+	}
+	return total
+}
+
 // Packs returns the names of the packs that the snapshot needs.
 func (m *Manifest) Packs() []string {
 	names := make([]string, len(m.packs))
