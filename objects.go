@@ -26,9 +26,13 @@ func (n *Node) Objects() Objects {
 	return Objects{n.transfers.As(transfer.Query), n.transfers.As(transfer.Ingest), n.consensus.ConfirmEpoch, n.consensus.SuspectBucket}
 }
 
-// Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
+// Get reads a whole object. The error wraps model.ErrNoObject if it has gone. An empty object counts as gone,
+// since maintenance leaves those at keys that must not be written again.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
 	body, _, err := o.reads.Get(ctx, key)
+	if err == nil && len(body) == 0 {
+		err = bucket.ErrNotFound
+	}
 	return body, o.noted(transfer.NameMissing(key, err))
 }
 

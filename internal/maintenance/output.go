@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 var errSealed = errors.New("the key has been sealed")
@@ -25,7 +26,7 @@ func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object
 	})
 	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
 		w.amend(job.Id, func(own *ownedJob) { own.unsettled++ })
-		err := w.upload(ctx, store, o)
+		err := w.upload(ctx, store, job, o)
 		if err == nil {
 			step.advance(0)
 		}
@@ -44,8 +45,11 @@ func sizeOf(objects []object) (size int64) {
 }
 
 // upload creates a reserved key. Only its job writes content there, so any other object is a seal.
-func (w *worker) upload(ctx context.Context, store bucket.Store, o object) error {
-	_, err := store.Create(ctx, o.key, o.body)
+func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Job, o object) error {
+	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body})
+	if reply.Unanswered {
+		w.noteUnanswered(job.Id, o.key)
+	}
 	if errors.Is(err, bucket.ErrPrecondition) {
 		w.countFenced()
 		err = errSealed
@@ -103,4 +107,21 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 		return false, fmt.Errorf("seal %s: %w", key, err)
 	}
 	return taken, nil
+}
+
+// reseal seals the deleted keys that a copy of their upload may still reach. If that has come in between, the
+// collection fails, and the next one deletes it.
+func (w *worker) reseal(ctx context.Context, deleted []string) (unsealed []string, err error) {
+	view := w.Replica.View()
+	return w.keysWhere(view.Jobs().Unanswered(deleted), func(key string) (bool, error) {
+		id, err := model.KeyID(key)
+		if err != nil || !needsSeal(id, view) {
+			return false, nil
+		}
+		taken, err := w.seal(ctx, key)
+		if taken {
+			err = fmt.Errorf("%s was written again before it could be sealed", key)
+		}
+		return err != nil, err
+	})
 }

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"slices"
 	"sync"
 )
 
@@ -15,6 +16,8 @@ type ownedJob struct {
 	// unsettled counts its uploads that may yet land, and denied is set once the bucket has denied one.
 	unsettled int
 	denied    bool
+	// unanswered holds the keys that have an object, and that another copy of its upload may still reach.
+	unanswered []string
 }
 
 func (o *owners) own(id []byte) {
@@ -55,4 +58,19 @@ func (o *owners) markStalled(id []byte) (first bool) {
 func (o *owners) onlyDenied(id []byte) (only bool) {
 	o.amend(id, func(job *ownedJob) { only = job.denied && job.unsettled == 0 })
 	return only
+}
+
+func (o *owners) noteUnanswered(id []byte, keys ...string) {
+	o.amend(id, func(job *ownedJob) {
+		for _, key := range keys {
+			if !slices.Contains(job.unanswered, key) {
+				job.unanswered = append(job.unanswered, key)
+			}
+		}
+	})
+}
+
+func (o *owners) unanswered(id []byte) (keys []string) {
+	o.amend(id, func(job *ownedJob) { keys = slices.Clone(job.unanswered) })
+	return keys
 }

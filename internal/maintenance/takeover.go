@@ -87,7 +87,8 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		_, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return true, l.sealOrFind(ctx, key) })
+		taken, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
+		l.noteUnanswered(job.Id, taken...)
 		if err == nil {
 			return true
 		}
@@ -104,15 +105,15 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	}
 }
 
-// sealOrFind also returns nil if the bucket denies the seal, and has an object at the key.
-func (l *leader) sealOrFind(ctx context.Context, key string) error {
-	_, err := l.seal(ctx, key)
+// sealOrFind is seal, and also succeeds if the bucket denies the seal, and has an object at the key.
+func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
+	taken, err = l.seal(ctx, key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
-			return nil
+			return true, nil
 		}
 	}
-	return err
+	return taken, err
 }
 
 // ensureGate puts this term into the head even if no work is due.

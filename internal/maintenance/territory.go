@@ -92,7 +92,11 @@ func (c *Claims) Owns(ctx context.Context, key string) (bool, error) {
 }
 
 func isKeptSeal(o bucket.Object, id model.ID, view *state.View) bool {
-	return o.Size == 0 && !id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now))
+	return o.Size == 0 && needsSeal(id, view)
+}
+
+func needsSeal(id model.ID, view *state.View) bool {
+	return !id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now))
 }
 
 // inOtherCluster reports whether a folder lies within the prefix of another cluster, whose live files

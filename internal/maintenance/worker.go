@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -159,7 +161,9 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 		} else if err == nil {
 			left[i] = nil
 		}
-		return err
+		unsealed, failure := w.reseal(ctx, slices.DeleteFunc(slices.Clone(batch), func(key string) bool { return slices.Contains(left[i], key) }))
+		left[i] = slices.Concat(left[i], unsealed)
+		return cmp.Or(err, failure)
 	})
 	if err != nil {
 		return &bucket.UndeletedError{Keys: slices.Concat(left...), Err: err}
@@ -174,6 +178,7 @@ func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
 		return
 	}
 	taken, err := w.sealOutputs(ctx, job)
+	w.noteUnanswered(job.Id, taken...)
 	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))
 		return
@@ -216,6 +221,9 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 		return ctx.Err()
 	}
 	end.Id = job.Id
+	if job.Kind != jobs.Checkpoint && w.Replica.View().Roster().Level >= level.Six { // An empty pack would pass for a damaged one.
+		end.Unanswered = w.unanswered(job.Id)
+	}
 	if failure != nil {
 		end.Failure = jobs.Brief(failure.Error())
 		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", spans.FormatTime(job.MinTime), "error", failure)

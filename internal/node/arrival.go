@@ -84,7 +84,9 @@ func (s *objectSearch) list(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.listed = append(s.listed, xxhash.Sum64String(o.Key))
+		if o.Size > 0 { // Otherwise it may be a seal.
+			s.listed = append(s.listed, xxhash.Sum64String(o.Key))
+		}
 	}
 	slices.Sort(s.listed)
 	return nil
@@ -123,7 +125,7 @@ func (s *objectSearch) ask(ctx context.Context, files []model.File) ([]model.Fil
 	err := machine.Each(s.runtime, files, func(i int, file model.File) error {
 		_, err := s.store.GetRange(ctx, model.ObjectKey(file.Key), 0, 1)
 		switch {
-		case errors.Is(err, bucket.ErrNotFound):
+		case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange) && file.Bytes > 0:
 			absent[i] = files[i : i+1]
 		case !errors.Is(err, bucket.ErrRange):
 			return err

@@ -160,6 +160,15 @@ func askFor(ctx context.Context, runtime machine.Runtime, store bucket.Store, fi
 // sizeOf returns that of the object of a live file, or Absent.
 func (v *Inventory) sizeOf(key string) int64 { return v.find(key).size }
 
+// sizeFor is sizeOf a file's object. A seal in its place shows that it has been deleted.
+func (v *Inventory) sizeFor(file model.File) int64 {
+	size := v.sizeOf(file.Key)
+	if size == 0 && file.Bytes > 0 {
+		return Absent
+	}
+	return size
+}
+
 // hash knows an original by its content too, so one that has been replaced is absent.
 func (v *Inventory) hash(key string) uint64 {
 	if alias, adopted := model.ParseAlias(key); adopted {
@@ -182,7 +191,7 @@ func (v *Inventory) find(key string) *known {
 func (v *Inventory) Mismatches() iter.Seq2[model.File, int64] {
 	return func(yield func(model.File, int64) bool) {
 		for file := range filesOf(v.view) {
-			if size := v.sizeOf(file.Key); (size == Absent || file.Bytes != 0 && uint64(size) != file.Bytes) && !yield(file, size) {
+			if size := v.sizeFor(file); (size == Absent || file.Bytes != 0 && uint64(size) != file.Bytes) && !yield(file, size) {
 				return
 			}
 		}

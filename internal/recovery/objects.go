@@ -85,7 +85,7 @@ func (r *Restore) takeInventory(ctx context.Context, view *state.View, unlisted 
 func lackingIn(inventory *Inventory, view, latest *state.View) (lacking []model.File) {
 	isGoing := goingIn(latest)
 	for file := range filesOf(view) {
-		if inventory.sizeOf(file.Key) == Absent || isGoing(file) {
+		if inventory.sizeFor(file) == Absent || isGoing(file) {
 			lacking = append(lacking, file)
 		}
 	}
@@ -96,7 +96,8 @@ func absentDeadKeys(inventory *Inventory, view *state.View) map[string]bool {
 	absent := map[string]bool{}
 	keys, _ := view.Jobs().DeadKeys()
 	for key := range keys {
-		if inventory.sizeOf(key) == Absent {
+		size := inventory.sizeOf(key)
+		if size == Absent || size == 0 { // That is a seal.
 			absent[key] = true
 		}
 	}

@@ -39,6 +39,8 @@ type Bin struct {
 	kept, condemned cow.Queue
 	// readopted holds the aliases that have Again set, in the form of tombstones.
 	readopted cow.Queue
+	// unanswered holds the hashes of the keys that need a seal once their object is deleted.
+	unanswered []uint64
 }
 
 // State changes a bin. One goroutine does that, in the order of the log.
@@ -68,6 +70,7 @@ func (s *State) Unshare() { s.holds = slices.Clone(s.holds) }
 func (v *Bin) Store(stored *logpb.JobsState) (tombstones, erased *cow.Queue, held []*cow.Queue) {
 	stored.Sweep, stored.Checkpoints, stored.Requeued = v.sweep, v.checkpoints, v.requeued
 	stored.CollectionReach, stored.Revocations, stored.Forked = v.reach, v.revocations, v.forked
+	stored.Unanswered = v.unanswered
 	if stored.Adoptions = v.adoptions; v.adoptions != nil {
 		held = v.originalQueues()
 	}
@@ -94,6 +97,7 @@ func (s *State) Load(stored *logpb.JobsState) error {
 	}
 	s.sweep, s.checkpoints, s.requeued, s.adoptions = stored.Sweep, stored.Checkpoints, stored.Requeued, stored.Adoptions
 	s.reach, s.revocations, s.forked = stored.CollectionReach, stored.Revocations, stored.Forked
+	s.unanswered = stored.Unanswered
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}

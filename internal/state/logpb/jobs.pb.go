@@ -1678,7 +1678,9 @@ type JobEnd struct {
 	// Of a job that does not land: those of its reserved keys under which it has left an object.
 	Written []string `protobuf:"bytes,40,rep,name=written,proto3" json:"written,omitempty"`
 	// Of a collection that has failed, if the bucket named them: the only keys that it did not delete.
-	Undeleted     []string `protobuf:"bytes,70,rep,name=undeleted,proto3" json:"undeleted,omitempty"`
+	Undeleted []string `protobuf:"bytes,70,rep,name=undeleted,proto3" json:"undeleted,omitempty"`
+	// From level 6: those of its reserved keys that hold an object, and that another copy of the upload may still reach.
+	Unanswered    []string `protobuf:"bytes,250,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1753,13 @@ func (x *JobEnd) GetWritten() []string {
 func (x *JobEnd) GetUndeleted() []string {
 	if x != nil {
 		return x.Undeleted
+	}
+	return nil
+}
+
+func (x *JobEnd) GetUnanswered() []string {
+	if x != nil {
+		return x.Unanswered
 	}
 	return nil
 }
@@ -2518,7 +2527,9 @@ type JobsState struct {
 	// The index at which an undo last switched.
 	LastSwitch uint64 `protobuf:"varint,133,opt,name=last_switch,json=lastSwitch,proto3" json:"last_switch,omitempty"`
 	// From level 5: the index at which a restore last left the old history, by going back or by an undo.
-	Forked        uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
+	// From level 6: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
+	Unanswered    []uint64 `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2733,6 +2744,13 @@ func (x *JobsState) GetForked() uint64 {
 		return x.Forked
 	}
 	return 0
+}
+
+func (x *JobsState) GetUnanswered() []uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
 }
 
 type TableChunk struct {
@@ -5230,14 +5248,17 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
 	"\x06inputs\x18\x12 \x03(\fR\x06inputs\x12\x16\n" +
 	"\x06member\x18x \x01(\x06R\x06member\x12\x13\n" +
-	"\x04void\x18\x82\x01 \x01(\bR\x04void\"\xb9\x01\n" +
+	"\x04void\x18\x82\x01 \x01(\bR\x04void\"\xda\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
 	"\awritten\x18( \x03(\tR\awritten\x12\x1c\n" +
-	"\tundeleted\x18F \x03(\tR\tundeleted\"\xde\t\n" +
+	"\tundeleted\x18F \x03(\tR\tundeleted\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xfa\x01 \x03(\tR\n" +
+	"unanswered\"\xde\t\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -5340,7 +5361,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xb8\t\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xd9\t\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -5369,7 +5390,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x10collection_reach\x18\x84\x01 \x01(\x04R\x0fcollectionReach\x12 \n" +
 	"\vlast_switch\x18\x85\x01 \x01(\x04R\n" +
 	"lastSwitch\x12\x17\n" +
-	"\x06forked\x18\x86\x01 \x01(\x04R\x06forked\x1a/\n" +
+	"\x06forked\x18\x86\x01 \x01(\x04R\x06forked\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xfa\x01 \x03(\x06R\n" +
+	"unanswered\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +

@@ -33,6 +33,7 @@ func (s *State) end(end *logpb.JobEnd, env jobs.Env) error {
 	} else {
 		s.garbage.BuryWritten(job, end.Written, env)
 	}
+	s.garbage.NoteUnanswered(job, end.Unanswered)
 	s.jobs.Close(job, end.Result != nil)
 	s.finishErasures(jobs.Written(job), env)
 	switch {

@@ -102,7 +102,16 @@ type objects struct{ store Store }
 
 func (o objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	body, err := o.store.GetRange(ctx, key, offset, length)
+	if errors.Is(err, bucket.ErrRange) && !model.IsAlias(key) && o.isSeal(ctx, key) {
+		err = bucket.ErrNotFound
+	}
 	return body, NameMissing(key, err)
+}
+
+// isSeal reports whether a key holds an empty object, as it may once its own has been deleted.
+func (o objects) isSeal(ctx context.Context, key string) bool {
+	_, err := o.store.GetRange(ctx, key, 0, 1)
+	return errors.Is(err, bucket.ErrRange)
 }
 
 // NameMissing turns bucket.ErrNotFound into the error that a database knows.
@@ -183,6 +192,7 @@ func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
 		return v.rehearse(ctx, r)
 	}
 	reply, doubt, err := v.call(ctx, r)
+	reply.Unanswered = doubt
 	switch {
 	case err == nil || r.Op != bucket.Create && r.Op != bucket.Swap:
 	case !doubt && bucket.IsRefusal(err):
@@ -202,7 +212,7 @@ func (v view) recognize(ctx context.Context, r bucket.Request, refusal error) (b
 	case err != nil:
 		return bucket.Reply{}, fmt.Errorf("put %s: cannot tell whether it has landed: %w", r.Key, err)
 	}
-	return bucket.Reply{ETag: stored.ETag}, nil
+	return bucket.Reply{ETag: stored.ETag, Unanswered: true}, nil
 }
 
 // rehearse sends a write that changes nothing. The store answers it as it would the real one, if this node lacks the

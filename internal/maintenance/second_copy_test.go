@@ -1,0 +1,64 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// holdFirstUpload keeps the first request for a rollup's object on its way, and hands it to the test.
+func holdFirstUpload(held chan<- func() error) option {
+	return on("create data/sums", once(func(ctx context.Context, call func() error) error {
+		held <- call
+		return hang(ctx, call)
+	}))
+}
+
+func TestALateCopyOfALandedUploadIsRefusedAfterItsObjectIsDeleted(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		held := make(chan func() error, 1)
+		old := c.elect(holdFirstUpload(held))
+		c.await("sums", 3)
+		key := c.files("sums")[0].Key
+		old.stop()
+		next := c.elect()
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		c.until("its rows have left the bucket", 5*time.Minute, func() bool { return c.size(key) <= 0 })
+		time.Sleep(10 * time.Minute) // The sweep passes too.
+
+		c.all412("the late copy", []error{(<-held)()})
+		for offset := range int64(2) {
+			_, err := next.runner.deps.Bucket.Objects().GetRange(c.ctx, key, offset, 1)
+			c.equal("a reader is told that the object has gone", errors.Is(err, model.ErrNoObject), true)
+		}
+	})
+}
+
+func TestALateCopyOfADeadLeadersUploadIsRefusedAfterTheSweep(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		held, freezer := make(chan func() error, 1), c.newFreezer()
+		c.elect(holdFirstUpload(held), freezer.before("propose land output"))
+		freezer.await()
+		uploaded, _, err := c.store.List(c.ctx, "data/sums", "")
+		c.check(err)
+		c.elect()
+		c.until("the orphan has left the bucket", 20*time.Minute, func() bool { return c.size(uploaded[0].Key) <= 0 })
+		c.all412("the late copy", []error{(<-held)()})
+	})
+}
+
+func TestAnUnansweredUploadLandsBelowLevelSix(t *testing.T) {
+	scenarioAt(t, level.Five, func(c *cluster) {
+		c.dueWindow()
+		c.elect(holdFirstUpload(make(chan func() error, 1)))
+		c.await("sums", 3)
+		c.equal("remembered keys", len(c.view().Jobs().Unanswered([]string{c.files("sums")[0].Key})), 0)
+		c.equal("failures", len(c.setbacks()), 0)
+	})
+}
