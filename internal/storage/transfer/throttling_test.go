@@ -77,7 +77,7 @@ func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
 				}
 				fits, cost := int64(c.limit*seconds), float64(s.requests.Load())/float64(done)
 				t.Logf("%d of %d that fit, and %d failed, at %.2f requests each, shared as %v", done, fits, failed, cost, shares)
-				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/6 {
+				if done < fits*9/10 || failed > done/100 || cost > 1.2 || slices.Min(shares) < done/int64(c.nodes)/5 {
 					t.Fail()
 				}
 			})
@@ -87,17 +87,17 @@ func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
 
 func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := rate.NewLimiter(100, 100)
-		queue := (&fake{serve: func(ctx context.Context, _ int64, r bucket.Request) error {
-			if !strings.HasPrefix(r.Key, "_keelson/") && !limit.Allow() {
-				return bucket.ErrThrottled
+		limited := limitedTo(rate.NewLimiter(100, 100))
+		queue := (&fake{serve: func(ctx context.Context, n int64, r bucket.Request) error {
+			if !strings.HasPrefix(r.Key, "_keelson/") {
+				return limited.serve(ctx, n, r)
 			}
 			return after(ctx, 30*time.Millisecond, nil)
 		}}).behind(plenty)
 		var wide, narrow, jobs tally
-		wide.press(t, 200, upload, queue.As(transfer.Ingest), "wide")
-		narrow.press(t, 50, upload, queue.As(transfer.Ingest), "narrow")
-		jobs.press(t, 20, upload, queue.As(transfer.Maintenance), "rollup")
+		wide.press(t, 500, upload, queue.As(transfer.Ingest), "wide")
+		narrow.press(t, 10, upload, queue.As(transfer.Ingest), "narrow")
+		jobs.press(t, 10, upload, queue.As(transfer.Maintenance), "rollup")
 		time.Sleep(5 * time.Second)
 		for _, c := range []*tally{&wide, &narrow, &jobs} {
 			c.done.Store(0)
@@ -110,7 +110,7 @@ func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		w, n, j := wide.done.Load(), narrow.done.Load(), jobs.done.Load()
-		if w+n+j < 2700 || n < w*2/3 || j < (w+n)*8/10 || w+n < j*8/10 {
+		if w+n+j < 2700 || n < w*9/10 || j < (w+n)*9/10 || w+n < j*9/10 {
 			t.Errorf("a wide table got %d uploads, a narrow one %d, and maintenance %d", w, n, j)
 		}
 	})
