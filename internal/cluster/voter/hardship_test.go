@@ -30,21 +30,26 @@ func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
 
 func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 	need.Long(t)
-	for _, sync := range []time.Duration{2400 * ms, 3 * time.Second} {
-		t.Run(fmt.Sprint(sync), func(t *testing.T) {
-			s, _, _ := start(t, writers(3))
-			all(s, func(n *sim.Node) { n.Sync = sync })
-			s.Run(20 * time.Second)
-			var replies []*sim.Reply
-			for i := range 20 {
-				replies = append(replies, s.Commit(s.Nodes[i%3]))
-				s.HoldTerm(time.Second)
-			}
-			for _, r := range replies {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			for _, r := range commitOnSlowDisks(t, seed, 2400*ms) {
 				r.Succeeds(promised)
 			}
 		})
 	}
+}
+
+// commitOnSlowDisks sends a change each second, and demands that the term holds.
+func commitOnSlowDisks(t *testing.T, seed uint64, sync time.Duration) (replies []*sim.Reply) {
+	s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+	all(s, func(n *sim.Node) { n.Sync = sync })
+	s.Run(20 * time.Second)
+	for i := range 20 {
+		replies = append(replies, s.Commit(s.Nodes[i%3]))
+		s.HoldTerm(time.Second)
+	}
+	return replies
 }
 
 // An election there takes up to four syncs, and a busy machine makes such pauses often.

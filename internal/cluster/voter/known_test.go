@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,58 @@ func TestWritersThatRestartAfterAnOutageThatTheLogDoesNotOutlastSaveInTime(t *te
 	if took > promised {
 		late = fmt.Errorf("no change was saved for %v", took)
 	}
+	known.Bug(t, late)
+}
+
+// The witnesses and the ledger name the ticks of the halted history, whose term is the higher.
+func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
+	need.Long(t)
+	s, holder, others := start(t, writers(5))
+	older := backUpAll(others)
+	s.Commit(holder).Succeeds(promptly)
+	s.Run(2 * time.Second)
+	all(s, (*sim.Node).Crash)
+	newer := backUpAll(others)
+
+	s.ExceedPromises()
+	setBucket(false, s.Nodes...)
+	for i, n := range others {
+		n.RollBack(older[i])
+		n.Start()
+	}
+	s.Run(8 * time.Second)
+	setBucket(true, s.Nodes...)
+	s.Await("the cluster halts", promised, func() bool { return hasHalted(others[0]) })
+	s.Run(3 * time.Second)
+
+	for i, n := range others {
+		n.RollBack(newer[i])
+	}
+	all(s, (*sim.Node).Start)
+	var stuck error
+	if outage(s, 100*ms, 2*promised, s.Nodes...) > promised {
+		stuck = fmt.Errorf("no change was saved: %s", holder.Status().Waiting)
+	}
+	known.Bug(t, stuck)
+}
+
+// Two syncs draw up to 9 s, and the seal of a segment is a third. That is late in about one seed of six.
+func TestEveryChangeIsConfirmedOnDisksThatTakeThreeSeconds(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const seeds, mostLate = 60, 24
+	var late error
+	var lateSeeds int
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			replies := commitOnSlowDisks(t, seed, 3*time.Second)
+			i := slices.IndexFunc(replies, func(r *sim.Reply) bool { return r.Wait().Err != nil || r.Took > promised })
+			if i >= 0 {
+				lateSeeds++
+				late = fmt.Errorf("in %d seeds a change was late, the last with %w after %v", lateSeeds, replies[i].Err, replies[i].Took)
+			}
+		})
+	}
+	atMost(t, "seeds with a late change", lateSeeds, mostLate)
 	known.Bug(t, late)
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -53,10 +54,17 @@ func (c *Cluster) checkAnswered() {
 const givingWay = 7 * time.Second
 
 // checkServing demands that a learner that has been ready stays so, whatever becomes of the writers. It may
-// only leave the balancer to another of its role, while the bucket fails its own requests, and must keep its catalog even then.
+// only leave the balancer to another of its role that has lately read the bucket, while that fails its own requests.
+// It must keep its catalog even then.
 func (c *Cluster) checkServing(l *reader) {
-	waiting := l.core.Status().Waiting
-	givesWay := l.node.mishapAt != 0 && c.now-l.node.mishapAt < givingWay && len(c.Select(func(n *Node) bool { return n.Role == l.node.Role })) > 1
+	status := l.core.Status()
+	waiting := status.Waiting
+	if status.Near[status.Self.ID].Condition.Bucket == roster.Reading {
+		l.node.readingAt = c.now
+	}
+	lately := func(at time.Duration) bool { return at != 0 && c.now-at < givingWay }
+	doesBetter := func(n *Node) bool { return n != l.node && n.Role == l.node.Role && lately(n.readingAt) }
+	givesWay := lately(l.node.mishapAt) && slices.ContainsFunc(c.Nodes, doesBetter)
 	if l.ready && (waiting != "" && !givesWay || l.node.replica.View() == nil) {
 		c.violate(Lead, "%s has stopped serving: %s", l.node.Name, waiting)
 	}

@@ -75,6 +75,8 @@ type Node struct {
 	denied []string
 	// mishapAt is when it last made a request to the bucket that failed, or took seconds.
 	mishapAt time.Duration
+	// readingAt is when it was last a learner whose test of the bucket had passed.
+	readingAt time.Duration
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
 	// detain, if set, is given each of its writes of the ledger as that is about to arrive.
