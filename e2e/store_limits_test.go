@@ -106,10 +106,11 @@ func TestRollupsGoOnAtACapOnVersions(t *testing.T) {
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	var stopped error
 	for hour := 0; hour <= mostVersions && stopped == nil; hour++ {
-		landed := len(c.files("wind_1m"))
-		c.write("wind", readings(hoursAgo(time.Duration(10-hour)), 90))
+		// Only a job that opens after this write can cover its hour, so each round takes a version of the head.
+		from := hoursAgo(time.Duration(10 - hour))
+		c.write("wind", readings(from, 90))
 		stopped = c.soon(func(context.Context) error {
-			if len(c.files("wind_1m")) == landed {
+			if !slices.ContainsFunc(c.files("wind_1m"), func(f model.File) bool { return f.Span.Max >= from.UnixNano() }) {
 				return fmt.Errorf("the rollup has stopped after %d landings", hour)
 			}
 			return nil

@@ -167,12 +167,12 @@ func (d directory) setAside(now time.Time) error {
 	return d.moveAside(now, identityFile, logDir, snapshotDir, keepFile, UnarchivedFile)
 }
 
-// formerIDs returns the latest ids that have been set aside and can still be read, newest first.
-func (d directory) formerIDs() (ids []uint64) {
+// FormerIDs returns the latest ids that a writer's directory has set aside and that can still be read, newest first.
+func FormerIDs(files disk.FS, path string) (ids []uint64) {
 	const most = 16
-	asides, _ := d.files.List(d.join(disk.SetAsideDir)) // Most directories have none.
+	asides, _ := files.List(filepath.Join(path, disk.SetAsideDir)) // Most directories have none.
 	for _, aside := range slices.Backward(slices.Sorted(slices.Values(asides))) {
-		id := StoredID(d.files, filepath.Join(d.path, disk.SetAsideDir, aside))
+		id := StoredID(files, filepath.Join(path, disk.SetAsideDir, aside))
 		if id != 0 && len(ids) < most {
 			ids = append(ids, id)
 		}

@@ -97,6 +97,8 @@ func (n *Node) cutPower() {
 // storedID returns the id of the node's directory, or zero.
 func (n *Node) storedID() uint64 { return node.StoredID(n.disk.files, dataDir) }
 
+func (n *Node) formerIDs() []uint64 { return node.FormerIDs(n.disk.files, dataDir) }
+
 // Backup returns a copy of the node's directory.
 func (n *Node) Backup() Directory { return Directory{n.disk.files.Clone(), n.disk.damaged} }
 

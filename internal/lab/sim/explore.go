@@ -218,13 +218,18 @@ func (s *scenario) operate() {
 		if n.Exit == nil {
 			continue
 		}
-		if retired, ok := s.View().Roster().Retirement(n.ID()); !ok || retired.Replaced {
+		if !slices.ContainsFunc(append(n.formerIDs(), n.ID()), s.wasRemoved) {
 			s.violate(Liveness, "%s has exited: %v", n.Name, n.Exit)
 		}
 		n.replaceDirectory(Directory{})
 		n.Start()
 	}
 	s.After(s.around(200*time.Millisecond), s.operate)
+}
+
+func (s *scenario) wasRemoved(id uint64) bool {
+	retired, gone := s.View().Roster().Retirement(id)
+	return gone && !retired.Replaced
 }
 
 // reviveAll starts every node that should run, but for the exiles.
