@@ -32,7 +32,25 @@ func (l *leader) takeOver(ctx context.Context) error {
 	if unsealed := l.sealAll(ctx, old); len(unsealed) > 0 {
 		l.shutOut(ctx, unsealed)
 	}
+	l.awaitClosed(ctx, old)
 	return context.Cause(ctx)
+}
+
+// awaitClosed gives the old jobs a moment to close, so that their windows share the first swap. If the log is slower
+// than that, the other windows do not wait for it.
+func (l *leader) awaitClosed(ctx context.Context, old []*logpb.Job) {
+	if len(old) == 0 {
+		return
+	}
+	ctx, cancel := l.Runtime.WithTimeout(ctx, firstGateWait)
+	defer cancel()
+	for {
+		view := l.Replica.View()
+		isOpen := func(job *logpb.Job) bool { return view.Jobs().Job(job.Id) != nil }
+		if !slices.ContainsFunc(old, isOpen) || l.Replica.WaitApplied(ctx, view.Position().Index+1) != nil {
+			return
+		}
+	}
 }
 
 // shutOut does without the seals of jobs that have not passed the gate. That holds only if this term replaces the very
@@ -57,14 +75,14 @@ func (l *leader) shutOut(ctx context.Context, unsealed []*logpb.Job) {
 	}
 }
 
-// sealAll inspects the head, and seals and closes the jobs. It returns those that it could not seal, and that the head shuts out.
+// sealAll inspects the head, seals the jobs, and begins to close them. It returns those that it could not seal, and that the head shuts out.
 func (l *leader) sealAll(ctx context.Context, old []*logpb.Job) (unsealed []*logpb.Job) {
 	sealing, unsealed := l.Runtime.NewGroup(), slices.Clone(old)
 	for i, job := range old {
 		sealing.Go(func() {
 			if l.awaitSeals(ctx, job) {
 				unsealed[i] = nil
-				l.closeOld(ctx, job)
+				l.tasks.Go(func() { l.closeOld(ctx, job) })
 			}
 		})
 	}
