@@ -138,7 +138,13 @@ func TestACopyThatAMergeHasMadeNeedlessIsDeletedWithNoSweep(t *testing.T) {
 		time.Sleep(3 * settings.Grace)
 		objects, _, err := c.store.List(c.ctx, "data/", "")
 		c.check(err)
-		c.equal("objects", len(objects), len(c.files("raw")))
+		withRows := 0
+		for _, o := range objects {
+			if o.Size > 0 { // These slow uploads get copies, and so leave seals.
+				withRows++
+			}
+		}
+		c.equal("objects", withRows, len(c.files("raw")))
 	})
 }
 

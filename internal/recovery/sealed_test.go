@@ -11,6 +11,7 @@ func TestARestoreTakesASealForNoObject(t *testing.T) {
 	r.save(t, firstHour)
 	sealed := r.save(t, firstHour)
 	backup := r.backUp(t)
+	r.save(t, firstHour)
 	r.lose(t, sealed.Key)
 	must(r.store.Create(t.Context(), sealed.Key, nil))
 	r.checkpoint(t)
