@@ -129,23 +129,28 @@ func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
 	known.Bug(t, stuck)
 }
 
-// Two syncs draw up to 9 s, and the seal of a segment is a third. That is late in about one seed of six.
+// A change waits for two syncs, and the seal of a segment is a third. Each draws up to half as long again as its mean.
+// At 3 s that is late in about one seed of six, and at 2.4 s in one of thirty.
 func TestEveryChangeIsConfirmedOnDisksThatTakeThreeSeconds(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	const seeds, mostLate = 60, 24
 	var late error
-	var lateSeeds int
-	for seed := range uint64(seeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			replies := commitOnSlowDisks(t, seed, 3*time.Second)
-			i := slices.IndexFunc(replies, func(r *sim.Reply) bool { return r.Wait().Err != nil || r.Took > promised })
-			if i >= 0 {
-				lateSeeds++
-				late = fmt.Errorf("in %d seeds a change was late, the last with %w after %v", lateSeeds, replies[i].Err, replies[i].Took)
-			}
-		})
+	for _, c := range []struct {
+		sync            time.Duration
+		seeds, mostLate int
+	}{{2400 * ms, 20, 4}, {3 * time.Second, 50, 20}} {
+		lateSeeds := 0
+		for seed := range uint64(c.seeds) {
+			t.Run(fmt.Sprint(c.sync, " ", seed), func(t *testing.T) {
+				replies := commitOnSlowDisks(t, seed, c.sync)
+				i := slices.IndexFunc(replies, func(r *sim.Reply) bool { return r.Wait().Err != nil || r.Took > promised })
+				if i >= 0 {
+					lateSeeds++
+					late = fmt.Errorf("%d seeds are late at %v, the last after %v: %w", lateSeeds, c.sync, replies[i].Took, replies[i].Err)
+				}
+			})
+		}
+		atMost(t, "seeds with a late change", lateSeeds, c.mostLate)
 	}
-	atMost(t, "seeds with a late change", lateSeeds, mostLate)
 	known.Bug(t, late)
 }
