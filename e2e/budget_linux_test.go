@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,9 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -157,4 +160,50 @@ func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
 		c.check(err)
 	}
 	c.mustHaveFitted(c.leader())
+}
+
+// fillCatalog commits files, in the end at 5 MB a second, until a writer of the least memory refuses them. It returns the last change that was saved.
+func (c cluster) fillCatalog() (last model.Change) {
+	writer := api.NewCatalogServiceClient(c.HTTP, c.leader().URL())
+	for megabytes := range 200 {
+		change := adding()
+		for range 1000 {
+			file := foreignFile("wind", time.Now())
+			file.Meta = make([]byte, 1000)
+			change.Add = append(change.Add, file)
+		}
+		_, err := writer.Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(change)))
+		if err != nil && strings.Contains(err.Error(), "the catalog fills") {
+			return last
+		}
+		c.check(err)
+		last = change
+		if megabytes > 80 {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	c.t.Fatal("the writer took a catalog that is larger than its memory")
+	return last
+}
+
+func TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles(t *testing.T) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", "256MiB"}})
+	last := c.fillCatalog()
+	for _, change := range []model.Change{last, {ID: model.NewID(), Remove: last.Add}} {
+		_, err := c.client().Commit(c.ctx(), change)
+		c.check(err)
+	}
+}
+
+func TestAFullWriterTakesNoMoreFilesThroughAReader(t *testing.T) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 1, Readers: 1, Flags: []string{"--memory", "256MiB"}})
+	c.fillCatalog()
+	reader := api.NewCatalogServiceClient(c.HTTP, c.Nodes(model.Reader)[0].URL())
+	var wrong error
+	if _, err := reader.Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(adding(foreignFile("wind", time.Now()))))); err == nil {
+		wrong = errors.New("the catalog has grown")
+	}
+	known.Bug(t, wrong)
 }

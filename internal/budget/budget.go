@@ -138,8 +138,10 @@ func (b *Budget) SetResident(bytes int64) {
 func (b *Budget) Cramped() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.resident+b.room > b.heap
+	return b.cramped()
 }
+
+func (b *Budget) cramped() bool { return b.resident+b.room > b.heap }
 
 // takePeak returns the most that was held since the last call.
 func (b *Budget) takePeak() int64 {

@@ -14,6 +14,8 @@ const (
 	shortSeconds = 5
 	// A request that waits shortBacklog for a core is close to being refused.
 	shortBacklog = 300 * time.Millisecond
+
+	catalogMemory = "memory for the catalog"
 )
 
 // shortages has, for each thing that clients need, a bit for each recent second in which it ran short.
@@ -41,12 +43,22 @@ func (b *Budget) noteShortages(now time.Time) {
 			s.seconds[name] |= 1
 		}
 	}
+	if b.cramped() {
+		s.seconds[catalogMemory] |= 1
+	}
 	for _, name := range []model.Part{model.IngestMemory, model.QueryMemory, Requests, Reads, Replies} {
 		if refused := b.parts[name].refused; refused > s.refused[name] {
 			s.refused[name] = refused
 			s.seconds["memory for "+string(name)] |= 1
 		}
 	}
+}
+
+// Full reports whether the node is Cramped, and not just for a moment, so that its catalog must not grow.
+func (b *Budget) Full() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.cramped() && bits.OnesCount16(b.shortages.seconds[catalogMemory]) >= shortSeconds
 }
 
 // Shortages names what the node has lately lacked for its clients' requests, such as "memory for ingest".

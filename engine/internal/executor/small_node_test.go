@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -174,4 +175,19 @@ func TestTheLeastNodeRollsUpAWriteOfSparseTags(t *testing.T) {
 	if raw, rolled := n.Total(t, "m", "kw"), n.Total(t, "hourly", "kw"); raw.Count != points || rolled.Count != points {
 		t.Errorf("the table has %v, and its rollup %v", raw, rolled)
 	}
+}
+
+func TestASeriesWithMuchTextAtOneInstantIsMerged(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	n, text := newFakeNode(), strings.Repeat("x", 60_000)
+	for field := range 600 {
+		n.MustLoad(t, fmt.Sprintf("m note%d=%q 5", field, text))
+	}
+	withHeap(n, leastRoom)
+	_, err := n.Executor.Rewrite(t.Context(), n, n.Files)
+	if err != nil && !strings.Contains(err.Error(), "one series has over") {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -153,4 +154,15 @@ func TestAReaderWithNoBaseAndNoWriterServesTheTablesThatHaveNotChanged(t *testin
 			t.Errorf("a table whose edits were dropped gave %v", err)
 		}
 	}
+}
+
+func TestAReaderWithNoBaseAndNoWriterServesATableThatHasChanged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2000, 2<<20)
+	r.feedEffects()
+	r.landCheckpoint()
+	r.addBulky(largest.Table, 2)
+	r.writerDown.Store(true)
+	_, err := r.Files(t.Context(), r.Replica.View(), largest)
+	known.Bug(t, err)
 }
