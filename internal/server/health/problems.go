@@ -111,7 +111,7 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 		(*problems)(&status.Problems).add(overloaded, "%s delays or refuses requests, for want of %s. Give it more, or add nodes.", status.Name, strings.Join(short, " and "))
 	}
 	if m.node.Budget().Cramped() {
-		(*problems)(&status.Problems).add(memoryShort, "The catalog leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
+		(*problems)(&status.Problems).add(memoryShort, "The catalog, and whatever else is held outside of the budget, leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
 	}
 	return status
 }
