@@ -153,7 +153,9 @@ func (e *evaluation) follow(c *influxql.Call, from stream) stream {
 			return
 		}
 		next := newFollower(c, e.plan.step.Every)
+		note := e.column.follower(c, e.ascending)
 		for s := range from {
+			note(s.Time)
 			value := next(s.Point)
 			value.Time = s.Time
 			if e.meter.work(1) != nil || value.Kind != 0 && !yield(sample{Point: value}) {

@@ -29,6 +29,9 @@ func TestAPatternReadsOneRetentionPolicy(t *testing.T) {
 	c.answers("SELECT kwh FROM /^energy/", "energy [1 1]")
 	c.answers("SELECT kwh FROM year./^energy/", "energy_hourly [1 1]")
 	c.answers("SHOW MEASUREMENTS ON grid.year", "measurements [energy_hourly]")
+	c.writeTo("db=grid&rp=default", "wind kw=1 1")
+	c.answers(`SELECT kw FROM "default"./^wind/`, "wind [1 1]")
+	c.answers("SELECT kwh FROM /hourly/", "energy_hourly [1 1]")
 }
 
 func TestADatabaseIsListedOnceItIsCreated(t *testing.T) {

@@ -4,67 +4,121 @@ import (
 	"context"
 	"errors"
 	"math"
-	"regexp"
+	"slices"
 
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// selectWholeSteps runs a SELECT. A panel's range begins at any instant, and so nearly always cuts a window once its raw
-// points have expired. Only the step at that end has no answer then, so the result leaves it out and says so.
-func (s *session) selectWholeSteps(ctx context.Context, statement *influxql.SelectStatement) error {
-	err := s.selectRows(ctx, statement.Clone())
-	for range 2 { // Each end may be cut in another table.
-		cut, isCut := errors.AsType[*query.Cut](err)
-		if !isCut || !s.dropCutSteps(statement, cut) {
-			break
-		}
-		s.out.warn("a step at an end of the range is left out, because " + cut.Error())
-		err = s.selectRows(ctx, statement.Clone())
+// A panel's range begins at any instant, and so nearly always cuts a window once its raw points have expired. The step of
+// that window then has no known value, and may have none at all. It is computed from the whole window, and each row that
+// could depend on it is left out. Those rows lie at the ends of a series, so the others are a span: its sure times.
+
+var never = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+
+// aggregateAcrossCuts is Aggregate for a read that may take the windows which its range cuts.
+func (s *selection) aggregateAcrossCuts(ctx context.Context, r *read, selector query.Selector, how query.Aggregation) ([]query.Group, error) {
+	groups, err := s.snapshot.Aggregate(ctx, selector, how)
+	cut, isCut := errors.AsType[*query.Cut](err)
+	if !isCut || r.step.Every == 0 {
+		return groups, err
 	}
-	return err
+	s.cut, r.sure, selector.Span = cut, cut.Between, cut.Widened
+	return s.snapshot.Aggregate(ctx, selector, how)
 }
 
-// carrying matches the functions whose rows all depend on where the range begins or ends.
-var carrying = regexp.MustCompile(`^(cumulative_sum|holt_winters|kaufmans_adaptive|relative_strength)|exponential`)
-
-// dropCutSteps takes the steps at the cut ends out of a statement's range. It reports whether it took any, and left others as they were.
-func (s *session) dropCutSteps(statement *influxql.SelectStatement, cut *query.Cut) bool {
-	valuer := &influxql.NowValuer{Now: s.now, Location: statement.Location}
-	_, asked, err := splitCondition(statement.Condition, valuer)
-	step := outerStep(statement, valuer)
-	if err != nil || step.Every <= 0 || calls(statement, carrying) {
-		return false
+// sureSteps returns the times of a plan's rows to which no unsure point counts directly.
+func (p *plan) sureSteps(ascending bool) model.Span {
+	sure := model.AllTime()
+	for _, r := range p.reads {
+		sure = overlap(sure, r.sure)
 	}
-	require := func(op influxql.Token, bound int64) {
-		test := &influxql.BinaryExpr{Op: op, LHS: &influxql.VarRef{Val: "time"}, RHS: &influxql.IntegerLiteral{Val: bound}}
-		statement.Condition = &influxql.BinaryExpr{Op: influxql.AND, LHS: statement.Condition, RHS: test}
+	if sure == model.AllTime() {
+		return sure
 	}
-	rest := asked
-	if cut.AtStart && asked.Min != math.MinInt64 {
-		rest.Min = step.Of(asked.Min-1).Max + 1
-		require(influxql.GTE, rest.Min)
+	cutsStart, cutsEnd := sure.Min > math.MinInt64, sure.Max < math.MaxInt64
+	fills := p.step.Every > 0 && p.fill != influxql.NoFill && len(p.calls) > 0
+	shiftsPage := p.rows != (page{}) && (ascending && cutsStart || !ascending && cutsEnd) && (!fills || p.hasShape(comparing, listing))
+	carriesRates := p.fill == influxql.PreviousFill && (len(p.calls) == 0 || len(p.calls) > 1 && p.hasShape(comparing))
+	spansAll := p.hasShape(integrating, forecasting) || p.step.Every == 0 && p.hasShape(summarizing, listing)
+	if sure.Min > sure.Max || shiftsPage || carriesRates || spansAll {
+		return never
 	}
-	if cut.AtEnd && asked.Max != math.MaxInt64 {
-		rest.Max = step.Of(asked.Max+1).Min - 1
-		require(influxql.LTE, rest.Max)
+	if cutsStart && p.step.Every > 0 {
+		sure.Min = p.step.Of(sure.Min-1).Max + 1
 	}
-	return rest != asked && rest.Min <= rest.Max
+	if cutsEnd && p.step.Every > 0 {
+		sure.Max = p.step.Of(sure.Max+1).Min - 1
+	}
+	return sure
 }
 
-// outerStep returns that of a statement's own rows. The statement has been compiled, so its step is valid.
-func outerStep(statement *influxql.SelectStatement, valuer influxql.Valuer) query.Step {
-	reduced := statement.Reduce(valuer)
-	every, _ := reduced.GroupByInterval()
-	offset, _ := reduced.GroupByOffset()
-	return query.Step{Every: every, Offset: offset, Location: statement.Location}
-}
-
-func calls(statement *influxql.SelectStatement, functions *regexp.Regexp) (found bool) {
-	influxql.WalkFunc(statement, func(n influxql.Node) {
-		call, ok := n.(*influxql.Call)
-		found = found || ok && functions.MatchString(call.Name)
+func (p *plan) hasShape(shapes ...shape) bool {
+	return slices.ContainsFunc(p.calls, func(c call) bool {
+		return slices.ContainsFunc(chainOf(c.Call), func(link *influxql.Call) bool { return slices.Contains(shapes, functions[link.Name].shape) })
 	})
-	return found
+}
+
+// certainty follows the sure times of one column of a series, while its values are computed.
+type certainty struct {
+	sure model.Span
+	// hidden is set if a step outside those may have a value that was not computed, as where a subquery has dropped a row.
+	hidden bool
+}
+
+func (c *certainty) doubtUpTo(at int64) { c.sure.Min = max(c.sure.Min, at+1) }
+
+func (c *certainty) doubtFrom(at int64) { c.sure.Max = min(c.sure.Max, at-1) }
+
+// noteFill is for a step that is filled from its neighbours, either of which may be null.
+func (c *certainty) noteFill(at int64, fill influxql.FillOption, earlier, later sample) {
+	if earlier.Kind == 0 {
+		earlier.Time = math.MinInt64
+	}
+	if later.Kind == 0 {
+		later.Time = math.MaxInt64
+	}
+	hasEarlier, hasLater := earlier.Kind != 0 || c.hidden, later.Kind != 0 || c.hidden
+	linear := fill == influxql.LinearFill && hasEarlier && hasLater
+	if (linear || fill == influxql.PreviousFill && hasEarlier) && earlier.Time < c.sure.Min {
+		c.doubtUpTo(at)
+	}
+	if linear && later.Time > c.sure.Max {
+		c.doubtFrom(at)
+	}
+}
+
+// lookBack returns how many values before its own a function that goes from each to the next depends on.
+func lookBack(c *influxql.Call) int {
+	switch c.Name {
+	case "derivative", "non_negative_derivative", "difference", "non_negative_difference", "elapsed":
+		return 1
+	case "moving_average":
+		return countOf(c) - 1
+	}
+	return math.MaxInt
+}
+
+// follower returns a function that is given the time of each value which such a function takes, in the order of the answer.
+func (c *certainty) follower(call *influxql.Call, ascending bool) func(at int64) {
+	unsure := func(at int64) bool { return at < c.sure.Min }
+	doubt, origin := c.doubtUpTo, int64(math.MinInt64)
+	if !ascending {
+		unsure = func(at int64) bool { return at > c.sure.Max }
+		doubt, origin = c.doubtFrom, math.MaxInt64
+	}
+	dependent := 0
+	if c.hidden && unsure(origin) {
+		dependent = lookBack(call)
+	}
+	return func(at int64) {
+		if unsure(at) {
+			dependent = lookBack(call)
+		} else if dependent > 0 {
+			dependent--
+			doubt(at)
+		}
+	}
 }

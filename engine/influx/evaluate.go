@@ -8,6 +8,8 @@ import (
 
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // sink takes a level's rows. Each series has at least one.
@@ -32,35 +34,41 @@ func (g group) dropPoints() (bytes int) {
 	return bytes
 }
 
-// evaluate computes the rows of a plan whose sources have been read.
-func (s *selection) evaluate(p *plan, out sink) error {
+// evaluate computes the rows of a plan whose sources have been read. It returns the times at which no series lacks a row for a cut window.
+func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
+	steps := p.sureSteps(s.ascending)
+	if steps.Min > steps.Max {
+		return never, s.cut
+	}
 	groups, err := s.arrange(p)
 	if err != nil {
-		return err
+		return never, err
 	}
 	if err := s.checkSteps(p, len(groups)); err != nil {
-		return err
+		return never, err
 	}
+	sure := steps
 	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs))}
 	e := evaluation{selection: s, plan: p, out: out, row: row, shown: make([]any, len(p.computed))}
 	for _, g := range groups {
-		e.group, e.passed = g, 0
+		e.group, e.passed, e.begun, e.sure = g, 0, false, steps
 		clear(row.values)
-		switch len(p.calls) {
-		case 0:
+		switch {
+		case len(p.calls) == 0:
 			e.giveRawRows()
-		case 1:
+		case len(p.calls) == 1 && steps == model.AllTime(): // Otherwise only the whole column tells which rows are sure.
 			e.giveRowsOfOneCall()
 		default:
 			e.giveJoinedRows()
 		}
+		sure = overlap(sure, e.sure)
 		e.free(e.scratch)
 		s.meter.free(g.dropPoints())
 		if err := s.meter.work(len(p.calls) * len(g.members)); err != nil {
-			return err
+			return never, err
 		}
 	}
-	return nil
+	return sure, nil
 }
 
 // checkSteps counts a plan's steps again, now that its series are known.
@@ -123,6 +131,10 @@ type evaluation struct {
 	group group
 	// passed counts the group's rows so far, and scratch the memory that is held only for it.
 	passed, scratch int
+	begun           bool
+	// sure holds the times of the group's rows that may be given, and column those of the call in hand.
+	sure   model.Span
+	column certainty
 }
 
 // rowValues gives the computed columns their operands, by position, and the functions of arithmetic.
@@ -175,8 +187,11 @@ func (e *evaluation) giveRowsOfOneCall() {
 // giveJoinedRows gives a row for each time at which any call has a value.
 func (e *evaluation) giveJoinedRows() {
 	columns := make([][]sample, len(e.plan.calls))
+	steps := e.sure
 	for i, c := range e.plan.calls {
+		e.column = certainty{sure: steps, hidden: e.plan.nested}
 		columns[i] = e.collect(e.apply(c.Call, e.plan.inputs[i], 0), e.plan.rows.end())
+		e.sure = overlap(e.sure, e.column.sure)
 	}
 	for e.meter.err == nil {
 		at, found := e.nextTime(columns)
@@ -242,10 +257,11 @@ func (e *evaluation) setMissing(position int, t influxql.DataType) {
 // give computes the row in hand if it is on the level's page, and reports whether more are wanted.
 func (e *evaluation) give(at int64) bool {
 	e.passed++
-	if e.passed <= e.plan.rows.offset {
-		return e.meter.work(len(e.row.values)) == nil
+	if e.passed <= e.plan.rows.offset || !e.sure.Holds(at) {
+		return e.meter.work(len(e.row.values)) == nil && e.passed != e.plan.rows.end()
 	}
-	if e.passed-1 == e.plan.rows.offset {
+	if !e.begun {
+		e.begun = true
 		e.out.beginSeries(e.group.table, e.group.tags)
 	}
 	arithmetic := influxql.ValuerEval{Valuer: e.row, IntegerFloatDivision: true}

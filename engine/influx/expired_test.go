@@ -102,6 +102,12 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 				}
 				return time.Millisecond
 			}
+			// splits reports whether the window that is left at an edge has points on both sides of it.
+			splits := func(edge time.Time) bool {
+				start := edge.Truncate(narrowest(edge))
+				before, after := panel{"count", start, edge, time.Hour}, panel{"count", edge, start.Add(narrowest(edge)), time.Hour}
+				return before.of(readings).Series != nil && after.of(readings).Series != nil
+			}
 			instant := func() time.Time { return draws{d.Rand, []time.Time{d.start, fineFrom, rawFrom}[d.IntN(3)]}.instant() }
 			for range 300 {
 				edges := []time.Time{instant(), instant()}
@@ -117,24 +123,18 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 					}
 					continue
 				}
-				// A step in which the range cuts an expired window is left out, unless all points of that window are on one side.
-				forms := []panel{p}
-				if p.from.Before(rawFrom) {
-					forms = append(forms, panel{p.function, p.from.Truncate(p.step).Add(p.step), p.until, p.step})
+				rest := p
+				if splits(p.from) {
+					rest.from = p.from.Truncate(p.step).Add(p.step)
 				}
-				for _, form := range forms {
-					if p.until.Before(rawFrom) {
-						forms = append(forms, panel{p.function, form.from, p.until.Truncate(p.step), p.step})
-					}
+				if splits(p.until) {
+					rest.until = p.until.Truncate(p.step)
 				}
-				if least := forms[len(forms)-1]; !least.from.Before(least.until) && strings.Contains(got.Error, "cuts the window") {
+				if rest != p && rest.of(readings).Series == nil && strings.Contains(got.Error, "cuts the window") {
 					continue
 				}
-				if len(got.Messages) == 0 {
-					forms = forms[:1]
-				}
-				if !slices.ContainsFunc(forms, func(form panel) bool { return difference(got, form.of(readings)) == "" }) {
-					t.Errorf("%s\n%s", p, difference(got, forms[len(forms)-1].of(readings)))
+				if wrong := difference(got, rest.of(readings)); wrong != "" || (rest != p) != (len(got.Messages) > 0) {
+					t.Errorf("%s\n%s %v", p, wrong, got.Messages)
 				}
 			}
 			for _, columns := range []string{"integral(power)", "power", "count(distinct(state))"} {

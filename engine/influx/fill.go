@@ -17,7 +17,14 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 	return func(yield func(sample) bool) {
 		f := filler{evaluation: e, span: span, constant: e.constantFill(c, inputs), yield: yield}
 		hasStart := span.Min > math.MinInt64
+		cut, hasValue := e.column.sure != model.AllTime(), false
+		defer func() {
+			if cut && !hasValue && (f.last.Kind != 0 || f.open || e.column.hidden) { // It may have no value, and so nothing to fill.
+				e.column.sure = never
+			}
+		}()
 		for s := range from {
+			hasValue = hasValue || e.column.sure.Holds(s.Time)
 			switch {
 			case f.last.Kind != 0:
 			case !e.ascending:
@@ -97,6 +104,7 @@ func (f *filler) fillUntil(next sample) bool {
 		if !f.ascending {
 			earlier, later = later, earlier
 		}
+		f.column.noteFill(f.step.Min, f.plan.fill, earlier, later)
 		s := f.between(earlier, later)
 		s.Time = f.step.Min
 		if !f.give(s) {

@@ -125,7 +125,7 @@ func (s *session) execute(ctx context.Context, statement influxql.Statement) (er
 	switch statement := statement.(type) {
 	case *influxql.SelectStatement:
 		if statement.Target == nil {
-			return s.selectWholeSteps(ctx, statement.Clone()) // The request may be answered again.
+			return s.selectRows(ctx, statement.Clone()) // The request may be answered again.
 		}
 	case *influxql.CreateDatabaseStatement:
 		return s.createDatabase(statement)

@@ -55,6 +55,8 @@ func TestShowRefusesAConditionOnAField(t *testing.T) {
 		}
 	}
 	c.answers("SHOW SERIES WHERE k = 'a' AND unknown = ''", "[m,k=a]")
+	c.write(`events k="a" 1`)
+	c.answers("SHOW TAG VALUES WITH KEY = k WHERE k = 'a'", "m [k a]")
 }
 
 func TestBooleansStayBooleansBesideAStrayInteger(t *testing.T) {

@@ -225,7 +225,7 @@ func (s *selection) assignRead(p *plan, in *input, position int, shared map[read
 		key.rankedBy = fmt.Sprintf("%q", in.tags)
 	}
 	if shared[key] == nil {
-		r := &read{scope: in.scope, source: in.source, position: position, step: p.step}
+		r := &read{scope: in.scope, source: in.source, position: position, step: p.step, sure: model.AllTime()}
 		shared[key], p.reads = r, append(p.reads, r)
 		if in.inner != nil {
 			r.subquery, err = s.planOf(in.inner, in.scope)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/names"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // read is one question to the planner or to a subquery, and its answer.
@@ -25,6 +26,8 @@ type read struct {
 	subquery *plan
 
 	members []*member
+	// sure holds the times at which its points are known to be just those of the range.
+	sure model.Span
 	// found has the kinds of the values that the inputs are given.
 	found names.Schema
 }
@@ -192,7 +195,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 		aggregation.Needs |= needsOf[in.function]
 		aggregation.Optional |= tellingKinds(in)
 	}
-	groups, err := s.snapshot.Aggregate(ctx, selector, aggregation)
+	groups, err := s.aggregateAcrossCuts(ctx, r, selector, aggregation)
 	members := make([]member, len(groups))
 	r.members = slices.Grow(r.members, len(groups))
 	for i, g := range groups {

@@ -10,6 +10,7 @@ import (
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,6 +20,8 @@ type selection struct {
 	ascending bool
 	meter     meter
 	demand    demand
+	// cut is set once a read has taken a window that its range cuts.
+	cut *query.Cut
 }
 
 // selectRows runs a SELECT in four phases, all on the request's goroutine:
@@ -45,11 +48,18 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 	if err := sel.readAll(ctx, p); err != nil {
 		return err
 	}
-	out := answerSink{s.out, append([]string{p.timeColumn}, p.columnNames...), cmp.Or(statement.Location, time.UTC), nil}
-	if statement.Location == nil && p.isPlain() {
+	out := answerSink{out: s.out, columns: append([]string{p.timeColumn}, p.columnNames...), zone: cmp.Or(statement.Location, time.UTC)}
+	if statement.Location == nil && sel.cut == nil && p.isPlain() {
 		return sel.writePlain(p, out.columns)
 	}
-	return sel.evaluate(p, &out)
+	if _, err := sel.evaluate(p, &out); err != nil || sel.cut == nil {
+		return err
+	}
+	if out.row == nil {
+		return sel.cut
+	}
+	s.out.warn("rows at an end of the range are left out, because " + sel.cut.Error())
+	return nil
 }
 
 // prepare refuses a statement that is too large before anything is read, if it can tell by then.

@@ -10,6 +10,7 @@ import (
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/names"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -88,6 +89,9 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 	if err != nil {
 		return err
 	}
+	if err := s.checkOnlyTags(ctx, tables, statement.Condition); err != nil {
+		return err
+	}
 	rows := nameRows{}
 	for _, table := range tables {
 		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !m.Regex.Val.MatchString(table)) {
@@ -106,8 +110,8 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 }
 
 // showEach adds a series for each table of a statement.
-func (s *session) showEach(ctx context.Context, sources influxql.Sources, database string, columns []string, p page, fill func(table string, rows nameRows) error) error {
-	tables, err := s.tablesIn(ctx, sources, database)
+func (s *session) showEach(ctx context.Context, sources influxql.Sources, database string, where influxql.Expr, columns []string, p page, fill func(table string, rows nameRows) error) error {
+	tables, err := s.tablesToTest(ctx, sources, database, where)
 	if err != nil {
 		return err
 	}
@@ -126,7 +130,7 @@ func (s *session) showEach(ctx context.Context, sources influxql.Sources, databa
 // showFieldKeys lists a field once for each type that it has had, as InfluxDB does when its shards differ.
 func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFieldKeysStatement) error {
 	p := page{statement.Limit, statement.Offset}
-	return s.showEach(ctx, statement.Sources, statement.Database, []string{"fieldKey", "fieldType"}, p, func(table string, rows nameRows) error {
+	return s.showEach(ctx, statement.Sources, statement.Database, nil, []string{"fieldKey", "fieldType"}, p, func(table string, rows nameRows) error {
 		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
 		for name, kinds := range schema {
 			for kind := points.Float; kind <= points.Text; kind++ {
@@ -141,7 +145,7 @@ func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFie
 
 func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKeysStatement) error {
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.TagKeyOp, statement.TagKeyExpr)
-	return s.showEach(ctx, statement.Sources, statement.Database, []string{"tagKey"}, p, func(table string, rows nameRows) error {
+	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"tagKey"}, p, func(table string, rows nameRows) error {
 		if statement.Condition != nil {
 			return s.eachTag(ctx, table, statement.Condition, wanted, func(key, _ string) { rows[[2]string{key}] = true })
 		}
@@ -157,13 +161,13 @@ func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKe
 
 func (s *session) showTagValues(ctx context.Context, statement *influxql.ShowTagValuesStatement) error {
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.Op, statement.TagKeyExpr)
-	return s.showEach(ctx, statement.Sources, statement.Database, []string{"key", "value"}, p, func(table string, rows nameRows) error {
+	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"key", "value"}, p, func(table string, rows nameRows) error {
 		return s.eachTag(ctx, table, statement.Condition, wanted, func(key, value string) { rows[[2]string{key, value}] = true })
 	})
 }
 
 func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeriesStatement) error {
-	tables, err := s.tablesIn(ctx, statement.Sources, statement.Database)
+	tables, err := s.tablesToTest(ctx, statement.Sources, statement.Database, statement.Condition)
 	if err != nil {
 		return err
 	}
@@ -208,9 +212,6 @@ func (s *session) seriesWhere(ctx context.Context, table string, where influxql.
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if err := s.checkOnlyTags(ctx, table, expr); err != nil {
-		return nil, err
-	}
 	found, err := s.names.Series(ctx, s.snapshot, table, span)
 	if err != nil {
 		return nil, err
@@ -221,20 +222,34 @@ func (s *session) seriesWhere(ctx context.Context, table string, where influxql.
 	})
 }
 
-// checkOnlyTags refuses a condition that the tags of a series cannot decide. A name that the table lacks is an empty tag.
-func (s *session) checkOnlyTags(ctx context.Context, table string, condition influxql.Expr) error {
+// tablesToTest is tablesIn for a statement with a condition, which may be nil.
+func (s *session) tablesToTest(ctx context.Context, sources influxql.Sources, database string, condition influxql.Expr) ([]string, error) {
+	tables, err := s.tablesIn(ctx, sources, database)
+	if err != nil {
+		return nil, err
+	}
+	return tables, s.checkOnlyTags(ctx, tables, condition)
+}
+
+// checkOnlyTags refuses a condition that the tags of a series cannot decide. A name that any of the tables has as a tag means
+// that tag in all, so that no field of another table breaks a statement.
+func (s *session) checkOnlyTags(ctx context.Context, tables []string, condition influxql.Expr) error {
 	refs := refsIn(condition)
 	if len(refs) == 0 {
 		return nil
 	}
-	schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
-	if err != nil {
-		return err
+	schema := names.Schema{}
+	for _, table := range tables {
+		own, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
+		if err != nil {
+			return err
+		}
+		schema.Include(own)
 	}
 	for _, ref := range refs {
 		switch kinds := schema[ref.Val]; {
 		case isField(ref) || ref.Type != influxql.Tag && kinds.HasField() && !kinds.HasTag():
-			return model.Refuse(model.Invalid, "SHOW can test only tags and time, and %.255q is a field of %q: use a SELECT with GROUP BY, or name the tables in which it is a tag", ref.Val, table)
+			return model.Refuse(model.Invalid, "SHOW can test only tags and time, and %.255q is a field: use a SELECT with GROUP BY", ref.Val)
 		case ref.Val == "_tagKey" && kinds == 0:
 			return model.Refuse(model.Invalid, "a condition cannot test _tagKey: use WITH KEY")
 		}

@@ -56,6 +56,10 @@ func TestADroppedTableDoesNotAnswerFromItsRollup(t *testing.T) {
 	c.answers("SELECT count(kw) FROM wind", "")
 	c.write("wind rpm=1 0", fmt.Sprint("wind rpm=2 ", hour(100).UnixMilli()))
 	c.answers("SELECT * FROM wind", "wind [0 1] [360000000 2]")
+	_, err = c.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{Id: model.NewID().String(), Table: "wind", Into: "wind_1d", Window: durationpb.New(day)}))
+	if err == nil || !strings.Contains(err.Error(), "could not count") {
+		t.Errorf("the rollup is set again over a point that it cannot count: %v", err)
+	}
 	c.expire("wind", hour(72), hour(48))
 	c.answers("SELECT count(rpm), count(kw::float) FROM wind", "wind [0 1 <nil>]")
 	c.answers("SHOW SERIES", "[wind]")

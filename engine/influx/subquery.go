@@ -26,7 +26,9 @@ func (s *selection) readSubquery(ctx context.Context, r *read) error {
 			rows.positions[name] = i
 		}
 	}
-	if err := s.evaluate(r.subquery, rows); err != nil || s.ascending {
+	var err error
+	r.sure, err = s.evaluate(r.subquery, rows)
+	if err != nil || s.ascending {
 		return err
 	}
 	slices.Reverse(r.members)

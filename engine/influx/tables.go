@@ -72,13 +72,29 @@ func (s *session) placeAsked(m *influxql.Measurement, database string) place {
 	return asked
 }
 
-// tablesToSelect keeps a pattern to one retention policy of its database. The others often hold the same points, downsampled.
+// tablesToSelect keeps a pattern to the default retention policy of its database, if it matches tables of several.
+// The others often hold the same points, downsampled.
 func (s *session) tablesToSelect(ctx context.Context, m *influxql.Measurement) ([]string, error) {
 	asked := s.placeAsked(m, "")
-	if m.Regex != nil && asked.database != "" {
-		asked.retentionPolicy = cmp.Or(asked.retentionPolicy, defaultRetentionPolicy)
+	tables, err := s.tablesOf(ctx, m, asked)
+	if err != nil || asked.database == "" {
+		return tables, err
 	}
-	return s.tablesOf(ctx, m, asked)
+	byPolicy := map[string][]string{}
+	for _, table := range tables {
+		policy := s.placeOf(table, asked.database).retentionPolicy
+		if policy == "default" {
+			policy = defaultRetentionPolicy
+		}
+		byPolicy[policy] = append(byPolicy[policy], table)
+	}
+	switch {
+	case len(byPolicy) <= 1:
+		return tables, nil
+	case byPolicy[defaultRetentionPolicy] == nil:
+		return nil, model.Refuse(model.Invalid, "the pattern matches tables of several retention policies: name one")
+	}
+	return byPolicy[defaultRetentionPolicy], nil
 }
 
 // tablesOf expands a pattern, which matches no rollup. A table that is named in the wrong place is refused, since

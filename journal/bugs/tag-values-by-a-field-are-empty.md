@@ -6,4 +6,6 @@
 
 **Fix.** A condition on a field, or on `_tagKey`, is refused. InfluxDB refuses such a comparison too.
 
+**A fault of this fix,** found by a tester (a model). A field of any one table refused a statement about all. A name now counts as a tag if any of the statement's tables has it as one.
+
 **Test.** `TestShowRefusesAConditionOnAField`.

@@ -74,7 +74,8 @@ func RefuseSurplus(table string, windows Leg) error {
 // Cut refuses a range that takes some points of a window and not others, where nothing finer is left.
 type Cut struct {
 	error
-	AtStart, AtEnd bool
+	// Widened is the range with all of those windows. Between lies between them, and has no bound at an end that cuts none.
+	Widened, Between model.Span
 }
 
 func (c *Cut) Unwrap() error { return c.error }
@@ -83,12 +84,20 @@ func (c *Cut) Unwrap() error { return c.error }
 func RefuseCut(span model.Span, windows []Leg) error {
 	first := windows[0]
 	all := With(first.Span, windows[len(windows)-1].Span)
-	cut := &Cut{AtStart: all.Min < span.Min, AtEnd: all.Max > span.Max}
+	cut := &Cut{Widened: With(span, all), Between: model.AllTime()}
+	for _, window := range windows {
+		if window.Span.Min < span.Min {
+			cut.Between.Min = plus(window.Span.Max, 1)
+		}
+		if window.Span.Max > span.Max {
+			cut.Between.Max = plus(window.Span.Min, -1)
+		}
+	}
 	var bounds []string
-	if cut.AtStart {
+	if all.Min < span.Min {
 		bounds = append(bounds, fmt.Sprintf("time >= '%s'", points.FormatTime(all.Min)))
 	}
-	if cut.AtEnd {
+	if all.Max > span.Max {
 		bounds = append(bounds, fmt.Sprintf("time < '%s'", points.FormatTime(plus(all.Max, 1))))
 	}
 	cut.error = model.Refuse(Expired, "the range cuts the window %v, whose points have expired and remain only in the rollup %q: give whole windows of %v, as with %s",

@@ -193,7 +193,11 @@ func (w *twin) check(t *rapid.T) {
 	for _, p := range w.panels {
 		got, err := ask(t, w.Queries, p)
 		uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
-		cuts := func(edge int64) bool { return edge < w.expired && edge%(2*second) != 0 }
+		cuts := func(edge int64) bool {
+			window := p
+			window.Span = points.Window(edge, 2*time.Second)
+			return edge < w.expired && edge != window.Span.Min && len(w.expect(window)) > 0
+		}
 		mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
 		if model.ReasonOf(err) == Expired && mayRefuse {
 			continue

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -66,11 +67,15 @@ func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
 	return policy, err
 }
 
-// screenRollup refuses a new rollup for what the log cannot judge: that no writer can read its table.
+// screenRollup refuses a rollup for what the log does not judge: that it would leave rows uncounted, or that no writer can read its table.
 func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *logpb.Order) error {
 	policy := order.GetSet()
 	if view.Jobs().Standing(order.Table, policy) != nil {
 		return nil
+	}
+	listed, failure := s.node.Fetching(ctx, view, 1)
+	if err := cmp.Or(listed.Jobs().CheckResumable(order.Table, policy, listed), failure()); err != nil {
+		return err
 	}
 	return s.checkReadable(ctx, view, order.Table, policy.From)
 }

@@ -69,6 +69,31 @@ func (s *State) inherit(r *Tier, span model.Span) {
 	}
 }
 
+// CheckResumable refuses to set a cleared rollup again over a table that was dropped and loaded again. The windows that have
+// outlived the drop are frozen, so they would never count the new rows, and retention would not wait for them.
+func (v *View) CheckResumable(table string, policy *logpb.Policy, files jobs.Lister) error {
+	cleared := v.Table(policy.Into).Rollup
+	if !continues(cleared, table, policy) || !cleared.Cleared {
+		return nil
+	}
+	root := v.Table(v.Root(table))
+	for _, r := range slices.AppendSeq([]*Tier{cleared}, v.fed(cleared.Into)) {
+		dropped := &r.dropped
+		if root.dropped && v.level < level.Six && r.Source == root.Name {
+			dropped = &r.frozen
+		}
+		for span := range dropped.Spans(model.AllTime()) {
+			for frozen := range r.frozenWithin(span) {
+				if rows, found := v.shows(files, root.Name, frozen); found {
+					return model.Refuse(model.Precondition, "rollup %q could not count the rows that %q has at %s, since it holds those from before that table was dropped: "+
+						"drop the rollup first, or roll up into a new table", r.Into, root.Name, spans.FormatTime(rows.Min))
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // RecallDeletes is for the raise to level 6. It marks the surplus windows and thinned schemas of which the remembered deletes and drops tell.
 func (s *State) RecallDeletes(env jobs.Env) {
 	recorded := map[uint64]bool{}
@@ -106,10 +131,15 @@ func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
 		return
 	}
 	for _, r := range slices.Collect(s.RollupsOf(erasure.Table)) {
-		if r.Index < erasure.Delete.Index {
+		switch {
+		case r.Index < erasure.Delete.Index:
 			s.markDropped(r, files)
-		} else if s.Table(erasure.Table).dropped { // It has been set again since, and has kept its old windows.
+		case s.Table(erasure.Table).dropped: // It has been set again since, and has kept its old windows.
 			s.markUnmade(r, model.AllTime())
+		default: // Only the age of its files still tells those from the windows that have frozen since.
+			for file := range (earlier{files, erasure.Delete.Index}).Files(model.Selection{Table: r.Into, Span: model.AllTime()}) {
+				s.markUnmade(r, file.Span)
+			}
 		}
 	}
 }
