@@ -1,7 +1,6 @@
 package paging
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -18,8 +17,6 @@ const (
 	// fetchedCopies of a part are held: in the reply that brings it, and by itself.
 	fetchedCopies = 2
 )
-
-var errNoRoomToFetch = model.Refuse(model.Overloaded, "this reader is fetching as much of the catalog as it has memory for")
 
 // allowance is the memory for what one step of a read fetches. A step waits only for the least that it needs, and fetches
 // more if there is room. It is safe for concurrent use, since an attempt that has lost may outlive its step.
@@ -38,15 +35,13 @@ func (p *Pager) newAllowance() *allowance {
 // deposit waits until a step has so many bytes to spend. It holds nothing meanwhile, or steps would wait for each other.
 func (p *Pager) deposit(ctx context.Context, a *allowance, bytes int64) error {
 	a.empty()
-	waiting, cancel := p.Runtime.WithTimeout(ctx, patience)
-	defer cancel()
-	if p.line.Acquire(waiting) != nil {
-		return cmp.Or(ctx.Err(), errNoRoomToFetch)
+	if err := p.line.Acquire(ctx); err != nil {
+		return err
 	}
 	defer p.line.Release()
 	for !a.credit(bytes) {
-		if p.Runtime.Sleep(waiting, depositPoll) != nil {
-			return cmp.Or(ctx.Err(), errNoRoomToFetch)
+		if err := p.Runtime.Sleep(ctx, depositPoll); err != nil {
+			return err
 		}
 	}
 	return nil

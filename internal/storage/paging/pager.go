@@ -112,7 +112,7 @@ func (p *Pager) Files(ctx context.Context, view *state.View, selection model.Sel
 		}
 		fetched += b.fetched
 		if p.pinned.Add(b.fetched) > room && b.fetched > 0 {
-			return nil, errNoRoomToFetch
+			return nil, model.Refuse(model.Overloaded, "this reader is fetching as much of the catalog as it has memory for")
 		}
 		pinned = append(pinned, b)
 	}
@@ -192,6 +192,8 @@ const (
 	patience    = 10 * time.Second
 )
 
+var errBehindOthers = model.Refuse(model.Unreachable, "this reader does not hold that part of the catalog, and its memory for fetches is taken by earlier reads that still wait for the bucket or a writer")
+
 // obtain gets something from the cache, or else from the bucket, or else from a writer. The caller must release the memory.
 func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allowance, request Request,
 	read func(context.Context, source) (T, error), take func(Reply) (T, error),
@@ -202,8 +204,10 @@ func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allo
 	} else if ctx.Err() != nil {
 		return result, ctx.Err()
 	}
-	if err := p.deposit(ctx, memory, depositBytes); err != nil {
-		return *new(T), err
+	bounded, cancel := p.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
+	if p.deposit(bounded, memory, depositBytes) != nil {
+		return *new(T), cmp.Or(ctx.Err(), errBehindOthers)
 	}
 
 	bucketsTurn := 0
@@ -212,8 +216,6 @@ func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allo
 	}
 	request.Index, request.Hash = view.Position().Index, view.Catalog().Hash()
 	var ofBucket, ofWriter atomic.Pointer[error]
-	bounded, cancel := p.Runtime.WithTimeout(ctx, patience)
-	defer cancel()
 	hedging := machine.Hedging{Delay: bucketPatience, Tries: 1 + writerTurns, Most: 1 + writerTurns}
 	result, err := machine.Hedge(bounded, p.Runtime, hedging, func(ctx context.Context, turn int) (result T, err error) {
 		if turn == bucketsTurn {
