@@ -20,4 +20,5 @@ The old planner took the widest windows first, and tried again with fewer rollup
 The new one finds any cover, and then widens it. A test compares it with a search of all sequences of windows.
 
 `TestEachAnswerOfAHistoryIsARecountOrARefusal` plays 36 histories of writes, clears, expiries, deletes, drops, undos, reopens and a restore on real nodes.
-Each point's value is another power of two, so a sum names the points that it counts. Its first full run had 15,234 answers, all right, and 966 refusals.
+Each point's value is another power of two, so a sum names the points that it counts. Its first version missed a planted bug that read surplus windows, since its deletes seldom took a point from a window that they cut.
+Most now aim at a point, and it catches that bug. A run then had 13,911 answers, all right, and 2,289 refusals.

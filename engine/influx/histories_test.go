@@ -147,7 +147,11 @@ func (h *history) expireSome() {
 
 func (h *history) deleteSome() {
 	from, until := h.drawRange()
-	turbine, span, cut := h.IntN(2), h.span(from, until), []string{"", "widen", "keep"}[h.IntN(3)]
+	aim := h.points[h.IntN(len(h.points))]
+	if h.IntN(3) > 0 { // A drawn range seldom takes a point from a window that it cuts.
+		from, until = aim.hour, aim.hour+1
+	}
+	turbine, span, cut := aim.turbine, h.span(from, until), []string{"", "widen", "keep"}[h.IntN(3)]
 	reply, err := h.Maintenance.Delete(h.t.Context(), connect.NewRequest(&api.DeleteRequest{
 		Id: model.NewID().String(), Table: h.table, Tags: map[string]string{"turbine": fmt.Sprint(turbine)},
 		MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max), CutWindows: cut,
