@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -141,4 +142,30 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 	c.refuses("SELECT count(kw) FROM copy WHERE time < 6h", "cuts")
 	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
+}
+
+func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
+	c := rolledUpByDay(t)
+	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{
+		Id: model.NewID().String(), Into: "copy", First: true, Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
+	}))
+	check(t, err)
+	known.Bug(t, c.failsToAnswer("SELECT count(kw) FROM copy WHERE time < 6h", "copy [0 6]"))
+}
+
+func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {
+	c := rolledUpByDay(t)
+	c.write("wind,turbine=early kw=1 0")
+	c.expire("wind", hour(72), hour(48))
+	known.Bug(t, c.failsToAnswer("SHOW SERIES WHERE time >= 6h", "[wind,turbine=t1]"))
+}
+
+func TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain(t *testing.T) {
+	c := rolledUpByDay(t)
+	check(t, c.clearPolicy("wind", "rollup", ""))
+	c.expire("wind", hour(13), hour(12))
+	c.write(fmt.Sprint("wind,turbine=t2 kw=1 ", hour(20).UnixMilli()))
+	c.rollUp("wind", "wind_1d", day)
+	c.expire("wind", hour(72), hour(48))
+	known.Bug(t, c.failsToAnswer("SELECT count(kw) FROM wind_1d", "wind_1d [0 49]"))
 }
