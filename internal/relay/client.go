@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -34,7 +35,7 @@ type socketKey struct{}
 func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	switch conn := conn.(type) {
 	case *net.TCPConn:
-		return context.WithValue(ctx, socketKey{}, inspector(func() (socketState, bool) { return inspect(conn) }))
+		return withOpening(context.WithValue(ctx, socketKey{}, inspector(func() (socketState, bool) { return inspect(conn) })))
 	case interface{ NetConn() net.Conn }:
 		return WithConn(ctx, conn.NetConn())
 	}
@@ -58,13 +59,39 @@ type sight struct {
 
 type sightKey struct{}
 
+type openingKey struct{}
+
+// withOpening keeps the sight of a connection for its first request. Under TLS only the handshake waits through a pause.
+func withOpening(ctx context.Context) context.Context {
+	var opening atomic.Pointer[sight]
+	opening.Store(new(sightOf(ctx)))
+	return context.WithValue(ctx, openingKey{}, &opening)
+}
+
+// takeOpening returns nil for all requests but the first of a connection with TLS.
+func takeOpening(r *http.Request) *sight {
+	opening, found := r.Context().Value(openingKey{}).(*atomic.Pointer[sight])
+	if !found || r.TLS == nil {
+		return nil
+	}
+	return opening.Swap(nil)
+}
+
+func sightOf(ctx context.Context) sight {
+	at := time.Now()
+	socket, known := socketOf(ctx)
+	return sight{at, known && socket.quiet < minPause}
+}
+
 // withSight must come before the body is read, since that lets more bytes in. Those of an HTTP/2 connection may be
 // another request's, and prove nothing.
 func withSight(r *http.Request) *http.Request {
 	seen := sight{at: time.Now()}
 	if r.ProtoMajor == 1 {
-		socket, known := socketOf(r.Context())
-		seen.prompt = known && socket.quiet < minPause
+		seen = sightOf(r.Context())
+	}
+	if opening := takeOpening(r); opening != nil {
+		seen = sight{opening.at, opening.prompt && seen.prompt}
 	}
 	return r.WithContext(context.WithValue(r.Context(), sightKey{}, seen))
 }

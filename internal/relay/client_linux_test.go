@@ -51,3 +51,28 @@ func TestOnlyARequestThatWaitedThroughALongPauseIsHeldUp(t *testing.T) {
 		}
 	}
 }
+
+// Only the handshake waits in the socket. The request follows it at once, though its client may have given up.
+func TestARequestWhoseHandshakeWaitedThroughALongPauseIsHeldUp(t *testing.T) {
+	arrivals, held := &Arrivals{Now: time.Now}, make(chan bool, 1)
+	server := httptest.NewUnstartedServer(Receive(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { held <- arrivals.HeldUp(r) })))
+	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		arrivals.note(time.Now(), time.Now())
+		for quiet := time.Duration(0); quiet < heldUp; time.Sleep(beat) {
+			socket, _ := socketOf(WithConn(ctx, conn))
+			quiet = socket.quiet
+		}
+		return WithConn(ctx, conn)
+	}
+	server.StartTLS()
+	defer server.Close()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, http.NoBody)
+	reply, err := server.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if !<-held {
+		t.Error("it passes for one that has just been sent")
+	}
+}
