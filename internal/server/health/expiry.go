@@ -8,14 +8,14 @@ import (
 
 // addExpiry names a credential that others show to this node, and says how to renew it.
 func (p *problems) addExpiry(e identity.Expiry) {
-	kind, advice := "certificate", "Issue another under the same name."
+	kind, remedy := "certificate", "Issue another under the same name."
 	switch {
 	case !e.Certificate:
-		kind, advice = "token", "Issue another: InfluxDB's clients drop points after a 401."
+		kind, remedy = "token", "Issue another: InfluxDB's clients drop points after a 401."
 	case e.Role != "":
-		advice = "Renew it with `keelson issue node " + string(e.Role) + " --out keelson-credentials/" + string(e.Role) + "`."
+		remedy = "Renew it with `keelson issue node " + string(e.Role) + " --out keelson-credentials/" + string(e.Role) + "`."
 	case e.Name == identity.AdminDir:
-		advice = "Renew it with `keelson issue client admin --right admin --out keelson-credentials/admin`."
+		remedy = "Renew it with `keelson issue client admin --right admin --out keelson-credentials/admin`."
 	}
-	p.add(badCredentials, "The %s of %q is in use on this node, and is valid only until %s. %s", kind, e.Name, e.Expires.UTC().Format(time.RFC3339), advice)
+	p.add(badCredentials, "The %s of %q is in use on this node, and is valid only until %s. %s", kind, e.Name, e.Expires.UTC().Format(time.RFC3339), advice(remedy))
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
@@ -127,6 +128,14 @@ func TestAPauseIsNamedAsSoonAsItMakesARollupAboveItLate(t *testing.T) {
 	}})
 	if len(found) != 1 || !strings.Contains(found[0].Message, "`keelson policy resume rollup wind --into wind_1m`") {
 		t.Errorf("the problems are %v", found)
+	}
+}
+
+func TestAnExpiryOffersTheCommandThatRenews(t *testing.T) {
+	var found problems
+	found.addExpiry(identity.Expiry{Name: "reader", Role: model.Reader, Certificate: true})
+	if !strings.Contains(found[0].Message, "`keelson issue node reader --out keelson-credentials/reader`") {
+		t.Errorf("it says: %s", found[0].Message)
 	}
 }
 
