@@ -18,3 +18,5 @@
 | Never land a key with an unanswered copy | Each lost request would cost a whole job, which is what copies are there to avoid. |
 | A flag on the file and its tombstone | It has no bound to state, but changes the packed catalog, and misses the orphans of a dead leader. |
 | Swap the object for its seal in one request | It closes the round trip in which the key is free, but is the first write that can replace a data object. |
+
+The checker of `keelson chaos` then called such a seal garbage that had stayed. It now allows an empty object at a collected key if the record shows a second write to it, or an upload that met a fault. Any other seal, and any byte of data, still fails.

@@ -103,8 +103,7 @@ func listedObjectsExist(h *history, v *Verdict) {
 	for _, op := range h.ops[record.Object] {
 		age := op.Got - max(freshAsOf(op.Labels[0]), lastLive[op.ID])
 		if op.OK() || op.Missing() && age < grace {
-			// A seal that was held on its way may take a key that has been collected.
-			whole := op.OK() && (op.Size == op.Value || op.Size == 0 && age >= grace && h.sealedLate(op.ID))
+			whole := op.OK() && (op.Size == op.Value || op.Size == 0 && age >= grace && h.mayBeSealed(op.ID))
 			v.observe(whole, op, "%s was live %v ago with %d bytes, and has %d", op.ID, age, op.Value, op.Size)
 		}
 	}
@@ -125,10 +124,36 @@ func listedObjectsExist(h *history, v *Verdict) {
 func garbageGoes(h *history, v *Verdict) {
 	for _, op := range h.ops[record.Garbage] {
 		if op.OK() || op.Missing() {
-			v.observe(op.Missing() || op.Size == 0 && h.sealedLate(op.ID), op, "%s has left the catalog and is still there", op.ID)
+			v.observe(op.Missing() || op.Size == 0 && h.mayBeSealed(op.ID), op, "%s has left the catalog and is still there", op.ID)
 		}
 	}
 }
+
+// mayBeSealed reports whether a key that has been collected has a reason to hold a seal.
+func (h *history) mayBeSealed(key string) bool { return h.sealedLate(key) || h.mayBeReached(key) }
+
+// mayBeReached reports whether a key's upload may have had a copy that nobody saw answered. Either the bucket has seen a second
+// write before the deletion, or the upload met a fault, in which a copy can be lost on its way.
+func (h *history) mayBeReached(key string) bool {
+	var writes []*record.Op
+	for _, op := range h.ops[record.Call] {
+		if slices.Contains(op.Call.Deletes, key) {
+			break
+		}
+		if op.Call.Key == key {
+			writes = append(writes, op)
+		}
+	}
+	if len(writes) != 1 {
+		return len(writes) > 1
+	}
+	return slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
+		return fault.Sent <= writes[0].Got+answerLag && writes[0].Call.Left <= fault.Got
+	})
+}
+
+// answerLag is how long after a write a fault may still keep its answer from the sender.
+const answerLag = 100 * time.Millisecond
 
 // sealedLate reports whether a seal was sent before the key's deletion and arrived after it.
 func (h *history) sealedLate(key string) bool {
