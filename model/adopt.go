@@ -18,7 +18,7 @@ type OriginalTask struct {
 	Key     string
 	Size    int64
 	Mapping Mapping
-	// Erased holds the deletes that took rows of the object during an earlier adoption. Only their spans and tags matter.
+	// Erased holds the deletes that may have taken rows of the object during an earlier adoption, perhaps under another mapping.
 	Erased []Delete
 	// Sample is never set.
 	//
@@ -44,8 +44,8 @@ type Original struct {
 	TagValues []string
 	// Remarks tell the operator how it is read. Each is shown once for all the objects that have it.
 	Remarks []string
-	// HidesErased says that reads of the file leave out the rows of the task's Erased. Otherwise an object that has any is refused.
-	HidesErased bool
+	// LacksErased says that none of the task's Erased can have taken a row. Otherwise an object that has any is refused.
+	LacksErased bool
 	// Companion, unless it is zero, is stored before the file is added.
 	Companion Companion
 }

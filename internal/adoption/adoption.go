@@ -78,7 +78,7 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 
 func (a *Adoption) newRun(view *state.View) *run {
 	r := &run{
-		Adoption: a, level: view.Level(), ownFolder: ownFolder(view), known: newKnown(view, a), remarked: map[string]bool{},
+		Adoption: a, ownFolder: ownFolder(view), known: newKnown(view, a), remarked: map[string]bool{},
 		pace: pace{rate: mostRate}, reading: semaphore.NewWeighted(readingBytes),
 	}
 	if !a.AllowRepeats {
@@ -142,7 +142,6 @@ func send(ctx context.Context, to chan<- *page, p *page) error {
 // run is an Adoption that is under way.
 type run struct {
 	*Adoption
-	level level.Level
 	// ownFolder is where the cluster writes, which a run over its whole prefix passes.
 	ownFolder string
 	known     *known

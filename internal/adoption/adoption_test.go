@@ -192,7 +192,7 @@ func TestAKeyWhoseRowsLiveOnIsNotAdoptedAgain(t *testing.T) {
 	for _, owned := range []bool{false, true} {
 		r := newRig(t, 1)
 		r.expect(owned, 1, 0)
-		r.log.Commit(nil, r.files())
+		r.rewrite()
 		r.log.Pass(time.Minute)
 		r.expect(false, 0, 1)
 		if r.upload("old/0000", "0"); owned {

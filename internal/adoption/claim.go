@@ -33,6 +33,8 @@ const (
 	condemnedVersion
 	// held has left the catalog, and a backup still lists it.
 	held
+	// unaccounted is kept, but nothing shows that its table has its rows, or which deletes have taken some.
+	unaccounted
 	// kept has left the catalog. Its rows have expired, or live on in other files, corrected and erased.
 	kept
 	// freed is kept, but its rows were dropped or lost. It may be adopted again.
@@ -63,6 +65,8 @@ type sighting struct {
 
 const orIsCopy = "; if it is a copy of the adopted bytes, as after a move of the bucket, `keelson audit` recognizes it"
 
+const copyAndRepeat = "copy it to another key, adopt it there, and repeat the deletes that must hold"
+
 func (c claim) judge(o sighting) verdict {
 	adopted := c.file.Timestamp().Unix()
 	switch {
@@ -76,13 +80,15 @@ func (c claim) judge(o sighting) verdict {
 		return refusal("a backup lists it as kept, so it cannot be handed over until that backup has ended or been released")
 	case c.standing == condemnedKey && (!o.same || o.modified.Unix() > adopted+1), c.standing == condemnedVersion && !o.versioned:
 		return refusal("its key was handed over with --delete-originals and has been condemned, so a late delete may still reach it: upload it under another key")
+	case o.same && c.standing == unaccounted:
+		return refusal("it was adopted once, and its rows may since have expired, or been deleted or lost: if you want them back, " + copyAndRepeat)
 	case o.same:
 		return c.home.judge()
 	case c.standing == condemnedVersion && o.modified.Unix() < adopted:
 		return refusal("it is an older version than one that was adopted and has been deleted")
 	case c.standing == condemnedVersion:
 		return verdict{}
-	case c.standing == kept:
+	case c.standing == kept, c.standing == unaccounted:
 		return refusal("it has replaced an original whose rows may since have been deleted or corrected, and could bring those back: if its rows are new, move it to another key, and adopt it there" + orIsCopy)
 	case c.standing == live:
 		return refusal("it has changed since it was adopted: if its rows are new, take the old file out with `keelson drop-file`, and adopt it again" + orIsCopy)

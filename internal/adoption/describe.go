@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,10 +35,8 @@ func (r *run) readValues(ctx context.Context, c *candidate, reader *objectReader
 	case err != nil || c.outcome != adoptable:
 	case c.original.Rows == 0:
 		c.outcome = skipped
-	case len(task.Erased) > 0 && r.level < level.Six: // A node of the last release would read them.
-		c.verdict = refusal("rows were deleted from it since it was first adopted, and only level 6 can keep them out: run `keelson upgrade finish` first")
-	case len(task.Erased) > 0 && (!c.original.HidesErased || len(c.original.Meta) > model.MaxMetaBytes):
-		c.verdict = refusal("rows were deleted from it since it was first adopted, and cannot be kept out: copy it to another key, adopt it there, and repeat those deletes")
+	case len(task.Erased) > 0 && !c.original.LacksErased:
+		c.verdict = refusal("rows may have been deleted from it since it was first adopted, and would return: " + copyAndRepeat)
 	default:
 		c.verdict = r.validate(c)
 	}

@@ -88,9 +88,9 @@ func (k *known) learn(view *state.View) {
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)
 	}
-	deletes := deletesIn(view)
+	past := pastOf(view)
 	for t := range view.Jobs().Released() {
-		k.addReleased(t, deletes[t.Burial.GetTable()])
+		k.addReleased(t, past)
 	}
 	for t := range view.Jobs().Held(jobs.Clock(view.Clock())) {
 		if model.IsKept(t.Key) && k.owned {
@@ -103,7 +103,7 @@ func (k *known) learn(view *state.View) {
 	}
 }
 
-func (k *known) addReleased(t garbage.Tombstone, deletes tableDeletes) {
+func (k *known) addReleased(t garbage.Tombstone, past past) {
 	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
 	switch alias, _ := model.ParseAlias(t.Key); {
 	case !strings.HasPrefix(alias.Object, k.prefix):
@@ -111,45 +111,20 @@ func (k *known) addReleased(t garbage.Tombstone, deletes tableDeletes) {
 		k.add(t.Key, "", condemnedKey)
 	case alias.Owned:
 		k.add(t.Key, table, condemnedKey)
-		if deletes.emptied > alias.Rank {
+		if past.dropAfter(table, alias.Rank) != never {
 			k.add(t.Key, table, dropped)
 		}
-	case original.GetLost() || deletes.emptied > original.GetSeen():
-		k.add(t.Key, table, freed)
-		key := k.hash(alias.Object)
-		for _, d := range deletes.partial {
-			if d.Index > alias.Rank && spans.Of(d).Overlaps(spans.Of(original)) && !slices.Contains(k.erased[key], d) {
-				k.erased[key] = append(k.erased[key], d)
-			}
-		}
 	default:
-		k.add(t.Key, table, kept)
+		standing := past.standingOf(table, alias.Rank, original)
+		k.add(t.Key, table, standing)
+		if standing == freed {
+			key := k.hash(alias.Object)
+			k.erased[key] = append(k.erased[key], past.deletesFrom(table, alias.Rank, original)...)
+		}
 	}
 }
 
 func ownFolder(view *state.View) string { return garbage.Folder(view.Roster().Cluster) }
-
-// tableDeletes holds those of a table that are remembered.
-type tableDeletes struct {
-	// emptied is the index of the last that has taken all of it, and partial has the others that reach adopted files.
-	emptied uint64
-	partial []*logpb.RowDelete
-}
-
-func deletesIn(view *state.View) map[string]tableDeletes {
-	all := map[string]tableDeletes{}
-	for erasure := range view.Jobs().Erasures() {
-		deletes := all[erasure.Table]
-		switch d := erasure.Delete; {
-		case !garbage.Empties(d) && d.GetShard() == "":
-			deletes.partial = append(deletes.partial, d)
-		case garbage.Empties(d) && erasure.Finished != 0:
-			deletes.emptied = max(deletes.emptied, d.Index)
-		}
-		all[erasure.Table] = deletes
-	}
-	return all
-}
 
 // isBeingEmptied reports whether the table's files are listed, though their rows are gone.
 func isBeingEmptied(view *state.View, table string) bool {

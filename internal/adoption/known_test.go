@@ -55,7 +55,7 @@ func TestWhatALostHistoryMergedWasNotAdoptedBefore(t *testing.T) {
 }
 
 func TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory(t *testing.T) {
-	for at, reason := range map[level.Level]string{level.Five: "only level 6", level.Six: "cannot be kept out"} {
+	for _, at := range []level.Level{level.Five, level.Six} {
 		r := newRig(t, 1)
 		r.expect(false, 1, 0)
 		erase := func() {
@@ -69,7 +69,7 @@ func TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory(t *testing.T) {
 		if holders := work.KeptFor(slices.Collect(work.Erasures()), 1); len(holders) != 1 {
 			t.Errorf("level %d: the delete waits for %v", at, holders)
 		}
-		r.expect(false, 0, 0, reason) // The rig's executor hides no rows.
+		r.expect(false, 0, 0, "would return")
 	}
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** The restore forgot the kept originals of the history that it ended, and an adoption knew nothing of earlier deletes.
 
-**Fix.** The restore carries over those that a delete had reached. A second adoption puts the deletes since the first into the file's meta, and the reader gives those rows no cells. To repeat the deletes instead would have taken rows that were written since. Below level 6, or if the deletes do not fit, the file is refused.
+**Fix.** The restore carries over those that a delete had reached. A second adoption refuses an original from which a delete may have taken rows. To repeat the deletes instead would have taken rows that were written since. [The first fix hid those rows, and failed](hidden-rows-of-a-second-adoption.md).
 
 **Cost.** A drop and a new adoption no longer take back a mistaken delete. A copy under another key does. So does `backups copy`, which exists for that; no delete is `erased` while a backup holds its rows.
 
-**Test.** `TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory`, `TestRowsThatWereErasedStayOutOfANewAdoption`.
+**Test.** `TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory`, `TestOnlyItsTagsShowThatAnOriginalLacksErasedRows`.

@@ -22,12 +22,11 @@ const mostOriginalBytes, mostOriginalRows = 4 << 30, 250_000_000
 func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Original, err error) {
 	err = e.readOriginal(ctx, objects, fileOf(task), func(o *parquetfile.Original) (err error) {
 		found, err = o.Describe(ctx)
+		if err == nil && len(task.Erased) > 0 {
+			found.LacksErased, err = o.LacksErased(ctx, task.Erased)
+		}
 		return err
 	})
-	found.HidesErased = true
-	for _, d := range task.Erased {
-		found.Remarks = append(found.Remarks, fmt.Sprintf("the rows that the delete at index %d took from an earlier adoption of these files stay deleted", d.Index))
-	}
 	return found, err
 }
 
@@ -55,7 +54,7 @@ func (e *Executor) CheckSpan(ctx context.Context, objects model.Objects, file *m
 
 // fileOf returns the file that an object would be, if its span were all time.
 func fileOf(task model.OriginalTask) *model.File {
-	return &model.File{Key: task.Key, Bytes: uint64(task.Size), Span: model.AllTime(), Meta: foreign.WithErased(foreign.Meta(task.Mapping), task.Erased)}
+	return &model.File{Key: task.Key, Bytes: uint64(task.Size), Span: model.AllTime(), Meta: foreign.Meta(task.Mapping)}
 }
 
 func (e *Executor) readOriginal(ctx context.Context, objects model.Objects, file *model.File, read func(*parquetfile.Original) error) error {

@@ -94,17 +94,27 @@ func TestValuesThatGiveNoPointAreRemarkedOn(t *testing.T) {
 	}
 }
 
-func TestRowsThatWereErasedStayOutOfANewAdoption(t *testing.T) {
-	n := newAdopter()
-	body := withFooter(t, []foreignRow{{1, "a b&c", new(1.0), nil}, {5, "a b&c", new(2.0), nil}, {1, "d", new(4.0), nil}, {1, "e", new(8.0), nil}}, 0, func(*format.ColumnMetaData) {})
-	_, err := adoptBody(n, body,
-		model.Delete{Span: model.Span{Min: -3, Max: 4}, Tags: map[string]string{"turbine": "a b&c", "site": "north"}},
-		model.Delete{Span: model.AllTime(), Tags: map[string]string{"turbine": "e"}})
-	if got, queryErr := n.Query(&api.QueryRequest{Table: "m", Field: "kw"}); err != nil || len(got) != 1 || got[0].Sum != 6 {
-		t.Errorf("got %v, %v and %v, want a sum of 6", got, err, queryErr)
-	}
-	if _, err := adoptBody(n, body, model.Delete{Span: model.AllTime(), Tags: map[string]string{"rpm": "1"}}); !strings.Contains(fmt.Sprint(err), "--tag rpm") {
-		t.Errorf("a mapping without the tag of a delete gave %v", err)
+func TestOnlyItsTagsShowThatAnOriginalLacksErasedRows(t *testing.T) {
+	body := withFooter(t, []foreignRow{{1, "a", new(1.0), nil}, {1, "", new(2.0), nil}, {5, "b", new(4.0), nil}}, 0, func(*format.ColumnMetaData) {})
+	for _, c := range []struct {
+		tags  map[string]string
+		lacks bool
+	}{
+		{nil, false},
+		{map[string]string{"turbine": "b", "site": "north"}, false},
+		{map[string]string{"turbine": "NULL"}, false},
+		{map[string]string{"site": ""}, false},
+		{map[string]string{"rpm": "1"}, false},
+		{map[string]string{"turbine": "c"}, true},
+		{map[string]string{"turbine": "b", "site": "south"}, true},
+		{map[string]string{"owner": "a"}, true},
+	} {
+		unrelated := model.Delete{Span: model.AllTime(), Tags: map[string]string{"turbine": "z"}}
+		byAnotherTime := model.Delete{Span: model.Span{Min: -9, Max: -8}, Tags: c.tags}
+		found, err := adoptBody(newAdopter(), body, unrelated, byAnotherTime)
+		if err != nil || found.LacksErased != c.lacks {
+			t.Errorf("after a delete of %v: got %t and %v", c.tags, found.LacksErased, err)
+		}
 	}
 }
 

@@ -167,7 +167,6 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 		return err
 	}
 	var stored storedCells
-	erased := d.erasedRows()
 	for _, i := range columns {
 		field := &d.file.Columns[i]
 		if err := stored.read(source, &d.file.Groups[d.number], field, withTexts); err != nil {
@@ -175,9 +174,6 @@ func (d *Decoder) Cells(source Source, v *points.Vectors, columns []int, withTex
 		}
 		if err := d.dropOverwritten(source, field, &stored, later); err != nil {
 			return err
-		}
-		for _, row := range erased {
-			stored.present[row] = false
 		}
 		if slices.Contains(stored.present, true) {
 			stored.gather(v.AddColumn(field.Name, field.Kind), d.order)

@@ -1,90 +1,54 @@
 package foreign
 
 import (
-	"fmt"
-	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// erasedKey holds, in a meta, each delete that took rows of the object during an earlier adoption. Those rows stay, so that
-// the file adds up to what its footer says, and have no cells.
-const erasedKey = "erased"
-
-// WithErased adds some deletes to a meta. Each is its tags, as the query of a URL, behind its span unless that is all time.
-func WithErased(meta []byte, deletes []model.Delete) []byte {
-	for _, d := range deletes {
-		tags := url.Values{}
-		for name, value := range d.Tags {
-			tags.Set(name, value)
-		}
-		text := tags.Encode()
-		if d.Span != model.AllTime() {
-			text = fmt.Sprintf("%d %d %s", d.Span.Min, d.Span.Max, text)
-		}
-		meta = fmt.Appendf(meta, "&%s=%s", erasedKey, url.QueryEscape(text))
+// MayHoldErased reports whether one of some deletes may have taken rows of a group during an earlier adoption. That may have
+// had another mapping, so the times prove nothing. Only a value of a tag that differs from the delete's rules a row out.
+func (f *File) MayHoldErased(source Source, group int, deletes []model.Delete) (bool, error) {
+	d := f.Decoder(group)
+	if err := d.readKeys(source); err != nil {
+		return false, err
 	}
-	return meta
+	for series := range len(d.starts) - 1 {
+		if slices.ContainsFunc(deletes, func(erased model.Delete) bool { return d.mayHaveCarried(series, erased.Tags) }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
-func parseErased(texts []string) (deletes []model.Delete, _ error) {
-	for _, text := range texts {
-		d := model.Delete{Span: model.AllTime(), Tags: map[string]string{}}
-		tagsFrom := strings.LastIndexByte(text, ' ') + 1
-		tags, err := url.ParseQuery(text[tagsFrom:])
-		if err == nil && tagsFrom > 0 {
-			_, err = fmt.Sscan(text, &d.Span.Min, &d.Span.Max)
+// mayHaveCarried reports whether some mapping could give a row of a series all of the wanted tags.
+func (d *Decoder) mayHaveCarried(series int, wanted map[string]string) bool {
+	for name, want := range wanted {
+		value, isTag := d.numbering.valueOf(series, name)
+		switch {
+		case want == value:
+		case want == "": // It may have been no tag.
+		case isTag && value == "" && want == "NULL": // See nullSpellings.
+		case !isTag && d.file.hasColumnOrFolder(name):
+		default:
+			return false
 		}
-		if err != nil {
-			return nil, err
-		}
-		for name := range tags {
-			d.Tags[name] = tags.Get(name)
-		}
-		deletes = append(deletes, d)
 	}
-	return deletes, nil
+	return true
 }
 
-// checkErasedTags refuses a mapping under which an erased row could no longer be told from the others.
-func (f *File) checkErasedTags(tags []string) error {
-	for _, d := range f.erased {
-		for name := range d.Tags {
-			if !slices.Contains(tags, name) && (f.footer.Root().Column(name) != nil || slices.Contains(f.OtherFolders, name)) {
-				return fmt.Errorf("rows were deleted from it by the tag %q, and would return without --tag %s", name, name)
-			}
-		}
-	}
-	return nil
-}
-
-// erasedRows returns the stored rows of the group that have no cells. It follows readKeys.
-func (d *Decoder) erasedRows() (rows []uint32) {
-	for _, erased := range d.file.erased {
-		for series := range len(d.starts) - 1 {
-			if !model.Carries(erased.Tags, func(name string) string { return d.numbering.valueOf(series, name) }) {
-				continue
-			}
-			for at := d.starts[series]; at < d.starts[series+1]; at++ {
-				if erased.Span.Holds(d.times[at]) {
-					rows = append(rows, d.order[at])
-				}
-			}
-		}
-	}
-	return rows
+func (f *File) hasColumnOrFolder(name string) bool {
+	return f.footer.Root().Column(name) != nil || slices.Contains(f.OtherFolders, name)
 }
 
 // valueOf returns that of a tag, or "" if the series lacks it.
-func (n *numbering) valueOf(series int, name string) string {
+func (n *numbering) valueOf(series int, name string) (value string, isTag bool) {
 	number := int32(series)
 	for i, l := range slices.Backward(n.levels) {
 		if n.file.Columns[1+i].Name == name {
-			return l.values[l.links[number].entry]
+			return l.values[l.links[number].entry], true
 		}
 		number = l.links[number].before
 	}
-	return ""
+	return "", false
 }

@@ -34,7 +34,6 @@ type File struct {
 	// tagsBounded is set if the footer's statistics of the tags are known to be true. No others are used.
 	tagsBounded bool
 	filled      bool
-	erased      []model.Delete
 	// A Survey sets rivals, and replaces overwrites while it holds mu.
 	rivals     atomic.Pointer[[][]int]
 	mu         sync.Mutex
@@ -61,15 +60,12 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, filled: meta.filled, erased: meta.erased}
+	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, filled: meta.filled}
 	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), sparkCodecs); err != nil {
 		return nil, err
 	}
 	folders := foldersOf(alias.Object, meta.nullSpellings(f.footer.Metadata().CreatedBy)...)
 	if err := f.findKeys(meta.Mapping, folders); err != nil {
-		return nil, err
-	}
-	if err := f.checkErasedTags(meta.Tags); err != nil {
 		return nil, err
 	}
 	if err := f.findFields(meta.Mapping); err != nil {
@@ -85,7 +81,7 @@ func (f *File) HasMetadata(key string) bool {
 }
 
 // MayHaveEmptyRows reports whether a series and a time may have rows, and no point.
-func (f *File) MayHaveEmptyRows() bool { return !f.filled || len(f.erased) > 0 }
+func (f *File) MayHaveEmptyRows() bool { return !f.filled }
 
 // FolderValues returns each tag's value if a folder gives it, and otherwise "".
 func (f *File) FolderValues() (values []string) {

@@ -79,7 +79,6 @@ type meta struct {
 	model.Mapping
 	seal                         string
 	checked, tagsBounded, filled bool
-	erased                       []model.Delete
 }
 
 func parseMeta(text []byte) (meta, error) {
@@ -88,9 +87,6 @@ func parseMeta(text []byte) (meta, error) {
 	m.Mapping = model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
 	if err == nil && values.Has("unit") {
 		m.TimeUnit, err = time.ParseDuration(values.Get("unit"))
-	}
-	if err == nil {
-		m.erased, err = parseErased(values[erasedKey])
 	}
 	switch {
 	case err != nil:

@@ -171,6 +171,22 @@ func (o *Original) Places(ctx context.Context, grain model.Grain, take func([]mo
 	return nil
 }
 
+// LacksErased reports whether the tags show that none of some deletes has taken a row.
+func (o *Original) LacksErased(ctx context.Context, deletes []model.Delete) (bool, error) {
+	file := o.reader.foreign
+	for number, g := range file.Groups {
+		var mayHold bool
+		err := o.decode(ctx, number, g.Chunks[:file.Keys()], func(source foreign.Source) (err error) {
+			mayHold, err = file.MayHoldErased(source, number, deletes)
+			return err
+		})
+		if err != nil || mayHold {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // decode fetches some chunks of a group, and works on them with a core.
 func (o *Original) decode(ctx context.Context, group int, chunks []foreign.Chunk, work func(foreign.Source) error) error {
 	bytes := o.reader.object.missing(withRanges(nil, chunks)) + bytesPerExaminedRow*int64(o.reader.groups[group].rows)

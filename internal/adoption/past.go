@@ -1,0 +1,93 @@
+package adoption
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// never is later than every index.
+const never = math.MaxUint64
+
+// past tells, by the deletes that a state remembers, what has become of the rows of a kept original that has left the catalog.
+type past struct {
+	view *state.View
+	// drops has, by table, the index of each finished delete that took all of it, and partial the others that reach adopted files.
+	drops   map[string][]uint64
+	partial map[string][]*logpb.RowDelete
+	// forgotten is an index after which every delete is remembered.
+	forgotten uint64
+	cutoffs   map[string]int64
+}
+
+func pastOf(view *state.View) past {
+	p := past{view: view, drops: map[string][]uint64{}, partial: map[string][]*logpb.RowDelete{}, cutoffs: map[string]int64{}}
+	for erasure := range view.Jobs().Erasures() {
+		d, table := erasure.Delete, erasure.Table
+		switch {
+		case !garbage.Empties(d) && d.GetShard() == "":
+			p.partial[table] = append(p.partial[table], d)
+		case garbage.Empties(d) && erasure.Finished != 0:
+			p.drops[table] = append(p.drops[table], d.Index)
+		}
+		if view.Jobs().ForgottenErasures() > 0 {
+			p.forgotten = erasure.Finished // The last is the oldest.
+		}
+	}
+	return p
+}
+
+// dropAfter returns the index of a table's first drop after another index, or never.
+func (p past) dropAfter(table string, index uint64) uint64 {
+	first := uint64(never)
+	for _, drop := range p.drops[table] {
+		if drop > index {
+			first = min(first, drop)
+		}
+	}
+	return first
+}
+
+// standingOf takes the rank at which the original was adopted.
+func (p past) standingOf(table string, rank uint64, original *logpb.KeptOriginal) standing {
+	gone := original.GetLost() || p.dropAfter(table, original.GetSeen()) != never
+	switch {
+	case gone && rank >= p.forgotten:
+		return freed
+	case !gone && p.accountsFor(table, rank, spans.Of(original)):
+		return kept
+	}
+	return unaccounted
+}
+
+// accountsFor reports whether a table has rows within a span, or is not meant to keep any.
+func (p past) accountsFor(table string, rank uint64, span model.Span) bool {
+	for range p.view.Files(model.Selection{Table: table, Span: span}) {
+		return true
+	}
+	tookAll := func(d *logpb.RowDelete) bool { return d.Index > rank && len(d.Tags) == 0 && spans.Of(d).Covers(span) }
+	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.partial[table], tookAll)
+}
+
+func (p past) cutoffOf(table string) int64 {
+	if _, cached := p.cutoffs[table]; !cached {
+		p.cutoffs[table] = policyOf(p.view, table).Cutoff
+	}
+	return p.cutoffs[table]
+}
+
+// deletesFrom returns those that may have taken rows of an original: they came between its adoption and the drop of its table.
+func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []*logpb.RowDelete) {
+	drop := p.dropAfter(table, original.GetSeen())
+	for _, d := range p.partial[table] {
+		if rank < d.Index && d.Index < drop && spans.Of(d).Overlaps(spans.Of(original)) {
+			deletes = append(deletes, d)
+		}
+	}
+	return deletes
+}

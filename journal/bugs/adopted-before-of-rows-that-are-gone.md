@@ -1,0 +1,15 @@
+# "Adopted before" was said of rows that were gone
+
+**Found** by two testers (models): `adopted-before-though-expired-or-lost`, and a lead about forgotten deletes.
+
+**How it showed.** `adopt` exited with 0 and added nothing, after a wrong retention had been put right, after the loss of a merged file, or 100,000 deletes after a drop. If only an earlier delete was forgotten, its rows returned.
+
+**Cause.** A kept original counted as living on unless a remembered drop said otherwise.
+
+**Fix.** It now needs a file of its table within its span, or a retention or a delete that takes all of that span. Otherwise it is refused, with the advice to copy it. It is not adopted again, since its rows may have been corrected or rolled up. A dropped original is refused too if a delete since its adoption may be forgotten.
+
+**Cost.** One look into the catalog for each such original. An original is also refused if deletes by tag have emptied its whole span.
+
+**Still open.** Other rows within its span pass for its own. Nothing records which file holds the rows of a merged original. No fix was built.
+
+**Test.** `TestWhatItsTableLacksWasNotAdoptedBefore`, `TestAForgottenDropGivesNoAdoptedBefore`, `TestTheRowsOfAForgottenDeleteDoNotReturn`.
