@@ -123,14 +123,27 @@ func (s *objectSearch) search(ctx context.Context, view *state.View, owned bool)
 func (s *objectSearch) ask(ctx context.Context, files []model.File) ([]model.File, error) {
 	absent := make([][]model.File, len(files))
 	err := machine.Each(s.runtime, files, func(i int, file model.File) error {
-		_, err := s.store.GetRange(ctx, model.ObjectKey(file.Key), 0, 1)
-		switch {
-		case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange) && file.Bytes > 0:
+		found, err := s.has(ctx, file)
+		if !found {
 			absent[i] = files[i : i+1]
-		case !errors.Is(err, bucket.ErrRange):
-			return err
 		}
-		return nil
+		return err
 	})
 	return slices.Concat(absent...), err
+}
+
+// has looks for an adopted file by its key alone, since a copy may change its version, and then by its version, since
+// the key may have been deleted. An object that is denied, as one in a cold class is, fails only its own queries.
+func (s *objectSearch) has(ctx context.Context, file model.File) (bool, error) {
+	for _, key := range slices.Compact([]string{model.ObjectKey(file.Key), file.Key}) {
+		_, err := s.store.GetRange(ctx, key, 0, 1)
+		switch {
+		case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange) && file.Bytes > 0:
+		case err == nil, errors.Is(err, bucket.ErrRange), errors.Is(err, bucket.ErrDenied):
+			return true, nil
+		default:
+			return false, err
+		}
+	}
+	return false, nil
 }

@@ -71,6 +71,10 @@ func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 				return err
 			}
 			arrived = err == nil
+			if !arrived && ctx.Err() == nil {
+				w.cfg.Logger.Warn("cannot yet tell whether the bucket has every file", "error", err)
+				wait = timers.Witness
+			}
 		}
 		if inUse && arrived && w.node.recordPlace(*mark) {
 			w.tell(func(c *voter.Core) { c.Epoch.RecordedMove() })

@@ -183,3 +183,15 @@ func TestNoStateOfRolledBackDisksPassesForTheArchives(t *testing.T) {
 		r.restore(t, request).shows(t, 2)
 	}
 }
+
+func TestABackupThatIsOverAGraceNewerThanACopyIsUsed(t *testing.T) {
+	r := newRuin(t)
+	r.landCheckpoint(t)
+	merged := r.save(t, at(1))
+	standby := r.onACopy(t)
+	r.rewrite(t, merged)
+	r.save(t, at(2))
+	(&wanderer{ruin: r, t: t}).collect()
+	r.syncTo(t, standby.store, func(key string) bool { return !strings.HasPrefix(key, model.OwnPrefix) })
+	standby.restore(t, from(r.backUp(t))).shows(t, 1, 2)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -82,6 +83,10 @@ func (r *Restore) findLatest(ctx context.Context, request Request) (tip, *Backup
 	if err == nil && backup != nil && isSurvivor(backup, request, last) {
 		last, err = r.extendTip(ctx, last, backup.State, request.To != 0)
 		backup = nil
+	}
+	// Only a survivor may be done without. Below level 5 a file does not say whether it is one.
+	if fork := r.past.fork; fork != nil && !request.From.Stale && fork.Level() >= level.Five && fork.Jobs().Halt() == "" {
+		err = errOtherHistory
 	}
 	if err != nil {
 		return last, nil, err
@@ -207,10 +212,15 @@ func (r *Restore) continues(view *state.View, last tip) bool {
 		return false
 	}
 	for order := range latest.Jobs().Orders() {
-		if !slices.ContainsFunc(ordersAfter(view, order.Index-1), func(o *logpb.Order) bool { return o.Index == order.Index && o.At == order.At }) {
+		same := func(o *logpb.Order) bool { return o.Index == order.Index && o.At == order.At }
+		if archive.RemembersAfter(view, order.Index-1) && !slices.ContainsFunc(ordersAfter(view, order.Index-1), same) {
 			return false
 		}
 		break
+	}
+	// A much later state may have merged such a file, and collected its tombstone since.
+	if view.Jobs().NextTombstone()-view.Jobs().TombstoneCount() > latest.Jobs().NextTombstone() {
+		return true
 	}
 	dead := map[string]bool{}
 	keys, _ := view.Jobs().DeadKeys()

@@ -16,3 +16,6 @@ The first version passed the case and was wrong. The directory recorded the new 
 A refused run also records no witness now, or a better copy would seem older.
 
 No commit checks that another program's file has an object, so such files count only if one of the first 64 does. A copy with the original's endpoint, name and prefix is no move at all, and stays a known issue: to check at every start would let one lost object stop every writer.
+
+A second tester (a model) found two bugs in this fix. An adopted version behind a delete marker was taken for absent, which stopped every writer. And one object in a cold class kept the search from ever ending.
+The search now asks for the version too, counts a denied object as there, and logs any other error. The test is `TestAMoveMissesNeitherAColdObjectNorAnAdoptedVersion`.
