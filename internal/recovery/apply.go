@@ -48,6 +48,9 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if err := r.notes.flush(ctx, r.cfg.Runtime); err != nil {
+		return fmt.Errorf("note the copies of adopted originals: %w", err)
+	}
 	r.Nonce = nonce
 	r.Start.Time, r.ConfirmedTime = r.now().UTC(), options.ConfirmedTime.UTC()
 	if err := r.begin(r.source, nonce); err != nil {

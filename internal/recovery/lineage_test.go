@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -194,4 +195,41 @@ func TestABackupThatIsOverAGraceNewerThanACopyIsUsed(t *testing.T) {
 	(&wanderer{ruin: r, t: t}).collect()
 	r.syncTo(t, standby.store, func(key string) bool { return !strings.HasPrefix(key, model.OwnPrefix) })
 	standby.restore(t, from(r.backUp(t))).shows(t, 1, 2)
+}
+
+// retagged is a copy that has given every original another ETag.
+type retagged struct{ bucket.Client }
+
+func (c retagged) Do(ctx context.Context, request bucket.Request) (bucket.Reply, error) {
+	const etag = "moved-2"
+	alias, adopted := model.ParseAlias(request.Key)
+	if adopted && alias.ETag != etag {
+		return bucket.Reply{}, bucket.ErrReplaced
+	}
+	request.Key = model.ObjectKey(request.Key)
+	reply, err := c.Client.Do(ctx, request)
+	for i, o := range reply.Page {
+		if strings.HasPrefix(o.Key, "old/") {
+			reply.Page[i].ETag = etag
+		}
+	}
+	return reply, err
+}
+
+func TestTheCopyOfAnOriginalIsNotedByTheRestoreAndNotByItsPlan(t *testing.T) {
+	r := newRuin(t)
+	must(r.store.Create(t.Context(), "old/f.parquet", []byte("rows")))
+	const md5OfRows = "df347a373b8f92aa0ae3dd920a5ec2f6"
+	r.adopts(t, model.Alias{Object: "old/f.parquet", ID: r.ID(), ETag: md5OfRows})
+	r.checkpoint(t)
+	notes := func() int {
+		page, _, _ := r.store.List(t.Context(), model.OwnPrefix+"copies/", "")
+		return len(page)
+	}
+	plan := must(recovery.Plan(t.Context(), on(bucket.Methods{Client: retagged{bucket.ClientOf(r.store)}}), toTheEnd))
+	planned := notes()
+	r.apply(t, plan, recovery.Options{}).shows(t, 1)
+	if planned != 0 || notes() != 1 {
+		t.Errorf("the plan left %d notes, and the restore %d", planned, notes())
+	}
 }

@@ -75,7 +75,7 @@ func (r *Restore) asksForEnd(request Request) bool {
 
 func (r *Restore) takeInventory(ctx context.Context, view *state.View, unlisted func(bucket.Object)) (*Inventory, error) {
 	r.cfg.say("Listing the bucket, which takes one request for each thousand objects.")
-	return TakeInventory(ctx, r.cfg.Runtime, r.cfg.Store, view, func(o bucket.Object) error {
+	return TakeInventory(ctx, r.cfg.Runtime, bucket.Methods{Client: r.notes}, view, func(o bucket.Object) error {
 		unlisted(o)
 		return nil
 	})

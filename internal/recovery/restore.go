@@ -68,6 +68,8 @@ type Restore struct {
 	ofBackup bool
 	// uncopied holds the dead keys of the source whose objects a copy lacks.
 	uncopied map[string]bool
+	// notes are those of the inventory, which Apply writes.
+	notes *deferred
 }
 
 // Plan works out a restore, and then waits until the cluster has stood still for as long as the watch asks. So a request
@@ -82,7 +84,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	}
 	found := watcher.traces
 	r := &Restore{
-		cfg: cfg, watcher: watcher, history: newHistory(cfg, found),
+		cfg: cfg, watcher: watcher, history: newHistory(cfg, found), notes: &deferred{Client: bucket.ClientOf(cfg.Store)},
 		Report: Report{Format: reportFormat, Cluster: found.cluster, Deletes: []Delete{}, Missing: []MissingFile{}, Unlisted: []Object{}},
 	}
 	if err := r.history.checkLineage(ctx); err != nil {
