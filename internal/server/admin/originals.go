@@ -39,6 +39,8 @@ func (s Maintenance) nameRemnants(ctx context.Context, view *state.View, erasure
 		switch {
 		case remnant.Name != "":
 			d.Originals = append(d.Originals, remnant.Name)
+		case remnant.Readopted:
+			d.WaitsFor = health.AwaitsAnotherDelete(aliases[i])
 		case !remnant.Gone:
 			d.WaitsFor = fmt.Sprintf("the key %q to be empty, since the later upload to it may hold the same rows", model.ObjectKey(aliases[i]))
 		}

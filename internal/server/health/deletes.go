@@ -42,12 +42,17 @@ func nameOriginals(d *api.Deletion, holders garbage.Holders, free bool) {
 	}
 	switch d.State = "removed"; {
 	case len(names) == 0:
-		d.WaitsFor = fmt.Sprintf("another delete, since %q still holds its rows, and has been adopted again", model.ObjectKey(holders.Readopted))
+		d.WaitsFor = AwaitsAnotherDelete(holders.Readopted)
 	case free:
 		d.Originals, d.WaitsFor = names, AwaitsDeletionOf(names[0])
 	default:
 		d.WaitsFor += fmt.Sprintf(". Kept originals hold its rows too, such as %q. Leave those until then, since an undo or a backup needs them", names[0])
 	}
+}
+
+// AwaitsAnotherDelete says what a delete waits for whose original may be live again.
+func AwaitsAnotherDelete(alias string) string {
+	return fmt.Sprintf("another delete, since %q still holds its rows, and has been adopted again", model.ObjectKey(alias))
 }
 
 // AwaitsDeletionOf says what a delete waits for that only kept originals hold up.

@@ -134,7 +134,10 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 				return false
 			}
 			alias, _ := model.ParseAlias(t.Key)
-			switch holders, last := found[erasure], lastRanks[alias.Original()]; {
+			holders, last := found[erasure], lastRanks[alias.Original()]
+			switch {
+			case alias.VersionID != "" && lastRanks[alias.Object] > alias.Rank: // The bucket has lost its versions since.
+				found[erasure] = Holders{holders.Unused, t.Key}
 			case last <= alias.Rank:
 				found[erasure] = Holders{append(holders.Unused, t.Key), holders.Readopted}
 			case last > erasure.Delete.Index: // Otherwise the delete has met the later file.

@@ -57,15 +57,18 @@ func (c *Copies) read(ctx context.Context, r Request, alias model.Alias) (Reply,
 		}
 		tried = append(tried, next)
 		r.Key = next.keyFor(alias)
-		reply, err = c.Send(ctx, r)
-		if err == nil {
+		reply, nextErr := c.Send(ctx, r)
+		if nextErr == nil {
 			c.remember(alias.ID, next)
 		}
-		if !lacks(next, err) {
-			break
+		if !lacks(next, nextErr) {
+			return reply, nextErr
+		}
+		if errors.Is(nextErr, ErrNotFound) { // The rejection of a version id must not hide what the key was found to hold.
+			err = nextErr
 		}
 	}
-	return reply, err
+	return Reply{}, err
 }
 
 // lacks reports whether a read has failed for want of that copy. A store may call another store's version id malformed.
