@@ -29,8 +29,9 @@ const (
 
 var (
 	// A match of commitLog has the folder that the key speaks for.
-	commitLog = regexp.MustCompile(`^(|.*/)(` + streamLog + `\d+(\.compact)?|` + startedMark + `\d+|` + committedMark + `\w+)$`)
-	jobInName = regexp.MustCompile(`-tid-(\d+)-`)
+	commitLog  = regexp.MustCompile(`^(|.*/)(` + streamLog + `\d+(\.compact)?|` + startedMark + `\d+|` + committedMark + `\w+)$`)
+	partitions = regexp.MustCompile(`^([^/]+=[^/]*/)+$`)
+	jobInName  = regexp.MustCompile(`-tid-(\d+)-`)
 )
 
 // commits is what Spark's lists say of the files in one folder.
@@ -112,10 +113,13 @@ func (c *commits) take(key string, list fileList, err error) {
 	}
 }
 
-// speaksFor is given a key beneath the folder.
+// speaksFor is given a key beneath the folder. A stream writes into no subfolder but those of its partitions.
 func (c *commits) speaksFor(key string) bool {
-	return c.isStream || !strings.Contains(key[len(c.folder):], "/")
+	subfolders, _ := path.Split(key[len(c.folder):])
+	return subfolders == "" || c.isStream && partitions.MatchString(subfolders)
 }
+
+func (c *commits) names(name string) bool { return c.added[name] || c.removed[name] }
 
 // judge refuses a file of which the lists say nothing. Old lists are cleared away, so it may well have been committed.
 func (c *commits) judge(name string) verdict {

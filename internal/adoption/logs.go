@@ -13,7 +13,7 @@ import (
 )
 
 // Some programs keep a log that says which files of a folder count. The others hold rows that were replaced, deleted or
-// never committed. A log speaks for every file beneath its folder, wherever the adoption begins.
+// never committed. A log speaks for its files wherever the adoption begins.
 
 // tableFormats are those whose logs are not read. A match of a key has the table's folder.
 var tableFormats = map[string]*regexp.Regexp{
@@ -94,16 +94,23 @@ func mayBeLog(key string) bool {
 	return false
 }
 
+// judge goes by the lists that name a file, and otherwise by the innermost that could.
 func (l logs) judge(key string) verdict {
+	name := path.Base(key)
+	var deciding *commits
 	for folder := range foldersAbove(key) {
 		if format := l.tables[folder]; format != "" {
 			return refusal(inTable(folder, format))
 		}
-		if c := l.commits[folder]; c != nil && c.speaksFor(key) {
-			return c.judge(path.Base(key))
+		c := l.commits[folder]
+		if c != nil && c.speaksFor(key) && (deciding == nil || !deciding.names(name)) {
+			deciding = c
 		}
 	}
-	return verdict{}
+	if deciding == nil {
+		return verdict{}
+	}
+	return deciding.judge(name)
 }
 
 func inTable(folder, format string) string {

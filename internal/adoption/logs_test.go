@@ -54,3 +54,24 @@ func TestOnlyTheFilesThatSparkHasCommittedAreAdopted(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamsLogHidesNoFileOfAnotherJobBeneathIt(t *testing.T) {
+	r := newRig(t, 0)
+	adds := func(name string) string { return "v1\n" + `{"path":"s3a://b/` + name + `","action":"add"}` }
+	for key, body := range map[string]string{
+		"_spark_metadata/0": adds("part-a"), "day=1/_committed_vacuum1": "{}", "day=1/part-a": "100", "day=2/part-b": "1",
+		"v2/_spark_metadata/0": adds("part-c"), "v2/part-c": "100", "v2/part-d": "1",
+		"v=3/_spark_metadata/0": adds("part-e"), "v=3/day=1/part-e": "100", "v=3/day=1/part-f": "1",
+		"v=4/_committed_1": `{"added":["part-tid-1-a"]}`, "v=4/part-tid-1-a": "100", "v=4/part-tid-1-b": "1",
+		"v=5/_delta_log/0.json": "{}", "v=5/part-g": "1",
+		"batch/day=1/part-h": "100",
+	} {
+		r.upload("old/"+key, body)
+	}
+	r.expect(false, 5, 0, "Delta Lake")
+	for _, file := range r.files() {
+		if file.Span.Min != 100 {
+			t.Errorf("%s was adopted", model.ObjectKey(file.Key))
+		}
+	}
+}
