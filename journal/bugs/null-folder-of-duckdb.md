@@ -8,6 +8,6 @@
 
 **Fix.** `NULL` is absent if the footer names a DuckDB before 1.5.
 
-**Cost.** A file that the last release adopted keeps the value, since its rollups and deletes have it. A node of that release reads it so in any file.
+**Cost.** A file that the last release adopted keeps the value, since its rollups and deletes have it. A node of that release reads it so in any file, so [a new one waits for level 6](two-releases-read-a-null-folder.md).
 
 **Test.** `TestOnlyAnOlderDuckDBSpellsANullFolderAsNULL`.

@@ -21,6 +21,10 @@ const mostOriginalBytes, mostOriginalRows = 4 << 30, 250_000_000
 // DescribeOriginal reads all of the object but its ignored columns.
 func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Original, err error) {
 	err = e.readOriginal(ctx, objects, fileOf(task), func(o *parquetfile.Original) (err error) {
+		err = o.CheckLevel(e.catalog.Level())
+		if err != nil {
+			return err
+		}
 		found, err = o.Describe(ctx)
 		if err == nil && len(task.Erased) > 0 {
 			found.LacksErased, err = o.LacksErased(ctx, task.Erased)

@@ -26,6 +26,8 @@ type File struct {
 	Groups []Group
 	// OtherFolders names the folders of the form "name=value" that are neither tags nor columns.
 	OtherFolders []string
+	// DisputedTags names those that are absent here, and to which a node of level 5 gives their folder's value "NULL".
+	DisputedTags []string
 
 	footer *parquet.File
 	// keys counts the time and the tags.
@@ -71,6 +73,7 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 	if err := f.findFields(meta.Mapping); err != nil {
 		return nil, err
 	}
+	f.findDisputedTags(alias.Object)
 	return f, f.findGroups(file.Span)
 }
 
@@ -134,6 +137,15 @@ func (f *File) findTag(name string, mapping model.Mapping, folders map[string]st
 		return tag, fmt.Errorf("its column %q has the type %s, which cannot be a tag", name, typeName(stored))
 	}
 	return tag, nil
+}
+
+func (f *File) findDisputedTags(key string) {
+	atLevelFive := foldersOf(key, nullFolder)
+	for _, tag := range f.Columns[1:f.keys] {
+		if tag.leaf < 0 && tag.folder != atLevelFive[tag.Name] {
+			f.DisputedTags = append(f.DisputedTags, tag.Name)
+		}
+	}
 }
 
 func (f *File) findFields(mapping model.Mapping) error {

@@ -48,6 +48,16 @@ func (o *Original) Open(ctx context.Context, file *model.File) error {
 // Rows is what the footer states.
 func (o *Original) Rows() uint64 { return o.reader.Rows() }
 
+// CheckLevel returns an error unless every node that a cluster of that level may have finds the same series in it.
+func (o *Original) CheckLevel(level int) error {
+	const nullFolderLevel = 6
+	disputed := o.reader.foreign.DisputedTags
+	if len(disputed) == 0 || level >= nullFolderLevel {
+		return nil
+	}
+	return fmt.Errorf("its folder spells a null of the tag %q as NULL, which needs level %d: run `keelson upgrade finish` first", disputed[0], nullFolderLevel)
+}
+
 // Outline goes by the footer. If that does not bound the times, they are read.
 func (o *Original) Outline(ctx context.Context) (model.Outline, error) {
 	span, err := o.span(ctx)
