@@ -8,7 +8,7 @@
 
 **Fix.** The adoption decodes every value. A time outside its bounds refuses the file. The statistics of tags are used only if the file's meta says that they were found true. A file that the last release adopted has its times read before a job drops it whole.
 
-**Cost.** See [the design](../checked-adoption.md). The files of the last release are no longer skipped by their tags' bounds.
+**Cost.** See [the design](../checked-adoption.md). The files of the last release are skipped by their tags' bounds only [once a read has checked those](query-reads-a-whole-unchecked-original.md).
 
 **Test.** `TestAnOriginalThatWouldFailOrMisleadALaterReadIsRefused`, `TestWrongStatisticsOfATagChangeNoAnswer`, `TestRetentionDropsNoFileByASpanThatIsWrong`, `TestADeleteDropsNoFileByASpanThatIsWrong`.
 

@@ -33,7 +33,7 @@ type File struct {
 	// keys counts the time and the tags.
 	keys int
 	rank uint64
-	// tagsBounded is set if the footer's statistics of the tags are known to be true. No others are used.
+	// tagsBounded is set if the adoption has found the footer's statistics of the tags to be true.
 	tagsBounded bool
 	filled      bool
 	// A Survey sets rivals, and replaces overwrites while it holds mu.

@@ -33,6 +33,7 @@ type Group struct {
 
 	stored parquet.RowGroup
 	first  int64
+	trust  *trust
 }
 
 // Chunk is a column of a Group. That of a folder's tag has no bytes.
@@ -42,7 +43,7 @@ type Chunk struct {
 	// Unpacked and Values are estimates: its size once it is not compressed, and the rows in which it is not null.
 	Unpacked int64
 	Values   int
-	// Least and Most bound a tag's values, unless they are empty.
+	// Least and Most bound a tag's values, unless they are empty. Those of a stored tag count only if BoundsHold.
 	Least, Most string
 }
 
@@ -86,7 +87,7 @@ func (f *File) groupOf(stored parquet.RowGroup, described *format.RowGroup, whol
 		if err != nil {
 			return g, fmt.Errorf("column %q: %w", c.Name, err)
 		}
-		if _, isString := annotationOf(g.chunk(c).Type()).(*format.StringType); isString && c.Kind == 0 && f.tagsBounded {
+		if _, isString := annotationOf(g.chunk(c).Type()).(*format.StringType); isString && c.Kind == 0 {
 			if least, most, ok := g.chunk(c).Bounds(); ok {
 				g.Chunks[i].Least, g.Chunks[i].Most = string(least.ByteArray()), string(most.ByteArray())
 			}
@@ -175,6 +176,7 @@ func (g *Group) divided() (groups []Group) {
 	}
 	for i := range count {
 		part := *g
+		part.trust = new(trust)
 		part.first = int64(g.Rows) * i / count
 		part.Rows = int(int64(g.Rows)*(i+1)/count - part.first)
 		groups = append(groups, part)

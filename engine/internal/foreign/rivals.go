@@ -29,24 +29,26 @@ func (f *File) rivalsOf(group int) (rivals []int) {
 		return (*surveyed)[group]
 	}
 	for later := group + 1; later < len(f.Groups); later++ {
-		if f.mayShareRows(&f.Groups[group], &f.Groups[later]) {
+		if f.mayShareRows(group, later) {
 			rivals = append(rivals, later)
 		}
 	}
 	return rivals
 }
 
-// mayShareRows goes by the footer.
-func (f *File) mayShareRows(a, b *Group) bool {
-	if !a.Span.Overlaps(b.Span) {
+// mayShareRows goes by as much of the footer as is known to be true.
+func (f *File) mayShareRows(a, b int) bool {
+	if !f.Groups[a].Span.Overlaps(f.Groups[b].Span) {
 		return false
 	}
-	for i := 1; i < f.keys && f.tagsBounded; i++ {
-		if tag := &f.Columns[i]; tag.leaf >= 0 && apart(a.chunk(tag), b.chunk(tag)) {
-			return false
-		}
-	}
-	return true
+	return !f.BoundsHold(a) || !f.BoundsHold(b) || !f.statedApart(a, b)
+}
+
+// statedApart reports whether the footer says that two groups share no series.
+func (f *File) statedApart(a, b int) bool {
+	return slices.ContainsFunc(f.Columns[1:f.keys], func(tag Column) bool {
+		return tag.leaf >= 0 && apart(f.Groups[a].chunk(&tag), f.Groups[b].chunk(&tag))
+	})
 }
 
 // apart reports whether two chunks of a tag certainly share no value. A null is the same as an empty string.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/foreign"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -82,18 +83,62 @@ func (r *Reader) Prepare(ctx context.Context, groups []int, only Projection, poo
 	if r.foreign == nil {
 		return nil
 	}
+	if err := r.checkBounds(ctx, r.foreign.DoubtfulRivals(groups), pool, memory); err != nil {
+		return err
+	}
 	survey := r.foreign.Survey(groups, r.Group(groups[0], only).wanted)
 	if survey == nil {
 		return nil
 	}
+	return holding(ctx, memory, survey.Bytes(), func() error { return survey.Run(r.step(ctx, pool)) })
+}
+
+// RuleOut removes from some groups those that the unchecked footer of an adopted file says cannot carry the tags.
+// It reads their tags first, and leaves a group in if the footer is wrong. The memory may be nil.
+func (r *Reader) RuleOut(ctx context.Context, groups []int, tags map[string][]string, pool model.Cores, memory model.Memory) ([]int, error) {
+	if r.foreign == nil {
+		return groups, nil
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(groups), func(group int) bool {
+		return !r.foreign.BoundsInDoubt(group) || r.boundsAllow(group, tags, true)
+	})
+	if err := r.checkBounds(ctx, doubtful, pool, memory); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(groups, func(group int) bool { return !r.MayCarry(group, tags) }), nil
+}
+
+// checkBounds holds the tags of some groups of an adopted file against its footer.
+func (r *Reader) checkBounds(ctx context.Context, groups []int, pool model.Cores, memory model.Memory) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	checks, ctx := tasks.WithContext(ctx)
+	checks.SetLimit(parallelFetches)
+	for _, group := range groups {
+		chunks := r.foreign.TagChunks(group)
+		check := func(source foreign.Source) error { return r.foreign.CheckBounds(source, group) }
+		bytes := r.object.missing(withRanges(nil, chunks)) + bytesPerCheckedRow*int64(r.groups[group].rows)
+		checks.Go(func() error {
+			return holding(ctx, memory, bytes, func() error { return r.step(ctx, pool)(chunks, check) })
+		})
+	}
+	return checks.Wait()
+}
+
+// bytesPerCheckedRow covers whether a row has a tag, and whether that is within its bounds.
+const bytesPerCheckedRow = 2
+
+// holding does some work within a reservation, unless the memory is nil.
+func holding(ctx context.Context, memory model.Memory, bytes int64, work func() error) error {
 	if memory != nil {
-		held, err := memory.Reserve(ctx, "", survey.Bytes())
+		held, err := memory.Reserve(ctx, "", bytes)
 		if err != nil {
 			return err
 		}
 		defer held.Release()
 	}
-	return survey.Run(r.step(ctx, pool))
+	return work()
 }
 
 // step holds no core while it fetches.

@@ -219,12 +219,13 @@ func (p *pipeline) fetch(ctx context.Context) error {
 			return err
 		}
 		hider = hider.For(p.Files[f.position])
-		groups := p.groupsOf(f, hider, horizons[f.position])
+		numbers, err := p.prepare(ctx, f)
+		if err != nil {
+			return Blame(p.Files[f.position], err)
+		}
+		groups := p.groupsOf(f, numbers, hider, horizons[f.position])
 		if len(groups) == 0 {
 			p.closeFile(f)
-		}
-		if err := p.prepare(ctx, f, groups); err != nil {
-			return err
 		}
 		for _, g := range groups {
 			if err := p.start(ctx, g); err != nil {
@@ -235,21 +236,37 @@ func (p *pipeline) fetch(ctx context.Context) error {
 	return nil
 }
 
-func (p *pipeline) groupsOf(f *openFile, hider *Hider, horizon int64) (groups []*Group) {
+// prepare returns the numbers of the groups that have to be read, once the file is ready for that.
+func (p *pipeline) prepare(ctx context.Context, f *openFile) ([]int, error) {
 	if p.Opened != nil {
 		p.Opened(f.reader)
 	}
+	numbers, err := f.reader.RuleOut(ctx, p.inQuestion(f), p.Tags, p.cores, p.rowGroups)
+	if err != nil || len(numbers) == 0 || p.NoCells {
+		return numbers, err
+	}
+	return numbers, f.reader.Prepare(ctx, numbers, p.Projection, p.cores, p.rowGroups)
+}
+
+func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
 	if !f.reader.MayHave(p.Projection) {
 		return nil
 	}
-	spans := f.reader.Spans()
-	for number, span := range spans {
+	for number, span := range f.reader.Spans() {
 		if span.Overlaps(p.Span) && f.reader.MayCarry(number, p.Tags) && (p.Wants == nil || p.Wants(f.position, number)) {
-			groups = append(groups, &Group{
-				File: f.position, Number: number, Span: span, Only: len(spans) == 1,
-				stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
-			})
+			numbers = append(numbers, number)
 		}
+	}
+	return numbers
+}
+
+func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon int64) (groups []*Group) {
+	spans := f.reader.Spans()
+	for _, number := range numbers {
+		groups = append(groups, &Group{
+			File: f.position, Number: number, Span: spans[number], Only: len(spans) == 1,
+			stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
+		})
 	}
 	for i, g := range slices.Backward(groups) {
 		if g.Horizon, horizon = horizon, min(horizon, g.Span.Min); i == len(groups)-1 {
@@ -257,17 +274,6 @@ func (p *pipeline) groupsOf(f *openFile, hider *Hider, horizon int64) (groups []
 		}
 	}
 	return groups
-}
-
-func (p *pipeline) prepare(ctx context.Context, f *openFile, groups []*Group) error {
-	if len(groups) < 2 || p.NoCells {
-		return nil
-	}
-	numbers := make([]int, len(groups))
-	for i, g := range groups {
-		numbers[i] = g.Number
-	}
-	return Blame(p.Files[f.position], f.reader.Prepare(ctx, numbers, p.Projection, p.cores, p.rowGroups))
 }
 
 func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
