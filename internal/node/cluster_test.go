@@ -73,6 +73,8 @@ type flakyBucket struct {
 	down atomic.Bool
 	// witnessesDown fails only the reads of witnesses.
 	witnessesDown atomic.Bool
+	// archiveDown fails the writes of the archive.
+	archiveDown atomic.Bool
 	// swapDelay is how long each replacement of an object takes.
 	swapDelay atomic.Int64
 }
@@ -84,6 +86,13 @@ func (b *flakyBucket) Swap(ctx context.Context, key string, body []byte, etag st
 		}
 	}
 	return b.Store.Swap(ctx, key, body, etag)
+}
+
+func (b *flakyBucket) Create(ctx context.Context, key string, body []byte) (string, error) {
+	if b.archiveDown.Load() && strings.HasPrefix(key, "_keelson/log/") {
+		return "", bucket.ErrThrottled
+	}
+	return b.Store.Create(ctx, key, body)
 }
 
 func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {
