@@ -444,3 +444,11 @@ func TestChangesWithTermsDoNotWaitForEachOther(t *testing.T) {
 	}
 	commits.Wait()
 }
+
+func TestAListingStartsAgainAtItsOnlyURL(t *testing.T) {
+	balancer := node(t, saves, refuses(model.OutOfRange), saves)
+	listing, err := connectTo(t, balancer).List(t.Context(), model.Selection{}, model.Freshness{})
+	if err != nil || len(listing.Files) != 2 {
+		t.Errorf("got %+v, %v", listing, err)
+	}
+}

@@ -15,12 +15,20 @@ import (
 // pageSize is the most that a node allows.
 const pageSize = 10_000
 
+// listingStarts is how often a listing whose later page is refused begins at one URL, which may be a balancer's.
+const listingStarts = 3
+
 // List returns the live files of a selection, all as of one index. If a node fails between pages,
 // the listing starts again on another. A selection with no span is of all time.
 func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Freshness) (listing model.Listing, err error) {
 	sel = sel.OrAllTime()
 	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) (err error) {
-		listing, err = c.listPages(ctx, api.ListFilesRequestOf(sel, fresh))
+		for range listingStarts {
+			listing, err = c.listPages(ctx, api.ListFilesRequestOf(sel, fresh))
+			if connect.CodeOf(err) != connect.CodeOutOfRange {
+				break
+			}
+		}
 		return err
 	})
 	return listing, err

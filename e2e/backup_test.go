@@ -282,3 +282,16 @@ func TestABackupThatIsKilledAfterItsLastByteHoldsNothing(t *testing.T) {
 	}
 	known.Bug(t, held)
 }
+
+func TestACopyFromABackupLeavesOutRowsThatWereErasedSince(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: shortGrace})
+	all, sold := readings(hoursAgo(2), 10), turbineNames[0]
+	c.write("wind", all)
+	backup, _ := c.backUp()
+	c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+sold, "--yes", "--wait")
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, except(sold, all)))
+	c.keelson("backups", "copy", backup, "wind", "--into", "again")
+	known.Bug(t, holdsExactly(c.ctx(), c.client(), "again", time.Second, except(sold, all)))
+}

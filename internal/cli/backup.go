@@ -61,7 +61,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	}
 	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s.\n", c.File, count(files, "file"), index, at.Format(time.RFC3339))
 	if c.Stale {
-		fmt.Fprintf(s.Out, "Stop the writers and run `%s`, which uses it if it is ahead of the bucket.\n", hint.Command("restore", "--from", c.File))
+		fmt.Fprintf(s.Out, "Stop the writers and run `%s`, with their bucket and any --s3-endpoint. It uses this file if that is ahead of the bucket.\n", hint.Command("restore", "--bucket", "s3://BUCKET/PREFIX", "--from", c.File))
 	}
 	if hold.GetCaveat() == "" {
 		fmt.Fprintf(s.Out, "It restores whole until %s: the cluster keeps its objects in the bucket, as backup %s.\n", formatCell(hold.Until.AsTime()), hold.Id)

@@ -48,7 +48,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	matchless := false
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Deleting "+span, func() (rehearsal, error) {
 		answer, err := call(ctx, s, s.Maintenance.Delete, request(true))
-		if err == nil {
+		if err == nil && (c.fresh || c.DryRun) { // An earlier attempt may have taken the rows.
 			matchless = warnOfNoMatch(s, impactsOf(answer))
 		}
 		if c.DryRun {
@@ -60,7 +60,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	}
 	saved, err := call(ctx, s, s.Maintenance.Delete, request(false))
 	if err != nil {
-		return c.failure(err)
+		return c.undoableFailure(s, err)
 	}
 	warnOfCopies(s, saved)
 	if c.Wait {

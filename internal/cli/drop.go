@@ -26,7 +26,7 @@ func (c *dropCommand) Run(ctx context.Context, s *session) error {
 	}
 	saved, err := drop(false)
 	if err != nil {
-		return c.failure(err)
+		return c.undoableFailure(s, err)
 	}
 	defer offerUndo(ctx, s, saved.Index)
 	return s.showf(saved, "Dropped %s, at index %d.", c.Table, saved.Index)

@@ -73,6 +73,13 @@ type jobConfirmClock struct {
 }
 
 func (c *jobConfirmClock) Run(ctx context.Context, s *session) error {
-	request := &api.ConfirmClockRequest{Id: c.id(), Time: timestamppb.New(c.time(c.Time))}
-	return order(ctx, s, &c.retriable, s.Maintenance.ConfirmClock, request, "Confirmed the time "+formatCell(request.Time.AsTime()))
+	at := c.time(c.Time)
+	done := "Confirmed the time " + formatCell(at.UTC())
+	switch ahead := time.Until(at); {
+	case ahead > confirmAhead:
+		return usageError("%s has not come yet by this machine's clock", formatCell(at.UTC()))
+	case ahead < -confirmAhead:
+		done = fmt.Sprintf("Confirmed only that %s has passed, so retention catches up no further", formatCell(at.UTC()))
+	}
+	return order(ctx, s, &c.retriable, s.Maintenance.ConfirmClock, &api.ConfirmClockRequest{Id: c.id(), Time: timestamppb.New(at)}, done)
 }

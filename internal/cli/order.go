@@ -50,6 +50,14 @@ func (r *retriable) failure(err error) error {
 	return fmt.Errorf("the outcome is unknown; to learn it, run the same command with --id %s: %w", r.id(), err)
 }
 
+// undoableFailure is failure for an order whose time for an undo may already be running.
+func (r *retriable) undoableFailure(s *session, err error) error {
+	if _, refused := errors.AsType[*model.Refusal](err); !refused {
+		fmt.Fprintln(s.Err, "If the order took effect, `keelson history` lists it, with the time until which `keelson undo` can take it back.")
+	}
+	return r.failure(err)
+}
+
 // unchanged speaks for this attempt alone, and not for an earlier one with the same id.
 func unchanged(cause error) error {
 	return fmt.Errorf("nothing was changed by this attempt: %w", cause)

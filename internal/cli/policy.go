@@ -52,11 +52,15 @@ func (c *policyRetention) Run(ctx context.Context, s *session) error {
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Keeping "+formatDuration(c.Keep), func() (rehearsal, error) { return set(true) }); !ok {
 		return err
 	}
+	before, _ := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{Table: c.Table}) // It decides only about the offer.
 	saved, err := set(false)
 	if err != nil {
-		return c.failure(err)
+		return c.undoableFailure(s, err)
 	}
-	defer offerUndo(ctx, s, saved.Index)
+	stood := slices.ContainsFunc(before.GetPolicies(), func(p *api.Policy) bool { return p.Index == saved.Index })
+	if !stood || !c.fresh {
+		defer offerUndo(ctx, s, saved.Index)
+	}
 	defer notePause(ctx, s, "retention", c.Table, "")
 	return s.showf(saved, "%s keeps %s of data, from index %d.", c.Table, formatDuration(c.Keep), saved.Index)
 }

@@ -28,7 +28,7 @@ func (c *policyReopen) Run(ctx context.Context, s *session) error {
 	}
 	saved, err := reopen(false)
 	if err != nil {
-		return c.failure(err)
+		return c.undoableFailure(s, err)
 	}
 	defer offerUndo(ctx, s, saved.Index)
 	return s.showf(saved, "Reopened %s, at index %d. Its rollups now count only what %s holds there, so load all of it.", span, saved.Index, c.Table)

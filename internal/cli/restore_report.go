@@ -16,14 +16,18 @@ import (
 )
 
 // printPlan says what the operator gets back, and then lists whatever else the restore does.
-func printPlan(out io.Writer, r recovery.Report) {
+func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	if r.Alive {
 		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
 	}
 	for _, caveat := range r.Caveats {
 		fmt.Fprintln(out, printable(caveat))
 	}
-	fmt.Fprintf(out, "Cluster %s is restored to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
+	verb := "is"
+	if dryRun {
+		verb = "would be"
+	}
+	fmt.Fprintf(out, "Cluster %s %s restored to index %d, at %s, with %s.\n", r.Cluster, verb, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
 	switch {
 	case r.Lossless && len(r.Lost)+len(r.Missing) > 0:
 		fmt.Fprintf(out, "That is the end of its archive, but THE BUCKET LACKS THE OBJECTS OF %s.\n", strings.ToUpper(count(len(r.Lost)+len(r.Missing), "file")))

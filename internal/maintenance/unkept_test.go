@@ -1,11 +1,13 @@
 package maintenance
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
@@ -18,6 +20,21 @@ func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
 		var wrong error
 		if len(c.files("other-sums")) == 0 {
 			wrong = errors.New("another table is not rolled up")
+		}
+		known.Bug(c.t, wrong)
+	})
+}
+
+func TestRetentionPassesAFileThatCannotBeRead(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.write("raw", point(-9*time.Hour, "a", 1))
+		c.retain("raw", time.Hour)
+		c.elect(using(toy{afterRead: func(context.Context, []model.File) error { return errors.New("bad page") }}))
+		time.Sleep(time.Minute)
+		var wrong error
+		if len(c.files("raw")) > 0 {
+			wrong = errors.New("its window neither rolls up nor expires")
 		}
 		known.Bug(c.t, wrong)
 	})

@@ -179,3 +179,17 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 	}
 	known.Bug(t, wrong)
 }
+
+func TestAnInfiniteValueOfAnOriginalIsAPoint(t *testing.T) {
+	n := newAdopter()
+	adopt(t, n, []foreignRow{{1, "a", new(1.0), nil}, {2, "a", new(math.Inf(1)), nil}})
+	got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw"})
+	if err != nil || len(got) != 1 {
+		t.Fatalf("got %v and %v", got, err)
+	}
+	var wrong error
+	if got[0].Count != 2 {
+		wrong = fmt.Errorf("%d of 2 values are counted", got[0].Count)
+	}
+	known.Bug(t, wrong)
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestKeysFollowTheCredentialsFile(t *testing.T) {
@@ -91,4 +94,26 @@ func TestAFailedRenewalIsToldAtOnceAndMadeGoodSoon(t *testing.T) {
 			t.Errorf("the session lasts until %v, and the failure is %v", keys.Expires, ring.explain(expired))
 		}
 	})
+}
+
+func TestACredentialsFileWithAUTF8MarkIsRead(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "credentials")
+	for name, value := range map[string]string{
+		"AWS_SHARED_CREDENTIALS_FILE": file, "AWS_CONFIG_FILE": os.DevNull, "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_PROFILE": "",
+	} {
+		t.Setenv(name, value)
+	}
+	if err := os.WriteFile(file, []byte("\uFEFF[default]\naws_access_key_id = k\naws_secret_access_key = s\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	store, err := Open(t.Context(), Config{URL: "s3://bucket/p", Endpoint: "http://store.invalid"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if !slices.Contains(kindOf(store.keys.source), aws.CredentialSourceProfile) {
+		wrong = errors.New("the file is passed over")
+	}
+	known.Bug(t, wrong)
 }
