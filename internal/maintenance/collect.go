@@ -25,26 +25,40 @@ const (
 // slowCollection is the time of a batch beyond which a larger one might get no answer.
 const slowCollection = 8 * time.Second
 
+// slowBatchesPerTrial slow batches are answered before larger ones are tried, since a store may be as slow at any size.
+// A trial that fails costs a timeout, so trials are rare.
+const slowBatchesPerTrial = 32
+
 // collectPace yields to ingest, which shares the bucket's limit. Once it has met that limit, it leaves a
 // third of it free, and creeps from there: a limit may rise, but each meeting holds up a second's writes.
-type collectPace struct{ rate, comfortable int }
+type collectPace struct {
+	rate, comfortable int
+	// slow counts the slow batches since the last one that got no answer.
+	slow int
+}
 
-func newCollectPace() collectPace { return collectPace{firstCollectRate, garbage.MaxCollect} }
+func newCollectPace() collectPace {
+	return collectPace{rate: firstCollectRate, comfortable: garbage.MaxCollect}
+}
 
 func (p *collectPace) throttled() {
 	p.rate, p.comfortable = max(p.rate/2, min(p.rate, minCollectRate)), max(p.rate*2/3, firstCollectRate/2)
 }
 
 // unanswered halves the request that ran out of time. It knows no floor, since a store may take any time over a key.
+// The loss of a small batch says little about size, so one loss leaves an eighth of the largest request that was allowed.
 func (p *collectPace) unanswered(keys int) {
+	allowed := min(p.rate, bucket.MaxBatch)
 	p.throttled()
-	p.rate = max(min(keys, bucket.MaxBatch)/2, 1)
+	p.rate = max(min(keys, bucket.MaxBatch)/2, allowed/8, 1)
+	p.slow = 0
 }
 
 // filled takes the time of a batch that the pace has cut short.
 func (p *collectPace) filled(took time.Duration) {
 	switch {
-	case took > slowCollection:
+	case took > slowCollection && p.slow < slowBatchesPerTrial:
+		p.slow++
 	case p.rate < minCollectRate:
 		p.rate *= 2
 	default:

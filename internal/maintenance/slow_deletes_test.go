@@ -35,3 +35,20 @@ func TestABatchOfDeletesShrinksUntilItIsAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestLostDeletesDoNotLeaveOneKeyABatch(t *testing.T) {
+	pace := newCollectPace()
+	pace.unanswered(1)
+	if pace.rate < 100 {
+		t.Errorf("one lost delete leaves batches of %d", pace.rate)
+	}
+	for range 10 {
+		pace.unanswered(1)
+	}
+	for range slowBatchesPerTrial + 7 {
+		pace.filled(slowCollection + time.Second)
+	}
+	if pace.rate < 100 {
+		t.Errorf("many slow answers leave batches of %d", pace.rate)
+	}
+}

@@ -93,3 +93,30 @@ func TestAStoreWithNoBatchDeleteGetsSingleOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestSingleDeletesKeepTheirProgressPastAFailure(t *testing.T) {
+	for status, code := range map[int]string{500: "InternalError", 503: "SlowDown"} {
+		var seen sync.Map
+		store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			key := path.Base(r.URL.Path)
+			_, again := seen.LoadOrStore(key, true)
+			switch {
+			case r.Method != http.MethodDelete:
+				refuse(http.StatusBadRequest, "NotImplemented")(w, r)
+			case key == "always", key == "once" && !again:
+				refuse(status, code)(w, r)
+			default:
+				w.WriteHeader(http.StatusNoContent)
+			}
+		})
+		err := store.Delete(t.Context(), []string{"a", "once", "b"})
+		if err != nil {
+			t.Errorf("one %d failed the batch: %v", status, err)
+		}
+		err = store.Delete(t.Context(), []string{"a", "always", "b"})
+		left, named := errors.AsType[*bucket.UndeletedError](err)
+		if !named || !slices.Equal(left.Keys, []string{"always"}) {
+			t.Errorf("the key that is left is not named: %v", err)
+		}
+	}
+}

@@ -122,29 +122,47 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 	return left
 }
 
+// mostFailuresInARow ends a series of single deletes, so that a store which is down or overloaded is left alone.
+const mostFailuresInARow = 3
+
 // deleteSingly is for a store with no batch delete. As in a batch, a key that is denied holds up no other.
+// One that fails in another way is tried again after the rest.
 func (s *S3) deleteSingly(ctx context.Context, keys []string) error {
-	left := new(UndeletedError)
-	for _, key := range keys {
-		alias := resolve(key)
-		out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias)})
-		if err == nil && isWebPage(out.ResultMetadata) {
-			err = errForeignReply
+	denied, queue, failures := new(UndeletedError), slices.Clone(keys), 0
+	for len(queue) > 0 {
+		key := queue[0]
+		queue = queue[1:]
+		err := s.deleteOne(ctx, key)
+		switch {
+		case err == nil:
+			failures = 0
+		case errors.Is(err, ErrDenied):
+			denied.Keys, denied.Err = append(denied.Keys, key), cmp.Or(denied.Err, err)
+		default:
+			queue = append(queue, key)
+			failures++
 		}
-		err = classify(err)
-		if err == nil || errors.Is(err, ErrNotFound) {
-			continue
+		if failures == mostFailuresInARow {
+			return &UndeletedError{Keys: slices.Concat(denied.Keys, queue), Err: err}
 		}
-		err = fmt.Errorf("delete %s: %w", key, err)
-		if !errors.Is(err, ErrDenied) {
-			return err
-		}
-		left.Keys, left.Err = append(left.Keys, key), cmp.Or(left.Err, err)
 	}
-	if left.Err != nil {
-		return left
+	if denied.Err != nil {
+		return denied
 	}
 	return nil
+}
+
+func (s *S3) deleteOne(ctx context.Context, key string) error {
+	alias := resolve(key)
+	out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias)})
+	if err == nil && isWebPage(out.ResultMetadata) {
+		err = errForeignReply
+	}
+	err = classify(err)
+	if err == nil || errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return fmt.Errorf("delete %s: %w", key, err)
 }
 
 // isWebPage reports whether a gateway has answered a delete. The SDK reads any page as a result with no errors.
