@@ -12,6 +12,8 @@ import (
 const (
 	// depositBytes covers the least that a read mostly fetches: a few pages of the index, and two runs of each class.
 	depositBytes = 256 << 10
+	// leastFetching may be held however small the part is. With less, one read that waits for the bucket holds up all others.
+	leastFetching = 16 * depositBytes
 	// The first read in line looks for room so often. The budget's own waits are not those of a machine.Runtime.
 	depositPoll = 2 * time.Millisecond
 	// fetchedCopies of a part are held: in the reply that brings it, and by itself.
@@ -59,6 +61,9 @@ func (a *allowance) credit(bytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	needed := min(bytes, a.held.Part.Limit()/4)
+	if a.held.Part.Held()+bytes <= leastFetching {
+		needed = 0
+	}
 	if a.ended || !a.held.Grow(needed) {
 		return false
 	}
