@@ -17,3 +17,5 @@
 **Cost.** A crowd of cold listings takes more round trips, and past 10 s some are refused.
 
 **Tests.** `TestListingsAtOnceFetchOnlyWhatThereIsMemoryFor` and `TestACatalogThatFitsBecomesWholeOnceWorkLeavesItRoom`.
+
+The simulator's reader of 128 KiB then had room for one fetch at a time, and refused listings that had waited behind it for 10 s. A reader may now always hold 4 MiB of fetches, which is less than any real node's part. Whether those listings only queued, or one waited for itself, was not traced.
