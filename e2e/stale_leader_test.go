@@ -65,7 +65,7 @@ func TestAStaleLeaderTouchesNothingLiveOnSeaweedFS(t *testing.T) {
 	})
 }
 
-// freezeLeaderAndUploadAgain has a user upload the same bytes to an original's key while its DELETE is on the way. The
+// freezeLeaderAndUploadAgain has a user upload to an original's key while its DELETE is on the way. The
 // store gets versions, unless it is nil. That waits until the nodes run, since SeaweedFS then lists the key that a page should start behind.
 func freezeLeaderAndUploadAgain(t *testing.T, versioned *local.Store, enableVersions func()) {
 	c, proxy := startBehindProxy(t, local.Config{Writers: 3, Flags: shortGrace, Store: versioned})
@@ -83,19 +83,20 @@ func freezeLeaderAndUploadAgain(t *testing.T, versioned *local.Store, enableVers
 	c.awaitGone(originals)
 	successor := c.leader().URL()
 	c.keelson("policy", "retention", "wind", "30d", "--yes", "--url", successor)
-	c.upload("old/f.parquet", body)
 	if versioned == nil {
+		c.upload("old/f.parquet", c.parquetOf(readings(hoursAgo(49), 30)))
 		c.upload("old/g.parquet", body)
 		c.adopt("wind", "old", "--yes", "--url", successor).expect(t, 3, "Adopted 1 file", "old/f.parquet: its key was handed over")
 	} else {
+		c.upload("old/f.parquet", body)
 		c.adopt("wind", "old", "--yes", "--url", successor).expect(t, 0, "Adopted 1 file")
 	}
 
 	c.thawAt(deleting, stale, hold, proxy)
 	c.checkPresent(c.files("wind"))
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
-	if survived := c.has("old/f.parquet"); survived != (versioned != nil) {
-		t.Errorf("the second upload survives the late delete: %v", survived)
+	if !c.has("old/f.parquet") {
+		t.Error("the late delete has taken the second upload")
 	}
 }
 

@@ -49,5 +49,5 @@ Each gave DuckDB's count and sum, and again after a rollup, a delete and merges.
 
 ## A late DELETE with no versions
 
-It still takes whatever has since been written to a handed-over key. A DELETE can be conditional only on the ETag. In one history the key holds the handed-over object, which must go. In the other the user has uploaded
-the same bytes again, which must stay. The request and the ETag are the same in both, as the Spin model shows. The condition would spare other bytes on a store that heeds it, and was not built.
+It [now spares other bytes](bugs/late-delete-takes-a-new-upload.md), but still takes the adopted ones if they are put back. A DELETE can be conditional only on the ETag. In one history the key holds the handed-over object, which must go. In the other the user has uploaded
+the same bytes again, which must stay. The request and the ETag are the same in both, as the Spin model shows.

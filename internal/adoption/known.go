@@ -177,6 +177,10 @@ func (k *known) claimsOn(key string) []claim {
 	return slices.Clone(k.claims[from:to])
 }
 
+func (k *known) isCondemned(key string) bool {
+	return slices.ContainsFunc(k.claimsOn(key), func(c claim) bool { return c.standing == condemnedKey })
+}
+
 // learnCopies asks the bucket for the noted copies of the files that have had a key.
 func (k *known) learnCopies(ctx context.Context, store bucket.Store, key string) error {
 	for _, c := range k.claimsOn(key) {

@@ -111,3 +111,12 @@ func TestAnUnreadableObjectStopsNoOtherAndNoneIsAdoptedTwice(t *testing.T) {
 	a.Store = bucket.Methods{Client: oddStore{bucket.ClientOf(r.store)}}
 	r.expectOf(a, 2, 0, "the store refuses to read it")
 }
+
+func TestAnOriginalThatWasEmptiedIsPassedOver(t *testing.T) {
+	r := newRig(t, 1)
+	r.expect(true, 1, 0)
+	key := model.ObjectKey(r.files()[0].Key)
+	r.rewrite()
+	r.upload(key, "")
+	r.expect(true, 0, 0)
+}

@@ -72,6 +72,8 @@ func (r *run) screen(ctx context.Context, o *listed, logs logs) error {
 		o.outcome = skipped
 	case logged.outcome != adoptable:
 		o.verdict = logged
+	case o.Size == 0 && r.known.isCondemned(o.Key): // It was emptied, on a store with no conditional delete.
+		o.outcome = skipped
 	case o.Size == 0:
 		o.verdict = refusal("it is empty")
 	case o.ETag == "":

@@ -33,7 +33,7 @@ func (adoptCommand) Help() string {
 const (
 	keepsOriginals = "The originals are never deleted, and must not be changed."
 	takesOriginals = "The cluster will delete each original once it has expired or been rewritten, by its version id if it has one. " +
-		"In a bucket without versions the keys are handed over for good: whatever is written to one later may be deleted, and is never adopted."
+		"In a bucket without versions the keys are handed over for good: nothing that is written to one later is adopted, and the same bytes may be deleted again."
 )
 
 func (c *adoptCommand) request(dryRun bool) *api.AdoptRequest {

@@ -153,9 +153,10 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 	left := slices.Collect(slices.Chunk(keys, bucket.MaxBatch))
 	err := machine.Each(w.Runtime, left, func(i int, batch []string) error {
 		defer w.progress.begin(job, "a delete in the bucket", time.Duration(len(batch))*keyTime).end()
+		targets := w.targetsOf(ctx, batch)
 		ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
 		defer cancel()
-		err := w.Bucket.Delete(ctx, batch)
+		err := targets.delete(ctx, w.Bucket)
 		if partial, named := errors.AsType[*bucket.UndeletedError](err); named {
 			left[i] = partial.Keys
 		} else if err == nil {

@@ -94,7 +94,7 @@ func (c *Copies) remember(file model.ID, found Copy) {
 	c.found[file] = found
 }
 
-// delete names the noted copy of each version that has one. A delete by the bare key reaches a copy as it is.
+// delete names the noted copy of each version that has one. For an original with no version, see WithPresentETag.
 func (c *Copies) delete(ctx context.Context, r Request) (Reply, error) {
 	asked := r.Keys
 	sent, err := c.notedKeys(ctx, asked)

@@ -120,7 +120,11 @@ func (m *Memory) Delete(ctx context.Context, keys []string) error {
 		return err
 	}
 	for _, key := range keys {
-		m.objects.Delete(resolve(key).Object)
+		alias := resolve(key)
+		object, _ := m.objects.Get(alias.Object)
+		if checkContent(alias, object.etag) == nil {
+			m.objects.Delete(alias.Object)
+		}
 	}
 	return nil
 }

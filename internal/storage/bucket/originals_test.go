@@ -105,17 +105,6 @@ func TestACopyOfAnOriginalIsReadAndDeletedOnlyIfItHasTheAdoptedBytes(t *testing.
 	}
 }
 
-func TestALateDeleteSparesANewUploadInABucketWithoutVersions(t *testing.T) {
-	store := bucket.NewMemory(time.Now)
-	_, err := store.Create(t.Context(), "old/f", []byte("a new upload"))
-	handedOver := model.Alias{Object: "old/f", ID: model.NewID(), ETag: "earlier", Owned: true}
-	if err = errors.Join(err, store.Delete(t.Context(), []string{handedOver.Key()})); err != nil {
-		t.Fatal(err)
-	}
-	_, _, err = store.Get(t.Context(), "old/f")
-	known.Bug(t, err)
-}
-
 func TestACopyOfAnEncryptedOriginalOfAnEarlierReleaseIsRecognized(t *testing.T) {
 	store := buckettest.NewVersions()
 	alias := store.Upload("old/f", buckettest.Version{Body: "rows", ETag: "opaque"})

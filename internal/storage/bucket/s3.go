@@ -30,6 +30,8 @@ type S3 struct {
 	clock    *storeClock
 	traffic  *traffic
 	copies   Copies
+	// heedsCondition is nil until a conditional delete has been tried.
+	heedsCondition atomic.Pointer[bool]
 	// patiently is the option of a listing, whose caller sets the only limit.
 	patiently func(*s3.Options)
 }
@@ -82,14 +84,14 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 	return Reply{ETag: *out.ETag}, nil
 }
 
-func (s *S3) delete(ctx context.Context, keys []string) error {
+func (s *S3) deleteBatch(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	batch, named := &types.Delete{Quiet: new(true)}, map[string][]string{}
 	for _, key := range keys {
 		alias := resolve(key)
-		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: s.absolute(alias.Object), VersionId: versionOf(alias)})
+		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: s.absolute(alias.Object), VersionId: versionOf(alias), ETag: conditionOf(alias)})
 		named[alias.Object] = append(named[alias.Object], key)
 	}
 	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, withContentMD5(noFlaw))
@@ -104,7 +106,7 @@ func (s *S3) delete(ctx context.Context, keys []string) error {
 	}
 	// A 200 says only that the batch was read; each key has its own outcome.
 	failures := slices.DeleteFunc(out.Errors, func(failure types.Error) bool {
-		return errors.Is(outcomeByCode[aws.ToString(failure.Code)], ErrNotFound)
+		return isGone(outcomeByCode[aws.ToString(failure.Code)])
 	})
 	if len(failures) == 0 {
 		return nil
@@ -154,12 +156,12 @@ func (s *S3) deleteSingly(ctx context.Context, keys []string) error {
 
 func (s *S3) deleteOne(ctx context.Context, key string) error {
 	alias := resolve(key)
-	out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias)})
+	out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(alias.Object), VersionId: versionOf(alias), IfMatch: conditionOf(alias)})
 	if err == nil && isWebPage(out.ResultMetadata) {
 		err = errForeignReply
 	}
 	err = classify(err)
-	if err == nil || errors.Is(err, ErrNotFound) {
+	if err == nil || isGone(err) {
 		return nil
 	}
 	return fmt.Errorf("delete %s: %w", key, err)
@@ -182,6 +184,7 @@ var (
 	outcomeByCode = map[string]error{
 		"NoSuchKey":                      ErrNotFound,
 		"NoSuchVersion":                  ErrNotFound,
+		"PreconditionFailed":             ErrPrecondition,
 		"ConditionalRequestConflict":     ErrConflict,
 		"OperationAborted":               ErrConflict,
 		"MissingContentMD5":              errors.ErrUnsupported,
