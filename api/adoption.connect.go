@@ -34,6 +34,9 @@ const (
 const (
 	// AdoptionServiceAdoptProcedure is the fully-qualified name of the AdoptionService's Adopt RPC.
 	AdoptionServiceAdoptProcedure = "/keelson.v1.AdoptionService/Adopt"
+	// AdoptionServiceAdoptCheckedProcedure is the fully-qualified name of the AdoptionService's
+	// AdoptChecked RPC.
+	AdoptionServiceAdoptCheckedProcedure = "/keelson.v1.AdoptionService/AdoptChecked"
 )
 
 // AdoptionServiceClient is a client for the keelson.v1.AdoptionService service.
@@ -41,6 +44,8 @@ type AdoptionServiceClient interface {
 	// Adopt adds the objects in a folder to a table, and answers once for each batch that it has saved. It adds no object
 	// twice, so it may be broken off and called again.
 	Adopt(context.Context, *connect.Request[AdoptRequest]) (*connect.ServerStreamForClient[AdoptResponse], error)
+	// AdoptChecked is the same. A writer of release 13e2537 lacks it, whose Adopt refuses neither repeats nor unusable values.
+	AdoptChecked(context.Context, *connect.Request[AdoptRequest]) (*connect.ServerStreamForClient[AdoptResponse], error)
 }
 
 // NewAdoptionServiceClient constructs a client for the keelson.v1.AdoptionService service. By
@@ -60,12 +65,19 @@ func NewAdoptionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(adoptionServiceMethods.ByName("Adopt")),
 			connect.WithClientOptions(opts...),
 		),
+		adoptChecked: connect.NewClient[AdoptRequest, AdoptResponse](
+			httpClient,
+			baseURL+AdoptionServiceAdoptCheckedProcedure,
+			connect.WithSchema(adoptionServiceMethods.ByName("AdoptChecked")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adoptionServiceClient implements AdoptionServiceClient.
 type adoptionServiceClient struct {
-	adopt *connect.Client[AdoptRequest, AdoptResponse]
+	adopt        *connect.Client[AdoptRequest, AdoptResponse]
+	adoptChecked *connect.Client[AdoptRequest, AdoptResponse]
 }
 
 // Adopt calls keelson.v1.AdoptionService.Adopt.
@@ -73,11 +85,18 @@ func (c *adoptionServiceClient) Adopt(ctx context.Context, req *connect.Request[
 	return c.adopt.CallServerStream(ctx, req)
 }
 
+// AdoptChecked calls keelson.v1.AdoptionService.AdoptChecked.
+func (c *adoptionServiceClient) AdoptChecked(ctx context.Context, req *connect.Request[AdoptRequest]) (*connect.ServerStreamForClient[AdoptResponse], error) {
+	return c.adoptChecked.CallServerStream(ctx, req)
+}
+
 // AdoptionServiceHandler is an implementation of the keelson.v1.AdoptionService service.
 type AdoptionServiceHandler interface {
 	// Adopt adds the objects in a folder to a table, and answers once for each batch that it has saved. It adds no object
 	// twice, so it may be broken off and called again.
 	Adopt(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error
+	// AdoptChecked is the same. A writer of release 13e2537 lacks it, whose Adopt refuses neither repeats nor unusable values.
+	AdoptChecked(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error
 }
 
 // NewAdoptionServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +112,18 @@ func NewAdoptionServiceHandler(svc AdoptionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(adoptionServiceMethods.ByName("Adopt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adoptionServiceAdoptCheckedHandler := connect.NewServerStreamHandler(
+		AdoptionServiceAdoptCheckedProcedure,
+		svc.AdoptChecked,
+		connect.WithSchema(adoptionServiceMethods.ByName("AdoptChecked")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.AdoptionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdoptionServiceAdoptProcedure:
 			adoptionServiceAdoptHandler.ServeHTTP(w, r)
+		case AdoptionServiceAdoptCheckedProcedure:
+			adoptionServiceAdoptCheckedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -108,4 +135,8 @@ type UnimplementedAdoptionServiceHandler struct{}
 
 func (UnimplementedAdoptionServiceHandler) Adopt(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdoptionService.Adopt is not implemented"))
+}
+
+func (UnimplementedAdoptionServiceHandler) AdoptChecked(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdoptionService.AdoptChecked is not implemented"))
 }

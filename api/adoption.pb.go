@@ -41,9 +41,11 @@ type AdoptRequest struct {
 	// Goes on behind the cursor of an earlier call.
 	After string `protobuf:"bytes,9,opt,name=after,proto3" json:"after,omitempty"`
 	// Says that rows which repeat a series and a time are meant, and that the last counts. Otherwise their objects are refused.
-	AllowRepeats  bool `protobuf:"varint,10,opt,name=allow_repeats,json=allowRepeats,proto3" json:"allow_repeats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowRepeats bool `protobuf:"varint,10,opt,name=allow_repeats,json=allowRepeats,proto3" json:"allow_repeats,omitempty"`
+	// Says that NaN and the infinities stand for no value. Otherwise their objects are refused, since no point can hold them.
+	NonFiniteAsNull bool `protobuf:"varint,11,opt,name=non_finite_as_null,json=nonFiniteAsNull,proto3" json:"non_finite_as_null,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdoptRequest) Reset() {
@@ -142,6 +144,13 @@ func (x *AdoptRequest) GetAfter() string {
 func (x *AdoptRequest) GetAllowRepeats() bool {
 	if x != nil {
 		return x.AllowRepeats
+	}
+	return false
+}
+
+func (x *AdoptRequest) GetNonFiniteAsNull() bool {
+	if x != nil {
+		return x.NonFiniteAsNull
 	}
 	return false
 }
@@ -327,7 +336,7 @@ var File_keelson_v1_adoption_proto protoreflect.FileDescriptor
 const file_keelson_v1_adoption_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/adoption.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb3\x02\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe0\x02\n" +
 	"\fAdoptRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -339,7 +348,8 @@ const file_keelson_v1_adoption_proto_rawDesc = "" +
 	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05after\x18\t \x01(\tR\x05after\x12#\n" +
 	"\rallow_repeats\x18\n" +
-	" \x01(\bR\fallowRepeats\"\x9e\x02\n" +
+	" \x01(\bR\fallowRepeats\x12+\n" +
+	"\x12non_finite_as_null\x18\v \x01(\bR\x0fnonFiniteAsNull\"\x9e\x02\n" +
 	"\rAdoptResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aadopted\x18\x02 \x01(\x04R\aadopted\x12\x12\n" +
@@ -354,9 +364,10 @@ const file_keelson_v1_adoption_proto_rawDesc = "" +
 	" \x01(\x04R\x05index\"9\n" +
 	"\rRefusedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason2Q\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason2\x98\x01\n" +
 	"\x0fAdoptionService\x12>\n" +
-	"\x05Adopt\x12\x18.keelson.v1.AdoptRequest\x1a\x19.keelson.v1.AdoptResponse0\x01B&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
+	"\x05Adopt\x12\x18.keelson.v1.AdoptRequest\x1a\x19.keelson.v1.AdoptResponse0\x01\x12E\n" +
+	"\fAdoptChecked\x12\x18.keelson.v1.AdoptRequest\x1a\x19.keelson.v1.AdoptResponse0\x01B&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
 	file_keelson_v1_adoption_proto_rawDescOnce sync.Once
@@ -381,9 +392,11 @@ var file_keelson_v1_adoption_proto_depIdxs = []int32{
 	3, // 0: keelson.v1.AdoptRequest.time_unit:type_name -> google.protobuf.Duration
 	2, // 1: keelson.v1.AdoptResponse.refused:type_name -> keelson.v1.RefusedObject
 	0, // 2: keelson.v1.AdoptionService.Adopt:input_type -> keelson.v1.AdoptRequest
-	1, // 3: keelson.v1.AdoptionService.Adopt:output_type -> keelson.v1.AdoptResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	0, // 3: keelson.v1.AdoptionService.AdoptChecked:input_type -> keelson.v1.AdoptRequest
+	1, // 4: keelson.v1.AdoptionService.Adopt:output_type -> keelson.v1.AdoptResponse
+	1, // 5: keelson.v1.AdoptionService.AdoptChecked:output_type -> keelson.v1.AdoptResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name

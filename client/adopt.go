@@ -17,14 +17,15 @@ import (
 const adoptPause = 500 * time.Millisecond
 
 // Adopt adds another program's objects to a table, and reports each batch once it is saved. If a writer fails, another
-// goes on behind the last batch. It gives up once nothing has been reported for 30 s of failures.
+// goes on behind the last batch. It gives up once nothing has been reported for 30 s of failures. It passes over a writer
+// that does not check what it adopts.
 func (c *Client) Adopt(ctx context.Context, request *api.AdoptRequest, report func(*api.AdoptResponse)) error {
 	request = proto.CloneOf(request)
 	for advanced, finished := time.Now(), false; !finished; {
 		err := c.beginTurns(true).try(ctx, true, 0, func(routed context.Context) error {
-			stream, err := c.adoption.Adopt(routed, connect.NewRequest(request))
+			stream, err := c.adoption.AdoptChecked(routed, connect.NewRequest(request))
 			if err != nil {
-				return err
+				return passOverUnchecked(err)
 			}
 			defer stream.Close()
 			before := request.After
@@ -35,7 +36,7 @@ func (c *Client) Adopt(ctx context.Context, request *api.AdoptRequest, report fu
 			if finished = stream.Err() == nil; request.After != before { // The next attempt begins a new round.
 				return nil
 			}
-			return stream.Err()
+			return passOverUnchecked(stream.Err())
 		})
 		refusal := api.RefusalIn(err)
 		passing := refusal != nil && (refusal.Reason == model.NoMajority || refusal.Reason == model.Overloaded)
@@ -44,4 +45,12 @@ func (c *Client) Adopt(ctx context.Context, request *api.AdoptRequest, report fu
 		}
 	}
 	return nil
+}
+
+// passOverUnchecked makes the call go on to another writer.
+func passOverUnchecked(err error) error {
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		return err
+	}
+	return model.Refuse(model.Stale, "the writer runs an earlier release, which checks no value and merges rows as --allow-repeats does: upgrade it, or give the URL of one that has been upgraded")
 }

@@ -261,3 +261,16 @@ func TestDropFileDeletesNoNewUploadToAKeyThatWasHandedOver(t *testing.T) {
 	c.check(c.objects().Delete(c.ctx(), []string{"old/f.parquet"}))
 	c.keelson("drop-file", "wind", "old/f.parquet")
 }
+
+func TestAMisspelledIgnoreMakesNoField(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.upload("old/1.parquet", c.parquetOf(readings(hoursAgo(3), 10)))
+	c.upload("old/site=a/2.parquet", c.parquetOf(readings(hoursAgo(2), 10)))
+	c.adopt("wind", "old", "--yes", "--ignore", "stie").expect(t, 3, "Refused: 2", `has the column "stie"`)
+	c.adopt("wind", "old", "--yes", "--ignore", "site").expect(t, 0, "Adopted 2 files")
+
+	// A file with no new column needs nothing ignored.
+	c.upload("new/3.parquet", c.parquetOf(readings(hoursAgo(1), 10)))
+	c.adopt("wind", "new", "--yes", "--ignore", "site").expect(t, 0, "Adopted 1 file")
+}

@@ -18,6 +18,8 @@ type OriginalTask struct {
 	Key     string
 	Size    int64
 	Mapping Mapping
+	// NonFiniteAsNull lets NaN and the infinities give no point. Otherwise an executor that cannot keep them refuses the object.
+	NonFiniteAsNull bool
 	// Erased holds the deletes that may have taken rows of the object during an earlier adoption, perhaps under another mapping.
 	Erased []Delete
 	// Sample is never set.

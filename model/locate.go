@@ -20,6 +20,8 @@ type Outline struct {
 	TagValues []string
 	// MaybeTags names the fields that look like tags.
 	MaybeTags []string
+	// Unmatched holds those of the mapping's Ignored that name nothing in the object.
+	Unmatched []string
 }
 
 // Place is where some points lie. Two rows that have the same point give two places that overlap, at every grain.

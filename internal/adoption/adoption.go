@@ -54,6 +54,8 @@ type Adoption struct {
 	Owned, DryRun bool
 	// AllowRepeats lets the rows of the run overwrite each other.
 	AllowRepeats bool
+	// NonFiniteAsNull is as in model.OriginalTask.
+	NonFiniteAsNull bool
 }
 
 // Run reports each page once it has been saved and archived.
@@ -150,6 +152,8 @@ type run struct {
 	reading   *semaphore.Weighted
 	// locator is nil unless repeats are refused.
 	locator model.Locator
+	// unmatched holds the ignored names that no object of the folder has.
+	unmatched []string
 	// remarked holds the remarks that have been reported.
 	remarked map[string]bool
 	// readsVersions is set once the store has let an object be read by its version id.

@@ -42,6 +42,9 @@ func (r *run) survey(ctx context.Context) ([]*listed, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.findUnmatched(ctx, all); err != nil {
+		return nil, err
+	}
 	return wanted, r.refuseRepeats(ctx, slices.DeleteFunc(all, func(o *listed) bool { return o.outcome != adoptable }))
 }
 

@@ -23,7 +23,7 @@ type objectReader struct {
 
 func (r *run) readerOf(o *listed) *objectReader {
 	key := model.Alias{Object: o.Key, ETag: o.ETag}.Key()
-	return &objectReader{client: bucket.ClientOf(r.Store), task: model.OriginalTask{Key: key, Size: o.Size, Mapping: r.Mapping}}
+	return &objectReader{client: bucket.ClientOf(r.Store), task: model.OriginalTask{Key: key, Size: o.Size, Mapping: r.Mapping, NonFiniteAsNull: r.NonFiniteAsNull}}
 }
 
 func (o *objectReader) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {

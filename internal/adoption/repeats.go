@@ -40,7 +40,7 @@ func (r *run) refuseRepeats(ctx context.Context, objects []*listed) error {
 	}
 	err := each(ctx, all, readers, func(ctx context.Context, o *outlined) error {
 		r.pace.await(ctx)
-		err := r.outline(ctx, o, r.readerOf(o.listed))
+		err := r.outline(ctx, r.locator, o, r.readerOf(o.listed))
 		o.MaybeTags = nil // They are read again if they are needed.
 		return err
 	})
@@ -62,9 +62,9 @@ func (r *run) refuseOwnRepeats(ctx context.Context, c *candidate, reader *object
 	return r.compare(ctx, []*outlined{alone}, model.BySeries, func(*listed) *objectReader { return reader })
 }
 
-func (r *run) outline(ctx context.Context, o *outlined, reader *objectReader) error {
+func (r *run) outline(ctx context.Context, locator model.Locator, o *outlined, reader *objectReader) error {
 	return r.read(ctx, o.listed, 0, func() (err error) {
-		o.Outline, err = r.locator.OutlineOriginal(ctx, reader, reader.task)
+		o.Outline, err = locator.OutlineOriginal(ctx, reader, reader.task)
 		return err
 	})
 }
@@ -166,7 +166,7 @@ func (r *run) sift(ctx context.Context, objects []*outlined, grain model.Grain, 
 }
 
 func (r *run) convict(ctx context.Context, o *outlined, rival string, reader *objectReader) error {
-	if err := r.outline(ctx, o, reader); err != nil || o.outcome != adoptable {
+	if err := r.outline(ctx, r.locator, o, reader); err != nil || o.outcome != adoptable {
 		return err
 	}
 	whose := fmt.Sprintf("it has rows with the same tags and time as rows of %q", rival)

@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (r *run) attempt(ctx context.Context, batch []*candidate) (uint64, error) {
 	change := model.Change{ID: model.NewIDAt(r.Node.Now()), AsOf: view.Position().Index, Durability: model.Replicated}
 	for _, c := range batch {
 		if c.verdict = r.known.judge(c); c.outcome == adoptable {
-			c.verdict = admit(view, policy, c)
+			c.verdict = cmp.Or(admit(view, policy, c), r.checkIgnored(policy.Schema, c))
 		}
 		if c.outcome != adoptable {
 			continue

@@ -20,6 +20,7 @@ type adoptCommand struct {
 	Tag             []string `placeholder:"NAME" help:"A column, or a folder of the form NAME=VALUE, that tells series apart. Repeat it for each."`
 	Ignore          []string `placeholder:"COLUMN" help:"A column that is never read. Every other becomes a field."`
 	AllowRepeats    bool     `help:"Say that rows with the same tags and time are meant, and that the last counts. Otherwise their files are refused."`
+	NonFiniteAsNull bool     `help:"Say that NaN and the infinities stand for no value. Otherwise their files are refused."`
 	DeleteOriginals bool     `help:"Let the cluster merge the files, and delete each one that has expired or been rewritten. In a bucket without versions, this hands their keys over for good."`
 	DryRun          bool     `short:"n" help:"Read the files, report what would be adopted, and change nothing."`
 	Yes             bool     `short:"y" help:"Do not ask."`
@@ -37,7 +38,10 @@ const (
 )
 
 func (c *adoptCommand) request(dryRun bool) *api.AdoptRequest {
-	request := &api.AdoptRequest{Table: c.Table, Prefix: c.Prefix, Time: c.Time, Tags: c.Tag, Ignore: c.Ignore, AllowRepeats: c.AllowRepeats, DeleteOriginals: c.DeleteOriginals, DryRun: dryRun}
+	request := &api.AdoptRequest{
+		Table: c.Table, Prefix: c.Prefix, Time: c.Time, Tags: c.Tag, Ignore: c.Ignore,
+		AllowRepeats: c.AllowRepeats, NonFiniteAsNull: c.NonFiniteAsNull, DeleteOriginals: c.DeleteOriginals, DryRun: dryRun,
+	}
 	if unit, err := time.ParseDuration("1" + c.TimeUnit); err == nil {
 		request.TimeUnit = durationpb.New(unit)
 	}

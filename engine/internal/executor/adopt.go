@@ -25,7 +25,7 @@ func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, 
 		if err != nil {
 			return err
 		}
-		found, err = o.Describe(ctx)
+		found, err = o.Describe(ctx, task.NonFiniteAsNull)
 		if err == nil && len(task.Erased) > 0 {
 			found.LacksErased, err = o.LacksErased(ctx, task.Erased)
 		}

@@ -180,16 +180,12 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 	known.Bug(t, wrong)
 }
 
-func TestAnInfiniteValueOfAnOriginalIsAPoint(t *testing.T) {
-	n := newAdopter()
-	adopt(t, n, []foreignRow{{1, "a", new(1.0), nil}, {2, "a", new(math.Inf(1)), nil}})
-	got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw"})
-	if err != nil || len(got) != 1 {
-		t.Fatalf("got %v and %v", got, err)
+func TestAValueThatNoPointCanHoldIsNotDroppedUnasked(t *testing.T) {
+	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
+		n, rows := newAdopter(), []foreignRow{{1, "a", new(1.0), nil}, {2, "a", nil, nil}, {3, "a", &value, nil}}
+		_, err := adoptAs(n, withFooter(t, rows, 0, func(*format.ColumnMetaData) {}), model.OriginalTask{})
+		if model.ReasonOf(err) != model.Invalid || !strings.Contains(err.Error(), `"kw" holds NaN or an infinity`) {
+			t.Errorf("with %v: got %v", value, err)
+		}
 	}
-	var wrong error
-	if got[0].Count != 2 {
-		wrong = fmt.Errorf("%d of 2 values are counted", got[0].Count)
-	}
-	known.Bug(t, wrong)
 }

@@ -34,13 +34,16 @@ func adopt(t enginetest.Failer, n *fakeNode, rows []foreignRow, options ...parqu
 }
 
 func adoptBody(n *fakeNode, body []byte, erased ...model.Delete) (model.Original, error) {
+	return adoptAs(n, body, model.OriginalTask{Erased: erased, NonFiniteAsNull: true})
+}
+
+func adoptAs(n *fakeNode, body []byte, task model.OriginalTask) (model.Original, error) {
 	ctx := context.Background()
 	alias := model.Alias{Object: "site=north/f.parquet", ID: model.NewID(), ETag: "e"}
 	alias.Rank, _ = n.Reserve(ctx)
 	n.Objects[alias.Key()] = body
-	found, err := n.Executor.DescribeOriginal(ctx, n, model.OriginalTask{
-		Key: alias.Key(), Size: int64(len(body)), Erased: erased, Mapping: model.Mapping{Time: "at", Tags: []string{"turbine", "site"}},
-	})
+	task.Key, task.Size, task.Mapping = alias.Key(), int64(len(body)), model.Mapping{Time: "at", Tags: []string{"turbine", "site"}}
+	found, err := n.Executor.DescribeOriginal(ctx, n, task)
 	if found.Companion.Key != "" {
 		n.Objects[found.Companion.Key] = found.Companion.Body
 	}

@@ -28,6 +28,8 @@ type File struct {
 	OtherFolders []string
 	// DisputedTags names those that are absent here, and to which a node of level 5 gives their folder's value "NULL".
 	DisputedTags []string
+	// Unmatched holds the ignored names that are neither columns nor folders.
+	Unmatched []string
 
 	footer *parquet.File
 	// keys counts the time and the tags.
@@ -74,6 +76,10 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 		return nil, err
 	}
 	f.findDisputedTags(alias.Object)
+	f.Unmatched = slices.DeleteFunc(slices.Clone(meta.Ignored), func(name string) bool {
+		_, isFolder := folders[name]
+		return isFolder || f.footer.Root().Column(name) != nil
+	})
 	return f, f.findGroups(file.Span)
 }
 

@@ -61,7 +61,7 @@ func (o *Original) CheckLevel(level int) error {
 // Outline goes by the footer. If that does not bound the times, they are read.
 func (o *Original) Outline(ctx context.Context) (model.Outline, error) {
 	span, err := o.span(ctx)
-	return model.Outline{Span: span, Rows: o.Rows(), TagValues: o.reader.foreign.FolderValues(), MaybeTags: o.maybeTags()}, err
+	return model.Outline{Span: span, Rows: o.Rows(), TagValues: o.reader.foreign.FolderValues(), MaybeTags: o.maybeTags(), Unmatched: o.reader.foreign.Unmatched}, err
 }
 
 // maybeTags names the fields of text or, if there are none, those of integers.
@@ -81,7 +81,7 @@ func (o *Original) maybeTags() (names []string) {
 
 // Describe returns what the catalog must know. Retention drops a file unread by its span, and one value that cannot be
 // decoded stops the rollups of its table. So it reads every value, and holds each against the bounds in the footer.
-func (o *Original) Describe(ctx context.Context) (model.Original, error) {
+func (o *Original) Describe(ctx context.Context, nonFiniteAsNull bool) (model.Original, error) {
 	label, companion, err := o.reader.object.makeSeal(ctx)
 	if err != nil {
 		return model.Original{}, err
@@ -91,6 +91,9 @@ func (o *Original) Describe(ctx context.Context) (model.Original, error) {
 		if err := o.check(ctx, group, &findings); err != nil {
 			return model.Original{}, err
 		}
+	}
+	if len(findings.NotFinite) > 0 && !nonFiniteAsNull {
+		return model.Original{}, fmt.Errorf("its column %q holds NaN or an infinity, which no point can: add --non-finite-as-null if they stand for no value", findings.NotFinite[0])
 	}
 	span, err := o.span(ctx)
 	found := model.Original{

@@ -23,6 +23,11 @@ type Adoption struct {
 	Location  bucket.Location
 }
 
+// AdoptChecked implements api.AdoptionServiceHandler.
+func (s Adoption) AdoptChecked(ctx context.Context, req *connect.Request[api.AdoptRequest], stream *connect.ServerStream[api.AdoptResponse]) error {
+	return s.Adopt(ctx, req, stream)
+}
+
 // Adopt implements api.AdoptionServiceHandler.
 func (s Adoption) Adopt(ctx context.Context, req *connect.Request[api.AdoptRequest], stream *connect.ServerStream[api.AdoptResponse]) error {
 	if self := s.Node.Status().Self; self.Role != model.Writer {
@@ -44,6 +49,7 @@ func (s Adoption) Adopt(ctx context.Context, req *connect.Request[api.AdoptReque
 	run := adoption.Adoption{
 		Node: s.Node, Store: s.Originals, Executor: adopter, Memory: s.Node.Budget().Memory(model.RewriteMemory), AllowRepeats: req.Msg.AllowRepeats,
 		Table: req.Msg.Table, Prefix: prefix, After: req.Msg.After, Mapping: mapping, Owned: req.Msg.DeleteOriginals, DryRun: req.Msg.DryRun,
+		NonFiniteAsNull: req.Msg.NonFiniteAsNull,
 	}
 	return run.Run(ctx, func(batch *api.AdoptResponse) error {
 		if err := stream.Send(batch); err != nil || !s.Node.Stopping() {
