@@ -492,7 +492,9 @@ type CopyFilesRequest struct {
 	MinTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
 	MaxTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	// Of a rollup's files: the length of their windows, so that no query of the copy takes a part of one.
-	Window        *durationpb.Duration `protobuf:"bytes,230,opt,name=window,proto3" json:"window,omitempty"`
+	Window *durationpb.Duration `protobuf:"bytes,230,opt,name=window,proto3" json:"window,omitempty"`
+	// If set, the rows of the deletes since the backup are left out.
+	Source        *CopySource `protobuf:"bytes,320,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,18 +578,93 @@ func (x *CopyFilesRequest) GetWindow() *durationpb.Duration {
 	return nil
 }
 
-type CopyFilesResponse struct {
+func (x *CopyFilesRequest) GetSource() *CopySource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// CopySource says where the files of a copy come from.
+type CopySource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The new files, and their rows.
-	Files         uint64 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
-	Rows          uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The backup's index.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Their table and, for a rollup, those that it was made from.
+	Tables []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The indexes of the deletes whose rows are wanted.
+	Undo          []uint64 `protobuf:"varint,3,rep,packed,name=undo,proto3" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *CopySource) Reset() {
+	*x = CopySource{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopySource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopySource) ProtoMessage() {}
+
+func (x *CopySource) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopySource.ProtoReflect.Descriptor instead.
+func (*CopySource) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CopySource) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CopySource) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *CopySource) GetUndo() []uint64 {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+type CopyFilesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new files, and their rows.
+	Files uint64 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	Rows  uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// With a source: the index through which deletes were looked for. A node of release 13e2537 looks for none, and gives zero.
+	DeletesThrough uint64 `protobuf:"varint,320,opt,name=deletes_through,json=deletesThrough,proto3" json:"deletes_through,omitempty"`
+	// The indexes of those that may have taken rows of these files.
+	RepeatedDeletes []uint64 `protobuf:"varint,321,rep,packed,name=repeated_deletes,json=repeatedDeletes,proto3" json:"repeated_deletes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *CopyFilesResponse) Reset() {
 	*x = CopyFilesResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +676,7 @@ func (x *CopyFilesResponse) String() string {
 func (*CopyFilesResponse) ProtoMessage() {}
 
 func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +689,7 @@ func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFilesResponse.ProtoReflect.Descriptor instead.
 func (*CopyFilesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyFilesResponse) GetFiles() uint64 {
@@ -629,6 +706,20 @@ func (x *CopyFilesResponse) GetRows() uint64 {
 	return 0
 }
 
+func (x *CopyFilesResponse) GetDeletesThrough() uint64 {
+	if x != nil {
+		return x.DeletesThrough
+	}
+	return 0
+}
+
+func (x *CopyFilesResponse) GetRepeatedDeletes() []uint64 {
+	if x != nil {
+		return x.RepeatedDeletes
+	}
+	return nil
+}
+
 type GetUntakenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -637,7 +728,7 @@ type GetUntakenRequest struct {
 
 func (x *GetUntakenRequest) Reset() {
 	*x = GetUntakenRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +740,7 @@ func (x *GetUntakenRequest) String() string {
 func (*GetUntakenRequest) ProtoMessage() {}
 
 func (x *GetUntakenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +753,7 @@ func (x *GetUntakenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUntakenRequest.ProtoReflect.Descriptor instead.
 func (*GetUntakenRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 type GetUntakenResponse struct {
@@ -675,7 +766,7 @@ type GetUntakenResponse struct {
 
 func (x *GetUntakenResponse) Reset() {
 	*x = GetUntakenResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +778,7 @@ func (x *GetUntakenResponse) String() string {
 func (*GetUntakenResponse) ProtoMessage() {}
 
 func (x *GetUntakenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +791,7 @@ func (x *GetUntakenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUntakenResponse.ProtoReflect.Descriptor instead.
 func (*GetUntakenResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetUntakenResponse) GetObjects() uint64 {
@@ -722,7 +813,7 @@ type SetSweptPrefixRequest struct {
 
 func (x *SetSweptPrefixRequest) Reset() {
 	*x = SetSweptPrefixRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +825,7 @@ func (x *SetSweptPrefixRequest) String() string {
 func (*SetSweptPrefixRequest) ProtoMessage() {}
 
 func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +838,7 @@ func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweptPrefixRequest.ProtoReflect.Descriptor instead.
 func (*SetSweptPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetSweptPrefixRequest) GetId() string {
@@ -780,7 +871,7 @@ type MarkStateRequest struct {
 
 func (x *MarkStateRequest) Reset() {
 	*x = MarkStateRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +883,7 @@ func (x *MarkStateRequest) String() string {
 func (*MarkStateRequest) ProtoMessage() {}
 
 func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +896,7 @@ func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateRequest.ProtoReflect.Descriptor instead.
 func (*MarkStateRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkStateRequest) GetId() string {
@@ -824,7 +915,7 @@ type MarkStateResponse struct {
 
 func (x *MarkStateResponse) Reset() {
 	*x = MarkStateResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +927,7 @@ func (x *MarkStateResponse) String() string {
 func (*MarkStateResponse) ProtoMessage() {}
 
 func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +940,7 @@ func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateResponse.ProtoReflect.Descriptor instead.
 func (*MarkStateResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MarkStateResponse) GetIndex() uint64 {
@@ -868,7 +959,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +971,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +984,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStateHashRequest) GetIndex() uint64 {
@@ -916,7 +1007,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1019,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1032,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStateHashResponse) GetName() string {
@@ -973,7 +1064,7 @@ type AuditBucketRequest struct {
 
 func (x *AuditBucketRequest) Reset() {
 	*x = AuditBucketRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1076,7 @@ func (x *AuditBucketRequest) String() string {
 func (*AuditBucketRequest) ProtoMessage() {}
 
 func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1089,7 @@ func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketRequest.ProtoReflect.Descriptor instead.
 func (*AuditBucketRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 // Each list holds at most the first 1,000 of its kind.
@@ -1038,7 +1129,7 @@ type AuditBucketResponse struct {
 
 func (x *AuditBucketResponse) Reset() {
 	*x = AuditBucketResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1141,7 @@ func (x *AuditBucketResponse) String() string {
 func (*AuditBucketResponse) ProtoMessage() {}
 
 func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1154,7 @@ func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketResponse.ProtoReflect.Descriptor instead.
 func (*AuditBucketResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditBucketResponse) GetIndex() uint64 {
@@ -1212,7 +1303,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1315,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1328,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Audit) GetBucket() *AuditBucketResponse {
@@ -1275,7 +1366,7 @@ type Audit_Replica struct {
 
 func (x *Audit_Replica) Reset() {
 	*x = Audit_Replica{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1378,7 @@ func (x *Audit_Replica) String() string {
 func (*Audit_Replica) ProtoMessage() {}
 
 func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1391,7 @@ func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit_Replica.ProtoReflect.Descriptor instead.
 func (*Audit_Replica) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18, 0}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Audit_Replica) GetName() string {
@@ -1365,7 +1456,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x96\x02\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xc7\x02\n" +
 	"\x10CopyFilesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
@@ -1373,10 +1464,18 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x03(\v2\x10.keelson.v1.FileR\x05files\x125\n" +
 	"\bmin_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x122\n" +
-	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\"=\n" +
+	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
+	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\"N\n" +
+	"\n" +
+	"CopySource\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
+	"\x04undo\x18\x03 \x03(\x04R\x04undo\"\x93\x01\n" +
 	"\x11CopyFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\x04R\x04rows\"\x13\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12(\n" +
+	"\x0fdeletes_through\x18\xc0\x02 \x01(\x04R\x0edeletesThrough\x12*\n" +
+	"\x10repeated_deletes\x18\xc1\x02 \x03(\x04R\x0frepeatedDeletes\"\x13\n" +
 	"\x11GetUntakenRequest\".\n" +
 	"\x12GetUntakenResponse\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\"U\n" +
@@ -1457,7 +1556,7 @@ func file_keelson_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_recovery_proto_rawDescData
 }
 
-var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 0: keelson.v1.BackupRequest
 	(*BackupResponse)(nil),        // 1: keelson.v1.BackupResponse
@@ -1467,65 +1566,67 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*ListBackupsResponse)(nil),   // 5: keelson.v1.ListBackupsResponse
 	(*ReleaseBackupRequest)(nil),  // 6: keelson.v1.ReleaseBackupRequest
 	(*CopyFilesRequest)(nil),      // 7: keelson.v1.CopyFilesRequest
-	(*CopyFilesResponse)(nil),     // 8: keelson.v1.CopyFilesResponse
-	(*GetUntakenRequest)(nil),     // 9: keelson.v1.GetUntakenRequest
-	(*GetUntakenResponse)(nil),    // 10: keelson.v1.GetUntakenResponse
-	(*SetSweptPrefixRequest)(nil), // 11: keelson.v1.SetSweptPrefixRequest
-	(*MarkStateRequest)(nil),      // 12: keelson.v1.MarkStateRequest
-	(*MarkStateResponse)(nil),     // 13: keelson.v1.MarkStateResponse
-	(*GetStateHashRequest)(nil),   // 14: keelson.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),  // 15: keelson.v1.GetStateHashResponse
-	(*AuditBucketRequest)(nil),    // 16: keelson.v1.AuditBucketRequest
-	(*AuditBucketResponse)(nil),   // 17: keelson.v1.AuditBucketResponse
-	(*Audit)(nil),                 // 18: keelson.v1.Audit
-	(*Audit_Replica)(nil),         // 19: keelson.v1.Audit.Replica
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*Read)(nil),                  // 22: keelson.v1.Read
-	(*File)(nil),                  // 23: keelson.v1.File
-	(*OrderResponse)(nil),         // 24: keelson.v1.OrderResponse
+	(*CopySource)(nil),            // 8: keelson.v1.CopySource
+	(*CopyFilesResponse)(nil),     // 9: keelson.v1.CopyFilesResponse
+	(*GetUntakenRequest)(nil),     // 10: keelson.v1.GetUntakenRequest
+	(*GetUntakenResponse)(nil),    // 11: keelson.v1.GetUntakenResponse
+	(*SetSweptPrefixRequest)(nil), // 12: keelson.v1.SetSweptPrefixRequest
+	(*MarkStateRequest)(nil),      // 13: keelson.v1.MarkStateRequest
+	(*MarkStateResponse)(nil),     // 14: keelson.v1.MarkStateResponse
+	(*GetStateHashRequest)(nil),   // 15: keelson.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),  // 16: keelson.v1.GetStateHashResponse
+	(*AuditBucketRequest)(nil),    // 17: keelson.v1.AuditBucketRequest
+	(*AuditBucketResponse)(nil),   // 18: keelson.v1.AuditBucketResponse
+	(*Audit)(nil),                 // 19: keelson.v1.Audit
+	(*Audit_Replica)(nil),         // 20: keelson.v1.Audit.Replica
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Read)(nil),                  // 23: keelson.v1.Read
+	(*File)(nil),                  // 24: keelson.v1.File
+	(*OrderResponse)(nil),         // 25: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
-	20, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
+	21, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.BackupResponse.held:type_name -> keelson.v1.BackupHold
 	3,  // 2: keelson.v1.BackupResponse.hold_with:type_name -> keelson.v1.HoldBackupRequest
-	21, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
-	21, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
+	22, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
+	22, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
 	2,  // 5: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.BackupHold
-	22, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
-	23, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
-	21, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	21, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	20, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
-	23, // 11: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	23, // 12: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	17, // 13: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	19, // 14: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 15: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 16: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 17: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 18: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 19: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
-	9,  // 20: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	11, // 21: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	12, // 22: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	14, // 23: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	16, // 24: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 25: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 26: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 27: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	24, // 28: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	8,  // 29: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
-	10, // 30: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	24, // 31: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	13, // 32: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	15, // 33: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	17, // 34: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
+	24, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
+	22, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	22, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	21, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
+	8,  // 11: keelson.v1.CopyFilesRequest.source:type_name -> keelson.v1.CopySource
+	24, // 12: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	24, // 13: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	18, // 14: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	20, // 15: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 16: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 17: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 18: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 19: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 20: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	10, // 21: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	12, // 22: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	13, // 23: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	15, // 24: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	17, // 25: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 26: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 27: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 28: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	25, // 29: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	9,  // 30: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	11, // 31: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	25, // 32: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	14, // 33: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	16, // 34: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	18, // 35: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }
@@ -1545,7 +1646,7 @@ func file_keelson_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_recovery_proto_rawDesc), len(file_keelson_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

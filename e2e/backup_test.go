@@ -149,11 +149,12 @@ func TestRunbookCopyATableOutOfABackup(t *testing.T) {
 	backup, _ := c.backUp()
 	c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--yes", "--wait")
 
-	c.keelson("backups", "copy", backup, "wind", "--into", "again", "--url", c.Nodes(model.Reader)[0].URL())
+	c.try("backups", "copy", backup, "wind", "--into", "again").expect(t, 1, "nothing was copied", "--undo")
+	c.keelson("backups", "copy", backup, "wind", "--into", "again", "--undo-all", "--url", c.Nodes(model.Reader)[0].URL())
 	c.check(holdsExactly(c.ctx(), c.client(), "again", time.Second, want))
-	c.keelson("backups", "copy", backup, "wind_1m", "--into", "again_1m")
+	c.keelson("backups", "copy", backup, "wind_1m", "--into", "again_1m", "--undo-all")
 	c.check(holdsExactly(c.ctx(), c.client(), "again_1m", time.Minute, want))
-	c.keelson("backups", "copy", backup, "wind", "--into", "part", "--from", from.Add(10*time.Second).Format(time.RFC3339), "--to", from.Add(19*time.Second).Format(time.RFC3339))
+	c.keelson("backups", "copy", backup, "wind", "--into", "part", "--undo-all", "--from", from.Add(10*time.Second).Format(time.RFC3339), "--to", from.Add(19*time.Second).Format(time.RFC3339))
 	c.check(holdsExactly(c.ctx(), c.client(), "part", time.Second, except(sold, corrected)))
 
 	c.try("backups", "copy", backup, "wind", "--into", "again").expect(t, 1, "nothing was changed", "copy into a new table")
@@ -286,12 +287,32 @@ func TestABackupThatIsKilledAfterItsLastByteHoldsNothing(t *testing.T) {
 func TestACopyFromABackupLeavesOutRowsThatWereErasedSince(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1, Flags: shortGrace})
-	all, sold := readings(hoursAgo(2), 10), turbineNames[0]
-	c.write("wind", all)
+	c := start(t, local.Config{Writers: 1, Readers: 1, Flags: shortGrace})
+	adopted, written := readings(hoursAgo(4), 10), readings(hoursAgo(2), 10)
+	all := slices.Concat(adopted, written)
+	c.upload("old/f.parquet", c.parquetOf(adopted))
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	c.write("wind", written)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.awaitRollups(c.client(), "wind_1m", all)
 	backup, _ := c.backUp()
-	c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+sold, "--yes", "--wait")
-	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, except(sold, all)))
-	c.keelson("backups", "copy", backup, "wind", "--into", "again")
-	known.Bug(t, holdsExactly(c.ctx(), c.client(), "again", time.Second, except(sold, all)))
+	c.awaitDelete(c.deleteTurbine("north", hoursAgo(5), hoursAgo(1)), "is removed")
+	mistake := c.deleteTurbine("east", hoursAgo(5), hoursAgo(1))
+
+	copies, reader := 0, c.Nodes(model.Reader)[0].URL()
+	expect := func(want []point, flags ...string) {
+		for table, window := range map[string]time.Duration{"wind": time.Second, "wind_1m": time.Minute} {
+			copies++
+			into := fmt.Sprint("copy", copies)
+			c.keelson(append([]string{"backups", "copy", backup, table, "--into", into, "--url", reader}, flags...)...)
+			c.check(holdsExactly(c.ctx(), c.client(), into, window, want))
+		}
+	}
+	expect(except("east", except("north", all)))
+	c.awaitDelete(mistake, "is removed")
+	c.keelson("policy", "clear", "rollup", "wind")
+	c.dropWind()
+	expect(except("north", all), "--undo", mistake)
+	expect(all, "--undo-all")
+	c.try("backups", "copy", backup, "wind", "--into", "other", "--undo", "1").expect(t, 1, "nothing was changed")
 }

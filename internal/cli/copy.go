@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,15 +24,17 @@ const (
 )
 
 type backupsCopy struct {
-	File  string     `arg:"" type:"path" help:"A file from keelson backup, whose objects are still held."`
-	Table string     `arg:"" help:"The table in the backup."`
-	Into  string     `required:"" placeholder:"TABLE" help:"The new table. It must have no rows and no policy."`
-	From  *time.Time `aliases:"min-time" placeholder:"TIME" help:"The earliest time to copy."`
-	To    *time.Time `aliases:"max-time" placeholder:"TIME" help:"The latest time to copy, included."`
+	File    string     `arg:"" type:"path" help:"A file from keelson backup, whose objects are still held."`
+	Table   string     `arg:"" help:"The table in the backup."`
+	Into    string     `required:"" placeholder:"TABLE" help:"The new table. It must have no rows and no policy."`
+	From    *time.Time `aliases:"min-time" placeholder:"TIME" help:"The earliest time to copy."`
+	To      *time.Time `aliases:"max-time" placeholder:"TIME" help:"The latest time to copy, included."`
+	Undo    []uint64   `xor:"undo" placeholder:"INDEX" help:"Also copy the rows of the delete at this index of keelson history."`
+	UndoAll bool       `xor:"undo" help:"Copy the rows as the backup had them, also those that have been erased since."`
 }
 
 func (backupsCopy) Help() string {
-	return "The new table shows the rows as the backup had them, also those that have been deleted or have expired since. The cluster goes on running."
+	return "The new table shows the rows as the backup had them, also those that have expired or been dropped since. Later deletes are repeated, unless you name them with --undo. The cluster goes on running."
 }
 
 func (c *backupsCopy) Run(ctx context.Context, s *session) error {
@@ -41,9 +47,10 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
+	source := c.sourceIn(backup.State.View())
 	total, read := &api.CopyFilesResponse{}, 0
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
-		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to}
+		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
 		request.Window = durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
@@ -51,14 +58,41 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 			return unchanged(explain(err))
 		case err != nil:
 			return fmt.Errorf("the copy is not complete, so drop the table %q and copy it again: %w", c.Into, explain(err))
+		case source != nil && copied.Msg.DeletesThrough == 0:
+			return fmt.Errorf("a node of an earlier release has copied files with their erased rows, so drop the table %q and copy it through an upgraded node", c.Into)
 		}
 		total.Files, total.Rows, read = total.Files+copied.Msg.Files, total.Rows+copied.Msg.Rows, read+len(batch)
+		total.RepeatedDeletes = append(total.RepeatedDeletes, copied.Msg.RepeatedDeletes...)
 		fmt.Fprintf(s.Err, "Copied %s so far.\n", count(read, "file"))
 	}
 	if read == 0 {
 		return fmt.Errorf("nothing was copied: the backup has no file of table %q in that time", c.Table)
 	}
-	return s.showf(total, "Copied %s in %s into %s. Any rows that were deleted after the backup are among them.", count(total.Rows, "row"), count(total.Files, "file"), printable(c.Into))
+	return c.report(s, total)
+}
+
+func (c *backupsCopy) sourceIn(backup *state.View) *api.CopySource {
+	if c.UndoAll {
+		return nil
+	}
+	return &api.CopySource{Index: backup.Position().Index, Tables: recovery.ChainOf(backup, c.Table), Undo: c.Undo}
+}
+
+func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {
+	slices.Sort(total.RepeatedDeletes)
+	total.RepeatedDeletes = slices.Compact(total.RepeatedDeletes)
+	copied := fmt.Sprintf("Copied %s in %s into %s.", count(total.Rows, "row"), count(total.Files, "file"), printable(c.Into))
+	var flags strings.Builder
+	for _, index := range total.RepeatedDeletes {
+		fmt.Fprintf(&flags, " --undo %d", index)
+	}
+	switch {
+	case flags.Len() == 0:
+		return s.showf(total, "%s", copied)
+	case total.Rows == 0:
+		return fmt.Errorf("nothing was copied: every row has been deleted since the backup. To get them back, add%s", flags.String())
+	}
+	return s.showf(total, "%s\nThe rows of later deletes are left out. To get those of a mistaken one, copy again with its part of:%s", copied, flags.String())
 }
 
 func batchesOf(files iter.Seq[model.File]) iter.Seq[[]model.File] {

@@ -1,11 +1,13 @@
-# A writer of the last release merges repeats for the new command
+# An adoption through a writer of the last release merged rows away
 
-**Found** at 0557e0e3 by a tester (a model): `old-writer-merges-repeats-for-the-new-command`.
+**Found** by a tester (a model).
 
-**How it showed.** During an upgrade, `adopt` with a tag missing merged 180 of 360 rows away, and exited with 0.
+**How it showed.** During an upgrade, `adopt` with a missing `--tag` exited with 0, and one site's rows replaced another's.
 
-**Cause.** The writer compares the rows, and one of 13e2537 does not. The command cannot tell which kind it has reached.
+**Cause.** The new request differed from the old only by the absence of `allow_repeats`, so the old writer took it.
 
-**Still open.** No fix was tried, for lack of time. One would be a request that the old writer refuses, unless repeats are allowed.
+**Fix.** The client calls `AdoptChecked`, which that writer lacks, and goes on to the next URL. A mark in the answer would come after the first batch is saved, and a question beforehand could reach another process than the adoption does.
 
-**Test.** `TestRepeatsAreRefusedThroughAWriterOfTheLastRelease`, marked as a known bug.
+**Cost.** The new command cannot adopt until one writer has been upgraded.
+
+**Test.** `TestRepeatsAreRefusedThroughAWriterOfTheLastRelease`.

@@ -37,13 +37,21 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 			return nil, err
 		}
 	}
+	res := &api.CopyFilesResponse{}
+	if source := req.Msg.Source; source != nil {
+		deletes, err := recovery.CopySource{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo}.LaterDeletes(view)
+		if err != nil {
+			return nil, err
+		}
+		res.DeletesThrough, res.RepeatedDeletes = view.Position().Index, recovery.Repeat(deletes, files, span)
+	}
 	executor, objects := r.node.Format()
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
 	if err == nil && len(copies) > 0 {
 		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(view.Level(), req.Msg.First))
 	}
-	res := &api.CopyFilesResponse{Files: uint64(len(copies))}
+	res.Files = uint64(len(copies))
 	for _, file := range copies {
 		res.Rows += file.Rows
 	}

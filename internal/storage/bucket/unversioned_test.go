@@ -43,7 +43,6 @@ func withConditionalDeletes(t *testing.T, answer func(direct bucket.Store, keys 
 
 func TestALateDeleteSparesANewUploadInABucketWithoutVersions(t *testing.T) {
 	t.Run("in memory", func(t *testing.T) { deleteLate(t, bucket.NewMemory(time.Now)) })
-	t.Run("on SeaweedFS", func(t *testing.T) { t.Log("emptied:", deleteLate(t, buckettest.Open(t, buckettest.SeaweedFS(t)))) })
 	t.Run("where the condition is heeded", func(t *testing.T) {
 		if deleteLate(t, buckettest.Open(t, buckettest.Local(t))) {
 			t.Error("an empty object is left")
@@ -63,6 +62,10 @@ func TestALateDeleteSparesANewUploadInABucketWithoutVersions(t *testing.T) {
 	} {
 		t.Run("where it is "+name, func(t *testing.T) { deleteLate(t, withConditionalDeletes(t, answer)) })
 	}
+}
+
+func TestALateDeleteOnSeaweedFS(t *testing.T) {
+	t.Log("emptied:", deleteLate(t, buckettest.Open(t, buckettest.SeaweedFS(t))))
 }
 
 // deleteLate sends one delete twice, with a new upload in between. It reports whether the first left an empty object.
