@@ -2,6 +2,7 @@ package influx_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -72,13 +73,14 @@ func TestAClearedRollupHidesNoNewerPoint(t *testing.T) {
 	check(t, c.clearPolicy("wind", "rollup", ""))
 	c.expire("wind", hour(13), hour(12))
 	c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
-	c.write(fmt.Sprint("wind,turbine=t2 kw=500 ", hour(20).UnixMilli()))
-	c.refuses("SELECT sum(kw) FROM wind", "deleted or overwritten")
+	c.write(fmt.Sprint("wind,turbine=t2 kw=500 ", hour(44).UnixMilli()))
+	c.expire("wind", hour(37), hour(24))
+	c.answers("SELECT sum(kw) FROM wind", "wind [0 548]")
 	c.answers("SELECT sum(kw) FROM wind WHERE turbine = 't2'", "wind [0 500]")
-	c.answers("SELECT sum(kw) FROM wind WHERE time >= 18h", "wind [64800000 530]")
-	c.expire("wind", hour(25), hour(24))
+	c.answers("SELECT sum(kw) FROM wind WHERE time >= 42h", "wind [151200000 506]")
+	c.expire("wind", hour(49), hour(48))
 	c.refuses("SELECT sum(kw) FROM wind", "deleted or overwritten")
-	c.answers("SELECT sum(kw) FROM wind WHERE time >= 1d", "wind [86400000 24]")
+	c.answers("SELECT sum(kw) FROM wind WHERE time < 1d", "wind [0 24]")
 }
 
 func TestAPartialWindowStandsInOnlyForTablesThatAgreeWithIt(t *testing.T) {
@@ -163,9 +165,22 @@ func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {
 func TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain(t *testing.T) {
 	c := rolledUpByDay(t)
 	check(t, c.clearPolicy("wind", "rollup", ""))
-	c.expire("wind", hour(13), hour(12))
-	c.write(fmt.Sprint("wind,turbine=t2 kw=1 ", hour(20).UnixMilli()))
+	c.write(fmt.Sprint("wind,turbine=t2 kw=1 ", hour(44).UnixMilli()))
+	c.expire("wind", hour(37), hour(24))
 	c.rollUp("wind", "wind_1d", day)
 	c.expire("wind", hour(72), hour(48))
-	known.Bug(t, c.failsToAnswer("SELECT count(kw) FROM wind_1d", "wind_1d [0 49]"))
+	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 49]")
+}
+
+func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
+	c := rolledUpByDay(t)
+	check(t, c.clearPolicy("wind", "rollup", ""))
+	c.expire("wind", hour(13), hour(12))
+	lines := fmt.Sprintf("wind,turbine=t2 kw=1 %d\nwind,turbine=t2 kw=1 %d", hour(20).UnixNano(), hour(30).UnixNano())
+	if r := c.send(http.MethodPost, "/write", lines); r.status != http.StatusBadRequest || !strings.Contains(r.body, "saved 1 of 2") {
+		t.Errorf("got %d %s", r.status, r.body)
+	}
+	c.rollUp("wind", "wind_1d", day)
+	c.expire("wind", hour(72), hour(48))
+	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
 }

@@ -6,6 +6,6 @@
 
 **Fix.** Setting that rollup again is refused. To thaw the windows would let a change of policy take a rollup's rows. The check is before the log, so it holds at every level.
 
-**Left.** A write that lands between the check and the order is not seen. A late point under a cleared rollup, in a window that expiry has frozen, is not counted either. `wholeUntil` stops at both.
+**Left.** A write that lands between the check and the order is not seen. `wholeUntil` stops there.
 
 **Test.** `TestADroppedTableDoesNotAnswerFromItsRollup`.

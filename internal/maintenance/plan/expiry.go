@@ -55,7 +55,7 @@ func planExpiry(t *turn) {
 		return
 	}
 	e.keep, e.cutoff = t.table.Retention.Keep, tables.Cutoff(t.table.Retention, now)
-	for span := range t.view.Jobs().ExpirableSpans(t.table, now) {
+	for span := range t.view.Jobs().DueSpans(t.table, t.view, now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
 			t.offer(job)

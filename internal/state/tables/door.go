@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
@@ -47,7 +48,7 @@ func (s *State) checkNotUndone(t *Table, files []model.File) error {
 	return nil
 }
 
-func (s *State) admit(add, _ []model.File, env jobs.Env) error {
+func (s *State) admit(add, remove []model.File, env jobs.Env) error {
 	for name, files := range byTable(add) {
 		t := s.Table(name)
 		if env.TakenBack && (t.Rollup != nil || files[0].Shard == model.RollupShard) {
@@ -65,6 +66,11 @@ func (s *State) admit(add, _ []model.File, env jobs.Env) error {
 			}
 			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil && !env.TakenBack {
 				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
+			}
+			if s.level >= level.Six && len(remove) == 0 && !env.TakenBack { // A client must be able to merge the rest of a window.
+				if _, reason := s.closedByCleared(name, files[i].Span, env.Catalog); reason != nil {
+					return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
+				}
 			}
 			if err := s.checkWaiting(&files[i], env.Catalog); err != nil {
 				return err
@@ -118,7 +124,10 @@ type door struct {
 }
 
 func (d door) Closed(span model.Span) (model.Span, error) {
-	return d.view.closed(d.table, span, d.files)
+	if part, reason := d.view.closed(d.table, span, d.files); reason != nil {
+		return part, reason
+	}
+	return d.view.closedByCleared(d.table, span, d.files)
 }
 
 // Policy returns what a write to a table must respect.
@@ -127,10 +136,7 @@ func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.P
 	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
 	policy.Full, policy.Schema = v.checkOriginRoom(table) != nil, v.Table(v.Root(table)).Schema
 	for r := range v.RollupsOf(table) {
-		if r.Cleared {
-			continue
-		}
-		if window := time.Duration(r.Window); policy.Window == 0 || window < policy.Window {
+		if window := time.Duration(r.Window); !r.Cleared && (policy.Window == 0 || window < policy.Window) {
 			policy.Window = window
 		}
 		// A database that knows only the cutoff must not write the rest of a window that it cuts.
@@ -138,7 +144,7 @@ func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.P
 			continue
 		}
 		if cut := spans.Window(policy.Cutoff-1, r.Window); cut.Max >= policy.Cutoff {
-			if _, closed := v.closedIn(r, cut, files); closed {
+			if _, closed := v.closedIn(r, cut, files); closed && !v.yieldsToNewTable(r, cut) {
 				policy.Cutoff = spans.Plus(cut.Max, 1)
 			}
 		}

@@ -136,7 +136,7 @@ func yieldCurrent(rollups []*Tier, span model.Span, grain int64, yield func(mode
 // Expirable yields the files that retention may drop, with the span that allows it.
 func (v *View) Expirable(t *Table, files jobs.Lister, now int64) iter.Seq2[model.Span, model.File] {
 	return func(yield func(model.Span, model.File) bool) {
-		for span := range v.ExpirableSpans(t, now) {
+		for span := range v.DueSpans(t, files, now) {
 			for file := range files.Files(model.Selection{Table: t.Name, Span: span}) {
 				if span.Covers(file.Span) && !yield(span, file) {
 					return

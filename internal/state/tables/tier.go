@@ -25,7 +25,7 @@ import (
 type Tier struct {
 	*logpb.Policy
 	Source string
-	// A Cleared rollup makes nothing, refuses no write and holds nothing back.
+	// A Cleared rollup makes nothing, and its source does not wait for it. See cleared.go.
 	Cleared bool
 
 	dirty, frozen spans.Timeline

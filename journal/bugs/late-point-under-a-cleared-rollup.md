@@ -1,0 +1,23 @@
+# A late point under a cleared rollup expired uncounted
+
+**Found** by a model, as a twin of [the reload after a drop](reload-after-a-drop-expires-uncounted.md).
+
+**How it showed.** A daily rollup was cleared, and a day's morning expired. A point for that evening was confirmed, and the rollup was set again. It never counted the point, which then expired.
+
+**Cause.** A source expires with no regard to a cleared rollup's windows, and that froze the day. A cleared rollup refused no write. The same loss followed if the point came first and the morning expired afterwards,
+or if the retention was lengthened and the point went to a day that had wholly expired.
+
+**Fix.** A frozen window that has rows refuses writes, whether its rollup is cleared or not. For points that is checked before the log, so it holds at every level. The log checks it from level 6.
+If the point comes first, the leader lets the window expire only as a whole. That is a choice of the planner, so it too holds at every level.
+
+| Rejected | Why |
+|---|---|
+| Add the late point to the frozen sums | It may overwrite a point that they count. |
+| Always expire by a cleared rollup's windows | Every table would keep rows longer for a rollup that may never be set again. |
+| Refuse to set the rollup again | More points would expire uncounted while the operator waited. |
+
+**Cost.** A backfill under a cleared rollup's frozen windows needs that rollup to be dropped, or set and reopened. Rows beside a late point stay up to one window longer.
+
+**Left.** Below level 6, a program that commits files and does not ask the door is not refused. A swap of files is never refused for this, since a database must be able to merge the rest of a window.
+
+**Tests.** `TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain`, `TestALatePointThatAClearedRollupCouldNeverCountIsRefused`, `TestAClearedRollupRefusesAFileInAFrozenWindow`.
