@@ -153,9 +153,11 @@ So no fix gives either window in full.
 A piece of an export without its comments has the same bytes as a correction that a client sends to that bucket. One must be refused and the other taken, so no rule can tell them apart.
 Refusing every write that names no bucket would stop the clients that the manual has allowed to do that. Only an empty `db` is refused.
 
-The same holds for a text that reads both as a string which was cut off before sound lines, and as one long string in a refused line. To refuse all of it would drop the sound lines, which was [the earlier bug](bugs/cut-string-swallows-good-lines.md).
-
-Two lines with no timestamp that are sent 200 ms apart, across the turn of a second, get different seconds only if the writers' clocks agree better than that. No exchange of messages bounds that error by less than a round trip.
+| Weighed | Why it fails |
+|---|---|
+| Remember that a request ended inside another bucket's section, and refuse what follows it without comments | Pieces may go to any writer, in any order. Live clients send the same bytes, often from the same address, and drop what is refused. |
+| Refuse a first piece whose `CREATE DATABASE` lines name several buckets | It does not stop the later pieces. The piece in which the second bucket begins already gets a 400 that says why. |
+| Refuse a line that changes a saved value | That is a correction, which is promised. |
 
 ## What a file or a double does not hold
 

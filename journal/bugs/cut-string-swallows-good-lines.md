@@ -11,6 +11,9 @@ only if what follows it is malformed and its own last line is sound, so a text t
 
 **A fault of this fix,** found by a tester (a model): `string-of-a-refused-line-is-saved-as-points`. A refused line's string that ended in `=`, as Base64 does, had its inner lines saved as points. The quote now opens a string only if its own line is sound.
 
-**Cost.** A text that reads both ways, as a cut string before a sound line and as one long string, is taken for the first.
+**A second fault,** which a model had listed as a limit. A text that read both ways was taken for a cut string, so the inner lines of a real one were saved. It was argued that a refusal would bring the first bug back.
+That was wrong. If the quote closes a string, then the next quote opens one, and so follows `=`. If it does not follow `=`, only the cut explains it. If it does, the text really reads both ways.
 
-**Tests.** `TestAStringThatWasCutOffCostsOneLine`, `TestTheStringOfARefusedLineIsNotTakenForLines`.
+**Cost.** Such a text is refused, and each of its lines is counted. Good lines go with a cut string only if the next string both begins with a space, a comma or a line break, and ends in `=`.
+
+**Tests.** `TestAStringThatWasCutOffCostsOneLine`, `TestTheStringOfARefusedLineIsNotTakenForLines`, `TestAStringThatAlsoReadsAsCutOffIsNotTakenForLines`.

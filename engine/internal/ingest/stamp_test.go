@@ -1,13 +1,10 @@
 package ingest
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestAnOldReadingOfTheClustersClockStampsNoLine(t *testing.T) {
@@ -53,11 +50,9 @@ func TestUntimedLinesOfDifferentSecondsBothCount(t *testing.T) {
 				t.Fatal(reply.Body)
 			}
 		}
-		var wrong error
 		if count := n.Total(t, "m", "f").Count; count != 2 {
-			wrong = fmt.Errorf("%d of 2 points are left", count)
+			t.Errorf("%d of 2 points are left", count)
 		}
 		time.Sleep(time.Minute) // for the queue's pause
-		known.Bug(t, wrong)
 	})
 }

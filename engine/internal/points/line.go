@@ -172,7 +172,7 @@ func (v *value) readText(s *scanner) (err error) {
 func (l *line) readTime(s *scanner, unit time.Duration, now time.Time) error {
 	s.spaces()
 	if l.untimed = s.endLine(); l.untimed {
-		l.time = now.Truncate(unit).UnixNano()
+		l.time = now.UnixNano() // Rounded to the precision, the lines of different requests would overwrite each other.
 		return nil
 	}
 	stamp, err := s.timestamp()

@@ -107,7 +107,7 @@ func (p *Parser) Parse(text []byte) Batch {
 			}
 			continue
 		}
-		s.skipEntry(start, func(at int) bool { return p.sound(s.text, at) })
+		p.skipMalformed(s, start)
 		p.refuse(s.text, start, explain(s.text, s.text[start:s.at], err))
 		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
@@ -145,6 +145,31 @@ func (p *Parser) wasCut(s *scanner, start int) bool {
 	return !p.sound(s.text, s.at) && p.sound(s.text, start+bytes.LastIndexByte(text, '\n'))
 }
 
+// skipMalformed goes on behind a malformed entry. A quote on a later line may close that entry's string, or open another
+// after the first was cut off. It is taken to open one only if its line is then sound, and the next quote could not open one in its place.
+// If the text reads both ways, the lines between may be points or a string's contents, and each is counted as refused.
+func (p *Parser) skipMalformed(s *scanner, start int) {
+	ambiguous := false
+	s.skipEntry(start, func(quote int) bool {
+		if !p.sound(s.text, bytes.LastIndexByte(s.text[:quote], '\n')) {
+			return false
+		}
+		rest := &scanner{text: s.text, at: quote + 1}
+		between, _ := rest.token(s.grammar().text) // It is a string of a sound line.
+		bothWays := bytes.HasSuffix(between, []byte("="))
+		ambiguous = ambiguous || bothWays
+		return !bothWays
+	})
+	if ambiguous {
+		p.batch.Refused += furtherLines(s.text[start:s.at])
+	}
+}
+
+// furtherLines counts the lines of an entry that follow its first.
+func furtherLines(entry []byte) int {
+	return bytes.Count(bytes.TrimSuffix(entry, []byte("\n")), []byte("\n"))
+}
+
 // sound reports whether the next entry from a position, if there is one, is well formed.
 func (p *Parser) sound(text []byte, at int) bool {
 	from := &scanner{text: text, at: at, version1: p.Version1}
@@ -159,7 +184,7 @@ func explain(text, entry []byte, err error) error {
 	case head == "\xff\xfe" || head == "\xfe\xff" || strings.Count(head, "\x00") == 1:
 		return errors.New("the body seems to be UTF-16: send it as UTF-8")
 	}
-	if more := bytes.Count(bytes.TrimSuffix(entry, []byte("\n")), []byte("\n")); more > 0 {
+	if more := furtherLines(entry); more > 0 {
 		err = fmt.Errorf("with the next %d lines, which are inside its string: %w", more, err)
 	}
 	if bytes.Contains(firstLine(entry), []byte("\r")) {

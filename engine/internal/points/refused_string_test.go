@@ -1,11 +1,9 @@
 package points
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestTheStringOfARefusedLineIsNotTakenForLines(t *testing.T) {
@@ -19,11 +17,16 @@ func TestTheStringOfARefusedLineIsNotTakenForLines(t *testing.T) {
 }
 
 func TestAStringThatAlsoReadsAsCutOffIsNotTakenForLines(t *testing.T) {
-	parser := Parser{Precision: time.Second, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
-	batch := parser.Parse([]byte("logs level=oops,msg=\"rejected:\nwind kw=999 1\nnote text=\",unit=\" 1\n"))
-	var wrong error
-	if batch.Tables["wind"] != nil {
-		wrong = errors.New("a line inside the string was taken")
+	const inside = "rejected:\nwind kw=999 1\nnote text="
+	for _, entry := range []string{
+		`logs level=oops,msg="` + inside + `",unit=" 1`,
+		`logs msg="` + inside + "\",trace=\"\nat Pitch.run\",level=oops 1",
+		`logs level=oops,msg="` + inside + "\"\nlogs level=oops,trace=\"",
+	} {
+		parser := Parser{Precision: time.Second, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
+		batch := parser.Parse([]byte(entry + "\nsolar kw=1 1\n"))
+		if batch.Taken != 1 || batch.Tables["solar"] == nil || batch.Refused != 1+strings.Count(entry, "\n") {
+			t.Errorf("with %q, %d lines are taken and %d refused", entry, batch.Taken, batch.Refused)
+		}
 	}
-	known.Bug(t, wrong)
 }

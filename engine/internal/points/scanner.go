@@ -190,24 +190,24 @@ var errComment = errors.New("invalid character found in comment line")
 
 // skipEntry goes on behind a malformed entry: to the first line feed that is not inside a well-formed
 // string. So one open quote swallows no good line, and the inside of a string is not taken for lines.
-func (s *scanner) skipEntry(start int, sound func(at int) bool) {
+func (s *scanner) skipEntry(start int, opens func(quote int) bool) {
 	for s.at = start; s.at < len(s.text) && !s.take('\n'); s.at++ {
 		if s.text[s.at] == '"' && s.at > start && s.text[s.at-1] == '=' {
-			s.at += s.stringLength(s.at+1, sound)
+			s.at += s.stringLength(s.at+1, opens)
 		}
 	}
 }
 
 // stringLength reaches to the closing quote. It is zero if the next quote is not where a value can end, or if it
-// begins a value of a later line that is sound.
-func (s *scanner) stringLength(from int, sound func(at int) bool) int {
+// opens a string of a later line.
+func (s *scanner) stringLength(from int, opens func(quote int) bool) int {
 	text := s.text[from:]
 	for i := 0; i < len(text); i++ {
 		switch {
 		case text[i] == '\\':
 			i++
 		case text[i] != '"':
-		case opensLaterString(text[:i]) && sound(from+bytes.LastIndexByte(text[:i], '\n')):
+		case opensLaterString(text[:i]) && opens(from+i):
 			return 0
 		case i+1 == len(text) || endsWord(text[i+1]):
 			return i + 1
