@@ -163,6 +163,12 @@ var plants = []plant{
 		{"internal/recovery/begin.go", "range r.Doubted {", "range r.Doubted[:0] {"},
 		{"internal/recovery/begin.go", "if r.DoubtsAll {", "if false {"},
 	}},
+	{"a lost forecast puts all of the future in doubt", "never says that it is whole", []edit{
+		{"internal/recovery/later.go", "times.Add(spans.Clip(file.Span, future))", "times.Add(model.Span{Min: future.Min, Max: file.Span.Max})"},
+	}},
+	{"a late point remakes a widened window from a part", "was widened to", []edit{
+		{rules + "delete.go", "s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(cut))", "_ = cut"},
+	}},
 	{"a reopen shrinks a cleared rollup", shrunk, []edit{
 		{rules + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
 	}},

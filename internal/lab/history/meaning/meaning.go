@@ -79,6 +79,8 @@ type standing struct {
 	shown bool
 	// cause says why the point is barred or outdated.
 	cause string
+	// widening numbers the delete that may have been widened to the point in this table, if one was.
+	widening int
 }
 
 // loose reports whether the point may come and go.
@@ -180,10 +182,13 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	givenUp []givenUp
 	// disowning holds the histories that restores have ended.
 	disowning []*Model
 	// standing holds the deletes that restores have repeated on rollups which had yet to count their points.
 	standing []standingDelete
+	// widenings counts the deletes that were allowed to widen.
+	widenings int
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration

@@ -108,6 +108,9 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 // again. To widen gives up the series' other points there, and to keep gives up deleting any.
 func (m *Model) Choose(name string, span Span, picks func(series string) bool, widen bool) {
 	from := m.table(name)
+	if widen {
+		m.widenings++
+	}
 	for _, t := range m.upward(from) {
 		t.change(func(p Point, s *standing) {
 			row := t.row(p.Time)
@@ -115,6 +118,9 @@ func (m *Model) Choose(name string, span Span, picks func(series string) bool, w
 			cut := row.overlaps(span) && !span.covers(row) && (t == from || m.halted(t, Cleared) || m.worn(t, row))
 			// Only a restore repeats such a delete on a rollup that has yet to count the rows below it.
 			coming := t == from && slices.ContainsFunc(m.downward(t)[1:], func(source *table) bool { return source.points[p].shown })
+			if picks(p.Series) && cut && widen && s.duty == owed && (t == from || !below.points[p].loose()) {
+				s.widening = m.widenings
+			}
 			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown || coming && !widen) || t != from && s.duty != barred && below.points[p].loose()) {
 				s.duty = free
 			}

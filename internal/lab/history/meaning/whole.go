@@ -1,6 +1,7 @@
 package meaning
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +23,24 @@ func (m *Model) checkWhole(t *table, sight Sight) error {
 		if s := t.points[p]; s.duty == stale && s.shown && sight.whole(row) {
 			return fmt.Errorf("%s still counts %v, which was %s, and claims to be whole there", t.name, p, s.cause)
 		}
+		if t.points[p].shown && sight.whole(row) && m.isRemadeInPart(t, p) {
+			return fmt.Errorf("%s counts %v and does not count the others that a delete was widened to, and claims to be whole there", t.name, p)
+		}
 	}
 	return nil
+}
+
+// isRemadeInPart reports whether a delete may have been widened to a point, and its row lacks another such point that the raw
+// table still shows. A widened delete takes all of a series' row, and a row that is made again counts all that is left.
+func (m *Model) isRemadeInPart(t *table, p Point) bool {
+	widening := t.points[p].widening
+	for q, s := range t.points {
+		if widening != 0 && s.widening == widening && s.duty == free && !s.shown && m.belongs(m.source(t), q) &&
+			q.Series == p.Series && t.row(p.Time).holds(q.Time) && m.root(t).points[q].shown {
+			return true
+		}
+	}
+	return false
 }
 
 // belongs reports whether no user has taken a point from a table, or from one that it is made from.
@@ -57,7 +74,14 @@ func (m *Model) mayLack(t *table, row Span) bool {
 		remade := below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To // between expired rows
 		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
 			remade || slices.ContainsFunc(m.doubted, row.overlaps)
-	}) || m.disowned(t, row)
+	}) || m.disowned(t, row) || slices.ContainsFunc(m.givenUp, func(g givenUp) bool { return g.table == m.root(t).name && g.span.overlaps(row) })
+}
+
+// givenUp reaches from the first to the last point of a raw table that one restore has given up. A restore knows those
+// points only by their files' spans, so it may doubt the windows between them too.
+type givenUp struct {
+	table string
+	span  Span
 }
 
 // disowned reports whether a history that a restore has ended may have expired a row's points, along with any trace of a
@@ -72,9 +96,15 @@ func (m *Model) disowned(t *table, row Span) bool {
 }
 
 // hull returns the span of the rows that a table has been told of. No file of it reaches further.
-func (t *table) hull() Span {
-	hull := Span{Never, Always}
+func (t *table) hull() Span { return t.hullSince(nil) }
+
+// hullSince is hull, without the points of which an earlier state of the table, if there is one, had been told.
+func (t *table) hullSince(earlier *table) Span {
+	hull, earlier := Span{Never, Always}, cmp.Or(earlier, new(table))
 	for p := range t.points {
+		if _, told := earlier.points[p]; told {
+			continue
+		}
 		row := t.row(p.Time)
 		hull = Span{min(hull.From, row.From), max(hull.To, row.To)}
 	}
@@ -92,9 +122,9 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 		}
 	}
 	m.doubted = append(m.doubted, Span{span.From - lag - delay, span.To + 1})
-	for _, t := range later.tables {
-		if until := t.hull().To; t.raw() && until > span.To { // A file that is given up may reach so far.
-			m.doubted = append(m.doubted, Span{span.To, until})
+	for name, t := range later.tables {
+		if t.raw() {
+			m.givenUp = append(slices.Clip(m.givenUp), givenUp{name, t.hullSince(m.tables[name])})
 		}
 	}
 	m.disowning = slices.Concat(m.disowning, []*Model{later})
