@@ -95,6 +95,12 @@ func (s *selection) expand(field *influxql.Field, types schemaTypes) (influxql.F
 	if err := cmp.Or(s.meter.hold(len(types.schema)*each), s.meter.work(len(types.schema))); err != nil {
 		return nil, err
 	}
+	if _, isPattern := innermost(field.Expr).(*influxql.RegexLiteral); isPattern { // The library gets only the names that match.
+		alone.Fields = influxql.Fields{{Expr: influxql.CloneExpr(field.Expr), Alias: field.Alias}}
+		pattern := innermost(alone.Fields[0].Expr).(*influxql.RegexLiteral)
+		types = types.only(func(name string) bool { return matcher{s.meter.ctx}.matches(pattern.Val, name) })
+		pattern.Val = anyName
+	}
 	expanded, err := alone.RewriteFields(types)
 	if err != nil {
 		return nil, invalid(err)

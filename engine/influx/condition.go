@@ -1,9 +1,9 @@
 package influx
 
 import (
+	"context"
 	"slices"
 
-	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -20,10 +20,13 @@ type condition struct {
 	table string
 	// onTags is what a series must pass for any of its points to pass. It is nil if every series does.
 	onTags influxql.Expr
+	// test is the same, for a matcher.
+	test influxql.Expr
 }
 
 func newCondition(table string, expr influxql.Expr) condition {
-	return condition{table: table, onTags: withoutFields(expr)}
+	onTags := withoutFields(expr)
+	return condition{table: table, onTags: onTags, test: withMatchesAsCalls(onTags)}
 }
 
 func isField(ref *influxql.VarRef) bool {
@@ -88,17 +91,17 @@ func withAbsentTagsUnequal(condition influxql.Expr) influxql.Expr {
 }
 
 // admits reports whether any point of a series may pass.
-func (c condition) admits(series points.Series) bool {
-	return holds(c.onTags, seriesTags{table: c.table, series: series})
+func (c condition) admits(ctx context.Context, series points.Series) bool {
+	return holds(c.test, seriesTags{matcher: matcher{ctx}, table: c.table, series: series})
 }
 
 func holds(expr influxql.Expr, values influxql.CallValuer) bool {
 	return expr == nil || (&influxql.ValuerEval{Valuer: values}).EvalBool(expr)
 }
 
-// seriesTags gives an expression the tags of a series, and the functions of arithmetic. A tag that is absent is empty.
+// seriesTags gives an expression the tags of a series. A tag that is absent is empty.
 type seriesTags struct {
-	eval.MathValuer
+	matcher
 	table  string
 	series points.Series
 }

@@ -18,15 +18,19 @@ import (
 
 var never = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
 
-// aggregateAcrossCuts is Aggregate for a read that may take the windows which its range cuts.
-func (s *selection) aggregateAcrossCuts(ctx context.Context, r *read, selector query.Selector, how query.Aggregation) ([]query.Group, error) {
-	groups, err := s.snapshot.Aggregate(ctx, selector, how)
+// aggregateAcrossCuts is Aggregate for a read whose range may cut windows. It leaves the selector with the span that it has read.
+func (s *selection) aggregateAcrossCuts(ctx context.Context, r *read, selector *query.Selector, how query.Aggregation) ([]query.Group, error) {
+	groups, err := s.snapshot.Aggregate(ctx, *selector, how)
 	cut, isCut := errors.AsType[*query.Cut](err)
-	if !isCut || r.step.Every == 0 {
+	if !isCut {
 		return groups, err
 	}
+	if r.step.Every == 0 {
+		selector.Span = overlap(selector.Span, cut.Between)
+		return s.totalBetweenCuts(ctx, r, *selector, how, cut)
+	}
 	s.cut, r.sure, selector.Span = cut, cut.Between, cut.Widened
-	return s.snapshot.Aggregate(ctx, selector, how)
+	return s.snapshot.Aggregate(ctx, *selector, how)
 }
 
 // sureSteps returns the times of a plan's rows to which no unsure point counts directly.

@@ -35,7 +35,7 @@ func (s *selection) addFilters(l *level) error {
 			if err := s.meter.hold(terms * termBytes); err != nil {
 				return err
 			}
-			shared[key] = l.filterFor(from)
+			shared[key] = l.filterFor(from, matcher{s.meter.ctx})
 		}
 		from.filter = shared[key]
 		if err := s.meter.work(len(kinds)); err != nil {
@@ -54,7 +54,7 @@ func namesIn(expr influxql.Node) (all []string) {
 	return union(all)
 }
 
-func (l *level) filterFor(from *source) *filter {
+func (l *level) filterFor(from *source, m matcher) *filter {
 	f := &filter{expr: influxql.CloneExpr(l.condition)}
 	influxql.WalkFunc(f.expr, func(n influxql.Node) {
 		if ref, ok := n.(*influxql.VarRef); ok {
@@ -65,7 +65,7 @@ func (l *level) filterFor(from *source) *filter {
 	for _, ref := range fieldsIn(f.expr) {
 		f.fields = append(f.fields, ref.Val)
 	}
-	f.fields, f.test = union(f.fields), newPointTest(f.expr)
+	f.fields, f.test = union(f.fields), newPointTest(f.expr, m)
 	return f
 }
 

@@ -2,16 +2,13 @@ package influx
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 
-	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 )
 
-// forecast applies holt_winters. The library is given the numbers of steps in place of times, since it takes memory for
-// each step between two values, and without end if their times overflow.
+// forecast applies holt_winters.
 func (e *evaluation) forecast(c *influxql.Call, from stream) stream {
 	return func(yield func(sample) bool) {
 		given := e.collect(from, 0)
@@ -25,35 +22,30 @@ func (e *evaluation) forecast(c *influxql.Call, from stream) stream {
 			_ = e.meter.fail(errLongForecast)
 			return
 		}
-		withFit := c.Name == "holt_winters_with_fit"
-		model := eval.NewFloatHoltWintersReducer(integerArgument(c, 1, 0), integerArgument(c, 2, 0), withFit, 1)
-		for _, s := range given {
-			model.AggregateFloat(&eval.FloatPoint{Time: int64(numberOf(s.Time)), Value: asNumber[float64](s.Point)})
+		ahead, season := integerArgument(c, 1, 0), integerArgument(c, 2, 0)
+		if season < 2 {
+			season = 0
 		}
-		origin := first
-		if !withFit { // The steps go on from the last, which a change of the clocks may have moved.
-			origin = last - int64(numberOf(last))*every
+		method := smoothing{season: season, meter: &e.meter, observed: slices.Repeat([]float64{math.NaN()}, int(numberOf(last))+1)}
+		for _, s := range slices.Backward(given) { // Of two values in one step, the first counts.
+			method.observed[int(numberOf(s.Time))] = asNumber[float64](s.Point)
+		}
+		known := len(method.observed)
+		if min(len(given), known) < max(2, season) || ahead <= 0 {
+			return
+		}
+		series := make([]float64, known+ahead)
+		method.run(method.fit(), series)
+		origin, shownFrom := first, 0
+		if c.Name != "holt_winters_with_fit" { // The steps go on from the last, which a change of the clocks may have moved.
+			origin, shownFrom = last-int64(known-1)*every, known
 		}
 		var values []sample
-		for _, p := range e.fit(model) {
-			values = append(values, sample{Point: floatAt(origin+p.Time*every, p.Value)})
+		for step := shownFrom; step < len(series) && e.meter.err == nil; step++ {
+			if !math.IsNaN(series[step]) {
+				values = append(values, sample{Point: floatAt(origin+int64(step)*every, series[step])})
+			}
 		}
 		slices.Values(e.inOrder(values))(yield)
 	}
-}
-
-// fit can take minutes, and cannot be stopped. So it gives up the core for which other queries wait, and a node runs one at a time.
-func (e *evaluation) fit(model *eval.FloatHoltWintersReducer) []eval.FloatPoint {
-	e.meter.rest()
-	select {
-	case e.fitting <- struct{}{}:
-	case <-e.meter.ctx.Done():
-		_ = e.meter.fail(context.Cause(e.meter.ctx))
-		return nil
-	}
-	defer func() {
-		<-e.fitting
-		_ = e.meter.resume() // The meter keeps its error.
-	}()
-	return model.Emit()
 }

@@ -2,17 +2,14 @@ package influx_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"runtime/pprof"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidewell-grid/keelson"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,7 +24,7 @@ func runs(function string) error {
 }
 
 // abandon sends a statement, and hangs up once it has reached a function.
-func (c cluster) abandon(statement, function string) {
+func (c cluster) abandon(statement, function string, meanwhile func()) {
 	ctx, hangUp := context.WithCancel(c.t.Context())
 	defer hangUp()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/query?q="+url.QueryEscape(statement), nil)
@@ -38,6 +35,7 @@ func (c cluster) abandon(statement, function string) {
 		}
 	}()
 	eventually(c.t, func(context.Context) error { return runs(function) })
+	meanwhile()
 }
 
 func awaitEndOf(t *testing.T, function string) {
@@ -51,22 +49,18 @@ func awaitEndOf(t *testing.T, function string) {
 
 func TestAForecastHoldsUpNoOtherQueryAndStopsWithItsClient(t *testing.T) {
 	need.Long(t)
-	const fit = "HoltWintersReducer).Emit"
+	const fit = "smoothing.fit"
 	c := startClusterWith(t, keelson.Config{Role: model.Reader, Cores: 1})
 	var lines []string
-	for second := range 2000 {
+	for second := range 10_000 {
 		lines = append(lines, fmt.Sprintf("m v=%d %d000", 1+second*7919%101, second))
 	}
 	c.write(lines...)
-	c.answers("SELECT count(v) FROM m", "m [0 2000]")
-	c.abandon("SELECT holt_winters(max(v), 10, 24) FROM m WHERE time >= 0 AND time < 2000s GROUP BY time(1s)", fit)
-	c.answers("SELECT count(v) FROM m", "m [0 2000]")
-	time.Sleep(100 * time.Millisecond)
-	var wrong error
-	if runs(fit) == nil {
-		wrong = errors.New("the other query was answered, and the forecast goes on")
-	}
-	known.Bug(t, wrong)
+	c.answers("SELECT count(v) FROM m", "m [0 10000]")
+	c.abandon("SELECT holt_winters(max(v), 10, 400) FROM m WHERE time >= 0 AND time < 10000s GROUP BY time(1s)", fit, func() {
+		c.answers("SELECT count(v) FROM m", "m [0 10000]")
+		check(t, runs(fit))
+	})
 	awaitEndOf(t, fit)
 }
 
@@ -81,7 +75,22 @@ func TestASlowPatternStopsWithItsClient(t *testing.T) {
 	c.answers("SELECT count(s) FROM m", "m [0 10000]")
 	slow := strings.Repeat("(?:.?){1000}", 100) + "x" // It would take hours.
 	for name, function := range map[string]string{"k": "keepMatches", "s": "samplesOf"} {
-		c.abandon("SELECT s FROM m WHERE "+name+" =~ /"+slow+"/", function)
+		c.abandon("SELECT s FROM m WHERE "+name+" =~ /"+slow+"/", function, func() {})
 		awaitEndOf(t, function)
+	}
+}
+
+func TestOneLongMatchStopsWithItsClient(t *testing.T) {
+	need.Long(t)
+	c, long := startCluster(t), strings.Repeat("a", 60_000)
+	c.write(`text s="`+long+`" 0`, "tag,k="+long+" v=1 0", "key,"+long+"=x v=1 0", "field "+long+"=1 0")
+	c.answers("SELECT count(v) FROM tag", "tag [0 1]")
+	slow := "/" + strings.Repeat("(?:.?){1000}", 150) + "x/" // One match would take minutes.
+	for _, statement := range []string{
+		"SELECT s FROM text WHERE s =~ %s", `SELECT count(v) FROM "tag" WHERE k !~ %s`, `SHOW SERIES FROM "tag" WHERE k =~ %s`,
+		`SELECT v FROM "key" GROUP BY %s`, `SHOW TAG VALUES FROM "key" WITH KEY =~ %s`, `SELECT max(%s) FROM "field"`,
+	} {
+		c.abandon(fmt.Sprintf(statement, slow), "regexp.(*machine).match", func() {})
+		awaitEndOf(t, "regexp.(*machine).match")
 	}
 }

@@ -33,7 +33,7 @@ func On(node Node) engine.FrontEnd {
 		resources := node.Resources()
 		h := &handler{
 			node: node, planner: planner, names: names.NewIndex(resources),
-			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory), fitting: make(chan struct{}, 1),
+			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		}
 		// Telegraf sends CREATE DATABASE with a token that cannot read, so the statements decide the right.
 		node.Handle("GET /query", model.AnyRight, h)
@@ -47,8 +47,6 @@ type handler struct {
 	names   *names.Index
 	cores   model.Cores
 	memory  model.Memory
-	// fitting is a lock, which a forecast holds while it is computed.
-	fitting chan struct{}
 	created createdDatabases
 }
 

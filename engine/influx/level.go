@@ -232,7 +232,7 @@ func (s *selection) addTags(l *level, dimensions influxql.Dimensions) error {
 		case *influxql.Wildcard:
 			l.tags = union(l.tags, l.tagsThat(func(string) bool { return true }))
 		case *influxql.RegexLiteral:
-			l.tags = union(l.tags, l.tagsThat(d.Val.MatchString))
+			l.tags = union(l.tags, l.tagsThat(func(tag string) bool { return matcher{s.meter.ctx}.matches(d.Val, tag) }))
 		}
 		if err := s.meter.work(len(l.names) + len(l.tags)); err != nil {
 			return err

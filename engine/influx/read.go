@@ -24,6 +24,7 @@ type read struct {
 	step     query.Step
 	inputs   []*input
 	subquery *plan
+	use      use
 
 	members []*member
 	// sure holds the times at which its points are known to be just those of the range.
@@ -135,8 +136,9 @@ func (r *read) noteKinds() error {
 }
 
 // readAll reads a plan's sources. It holds a core only in between, and when it returns.
-func (s *selection) readAll(ctx context.Context, p *plan) error {
+func (s *selection) readAll(ctx context.Context, p *plan, ofRows use) error {
 	for _, r := range p.reads {
+		r.use = p.useOfReads(ofRows)
 		if err := s.run(ctx, r); err != nil {
 			return err
 		}
@@ -195,7 +197,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 		aggregation.Needs |= needsOf[in.function]
 		aggregation.Optional |= tellingKinds(in)
 	}
-	groups, err := s.aggregateAcrossCuts(ctx, r, selector, aggregation)
+	groups, err := s.aggregateAcrossCuts(ctx, r, &selector, aggregation)
 	members := make([]member, len(groups))
 	r.members = slices.Grow(r.members, len(groups))
 	for i, g := range groups {
@@ -225,7 +227,7 @@ func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, er
 
 // groupsOf returns, by id, the groups of all series that a selector matches, whatever fields they have.
 func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Selector) (map[string]eval.Tags, error) {
-	all, err := s.names.Series(ctx, s.snapshot, r.table, selector.Span)
+	all, err := s.names.SeriesAround(ctx, s.snapshot, r.table, selector.Span)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +236,7 @@ func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Select
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if selector.Match != nil && !selector.Match(series) {
+		if selector.Match != nil && !selector.Match(ctx, series) {
 			continue
 		}
 		tags := r.tagsOf(series)
@@ -246,7 +248,7 @@ func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Select
 			return nil, err
 		}
 	}
-	return groups, nil
+	return groups, context.Cause(ctx)
 }
 
 // tagsBytes returns the memory of some tags and of a copy.
@@ -256,9 +258,9 @@ func tagsBytes(tags eval.Tags) int { return 2 * (len(tags.KeyValues())*nameBytes
 func (r *read) narrowed(selector query.Selector, groups map[string]eval.Tags) query.Selector {
 	wider := selector.Match
 	selector.MatchKey = fmt.Sprintf("%q in %q", selector.MatchKey, slices.Sorted(maps.Keys(groups)))
-	selector.Match = func(series points.Series) bool {
+	selector.Match = func(ctx context.Context, series points.Series) bool {
 		_, wanted := groups[r.tagsOf(series).ID()]
-		return wanted && (wider == nil || wider(series))
+		return wanted && (wider == nil || wider(ctx, series))
 	}
 	return selector
 }

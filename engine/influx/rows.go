@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -12,7 +11,7 @@ import (
 
 // rowCursor joins the fields of one series into rows, by their times.
 type rowCursor struct {
-	eval.MathValuer
+	matcher
 	ascending bool
 	time      int64
 	// columns has the input's field, if any, then its aux, and from selected on what its condition names.
@@ -43,16 +42,17 @@ func (c *column) shown() points.Point {
 // pointTest is a condition whose names are positions in refs. One name may stand for both a tag and a field, or for several
 // types of a field, and the library's lookup goes by the name alone.
 type pointTest struct {
+	matcher
 	expr influxql.Expr
 	refs []influxql.VarRef
 }
 
 // newPointTest returns an empty test for a condition that only names tags, since the read has applied that.
-func newPointTest(condition influxql.Expr) (t pointTest) {
+func newPointTest(condition influxql.Expr, m matcher) (t pointTest) {
 	if len(fieldsIn(condition)) == 0 {
 		return t
 	}
-	t.expr = influxql.CloneExpr(condition)
+	t.expr, t.matcher = withMatchesAsCalls(condition), m
 	influxql.WalkFunc(t.expr, func(n influxql.Node) {
 		if ref, ok := n.(*influxql.VarRef); ok {
 			t.refs = append(t.refs, *ref)
@@ -63,7 +63,7 @@ func newPointTest(condition influxql.Expr) (t pointTest) {
 }
 
 func newRowCursor(table string, series points.Series, fields map[string][]points.Point, in *input) *rowCursor {
-	c := &rowCursor{ascending: in.ascending, in: in}
+	c := &rowCursor{matcher: in.filter.test.matcher, ascending: in.ascending, in: in}
 	add := func(refs ...influxql.VarRef) {
 		for _, ref := range refs {
 			col := column{field: isField(&ref)}

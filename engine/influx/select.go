@@ -45,7 +45,7 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 	if err != nil {
 		return err
 	}
-	if err := sel.readAll(ctx, p); err != nil {
+	if err := sel.readAll(ctx, p, showsTimes); err != nil {
 		return err
 	}
 	out := answerSink{out: s.out, columns: append([]string{p.timeColumn}, p.columnNames...), zone: cmp.Or(statement.Location, time.UTC)}

@@ -94,7 +94,7 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 	}
 	rows := nameRows{}
 	for _, table := range tables {
-		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !m.Regex.Val.MatchString(table)) {
+		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !matcher{ctx}.matches(m.Regex.Val, table)) {
 			continue
 		}
 		if statement.Condition != nil {
@@ -144,7 +144,7 @@ func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFie
 }
 
 func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKeysStatement) error {
-	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.TagKeyOp, statement.TagKeyExpr)
+	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.TagKeyOp, statement.TagKeyExpr)
 	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"tagKey"}, p, func(table string, rows nameRows) error {
 		if statement.Condition != nil {
 			return s.eachTag(ctx, table, statement.Condition, wanted, func(key, _ string) { rows[[2]string{key}] = true })
@@ -160,7 +160,7 @@ func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKe
 }
 
 func (s *session) showTagValues(ctx context.Context, statement *influxql.ShowTagValuesStatement) error {
-	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(statement.Op, statement.TagKeyExpr)
+	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.Op, statement.TagKeyExpr)
 	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"key", "value"}, p, func(table string, rows nameRows) error {
 		return s.eachTag(ctx, table, statement.Condition, wanted, func(key, value string) { rows[[2]string{key, value}] = true })
 	})
@@ -185,10 +185,13 @@ func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeries
 }
 
 // keyFilter returns the test of a WITH KEY clause, which may be absent.
-func keyFilter(op influxql.Token, keys influxql.Expr) func(string) bool {
+func keyFilter(ctx context.Context, op influxql.Token, keys influxql.Expr) func(string) bool {
 	return func(key string) bool {
 		if list, ok := keys.(*influxql.ListLiteral); ok {
 			return slices.Contains(list.Vals, key)
+		}
+		if pattern, ok := keys.(*influxql.RegexLiteral); ok {
+			return matcher{ctx}.matches(pattern.Val, key) == (op == influxql.EQREGEX)
 		}
 		return keys == nil || influxql.EvalBool(&influxql.BinaryExpr{Op: op, LHS: &influxql.StringLiteral{Val: key}, RHS: keys}, nil)
 	}
@@ -218,7 +221,7 @@ func (s *session) seriesWhere(ctx context.Context, table string, where influxql.
 	}
 	c := newCondition(table, withAbsentTagsUnequal(expr))
 	return cores.Do(ctx, s.cores, func() ([]points.Series, error) {
-		return slices.DeleteFunc(found, func(series points.Series) bool { return ctx.Err() != nil || !c.admits(series) }), context.Cause(ctx)
+		return slices.DeleteFunc(found, func(series points.Series) bool { return ctx.Err() != nil || !c.admits(ctx, series) }), context.Cause(ctx)
 	})
 }
 

@@ -157,9 +157,27 @@ func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
 
 func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {
 	c := rolledUpByDay(t)
-	c.write("wind,turbine=early kw=1 0")
+	c.write("wind,turbine=early kw=1 0", fmt.Sprint("wind,site=late rpm=1 ", hour(47).UnixMilli()))
 	c.expire("wind", hour(72), hour(48))
-	known.Bug(t, c.failsToAnswer("SHOW SERIES WHERE time >= 6h", "[wind,turbine=t1]"))
+	c.answers("SHOW SERIES WHERE time >= 6h", "[wind,site=late] [wind,turbine=t1]")
+	c.answers("SHOW SERIES WHERE time >= 6h AND time < 30h", "[wind,turbine=t1]")
+	c.answers("SHOW TAG VALUES WITH KEY = turbine WHERE time < 6h", "wind [turbine early] [turbine t1]")
+	c.answers("SHOW SERIES FROM wind_1d WHERE time >= 6h AND time < 1d", "[wind_1d,turbine=t1]")
+	c.answers("SHOW SERIES FROM wind_1d WHERE time >= 1d AND time < 30h", "[wind_1d,turbine=t1]")
+	c.refuses("SHOW SERIES WHERE time >= 6h AND time < 7h", "cuts the window")
+}
+
+func TestATotalIsAnsweredWhereACutWindowCannotChangeIt(t *testing.T) {
+	c := rolledUpByDay(t)
+	c.write(fmt.Sprint("wind,turbine=t1 kw=9 ", hour(100).UnixMilli()), "wind,turbine=early kw=50 0")
+	c.expire("wind", hour(72), hour(48))
+	c.answers("SELECT max(kw) FROM wind WHERE time >= 6h", "wind [360000000 9]")
+	c.answers("SELECT first(kw) FROM wind WHERE time < 30h", "wind [0 50]")
+	c.answers("SELECT count(n) FROM (SELECT count(kw) AS n FROM wind WHERE time >= 6h GROUP BY turbine)", "wind [0 1]")
+	c.answers("SELECT sum(n) FROM (SELECT min(kw) AS n FROM wind WHERE time >= 6h GROUP BY turbine)", "wind [0 1]")
+	c.warns("SELECT min(kw) FROM wind WHERE time >= 6h", "wind [86400000 1]", "may have been reached before")
+	c.refuses("SELECT mean(kw) FROM wind WHERE time >= 6h", "cuts the window")
+	c.refuses("SELECT count(n) FROM (SELECT count(kw) AS n FROM wind WHERE time >= 6h) WHERE n > 30", "cuts the window")
 }
 
 func TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain(t *testing.T) {

@@ -17,7 +17,7 @@ const longList = 4096
 
 // readSubquery evaluates a subquery as if it stood alone, and keeps its rows as the points of a table.
 func (s *selection) readSubquery(ctx context.Context, r *read) error {
-	if err := s.readAll(ctx, r.subquery); err != nil {
+	if err := s.readAll(ctx, r.subquery, r.useOfSubquery()); err != nil {
 		return err
 	}
 	rows := &subquerySink{read: r, meter: &s.meter, fields: r.fields(), positions: map[string]int{}}

@@ -102,7 +102,7 @@ func (s *session) tablesToSelect(ctx context.Context, m *influxql.Measurement) (
 func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked place) ([]string, error) {
 	if m.Regex != nil {
 		tables, err := s.measurements(ctx, asked)
-		return slices.DeleteFunc(tables, func(table string) bool { return !m.Regex.Val.MatchString(table) }), err
+		return slices.DeleteFunc(tables, func(table string) bool { return !matcher{ctx}.matches(m.Regex.Val, table) }), err
 	}
 	if model.ValidateTable(m.Name) != nil {
 		return nil, nil

@@ -58,6 +58,13 @@ type schemaTypes struct {
 	selectable []string
 }
 
+func (s schemaTypes) only(wanted func(name string) bool) schemaTypes {
+	s.schema = maps.Clone(s.schema)
+	maps.DeleteFunc(s.schema, func(name string, _ names.Kinds) bool { return !wanted(name) })
+	s.selectable = slices.DeleteFunc(slices.Clone(s.selectable), func(name string) bool { return !wanted(name) })
+	return s
+}
+
 func (s schemaTypes) MapType(_ *influxql.Measurement, name string) influxql.DataType {
 	return widest(s.schema[name])
 }

@@ -59,8 +59,18 @@ func (b bitset) without(other bitset) iter.Seq[int] {
 	}
 }
 
-// Series returns those that have a visible row within a span, in a table or in its rollups, in no useful order.
+// Series returns those that have a visible point within a span, in a table or in its rollups, in no useful order.
+// It refuses if that depends on where their points lie in an expired window.
 func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) ([]points.Series, error) {
+	return x.series(ctx, snapshot, table, span, span)
+}
+
+// SeriesAround is Series, with all those of an expired window that the span cuts.
+func (x *Index) SeriesAround(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) ([]points.Series, error) {
+	return x.series(ctx, snapshot, table, span, model.AllTime())
+}
+
+func (x *Index) series(ctx context.Context, snapshot *query.Snapshot, table string, span, bounds model.Span) ([]points.Series, error) {
 	if span.Min > span.Max {
 		return nil, nil
 	}
@@ -69,7 +79,7 @@ func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table stri
 		return nil, err
 	}
 	s := x.beginSeries(snapshot, table)
-	if err := s.includeAll(ctx, table, legs); err != nil {
+	if err := s.includeWithin(ctx, table, legs, bounds); err != nil {
 		return nil, err
 	}
 	for _, windows := range surplus { // A series that only these have may be a deleted one.

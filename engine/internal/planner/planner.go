@@ -127,6 +127,20 @@ func Cover(span model.Span, tiers []Tier) (legs, surplus []Leg) {
 	return legs, surplus
 }
 
+// Split parts the legs of a span's Cover into what lies within the span, and the single windows that it cuts.
+func Split(span model.Span, legs []Leg) (inside, cut []Leg) {
+	for _, leg := range legs {
+		t, rest := Tier{Table: leg.Table, Grain: leg.Grain}, spanSet{leg.Span}
+		for _, end := range []int64{span.Min, span.Max} {
+			if window := points.Window(end, leg.Grain); !span.Covers(window) && rest.holds(end) {
+				cut, rest = append(cut, Leg{leg.Table, leg.Grain, window}), rest.minus(spanSet{window})
+			}
+		}
+		inside = append(inside, t.legs(rest)...)
+	}
+	return inside, cut
+}
+
 // RoundStart returns the start of the widest whole window that holds the start of a span and ends within it. A query
 // that can discard earlier points reads that window in place of the raw rows of its cut end. Where raw rows have
 // expired it returns the start as it is, and leaves that to CutWindows.

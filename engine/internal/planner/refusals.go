@@ -76,6 +76,7 @@ type Cut struct {
 	error
 	// Widened is the range with all of those windows. Between lies between them, and has no bound at an end that cuts none.
 	Widened, Between model.Span
+	Windows          []model.Span
 }
 
 func (c *Cut) Unwrap() error { return c.error }
@@ -86,6 +87,7 @@ func RefuseCut(span model.Span, windows []Leg) error {
 	all := With(first.Span, windows[len(windows)-1].Span)
 	cut := &Cut{Widened: With(span, all), Between: model.AllTime()}
 	for _, window := range windows {
+		cut.Windows = append(cut.Windows, window.Span)
 		if window.Span.Min < span.Min {
 			cut.Between.Min = plus(window.Span.Max, 1)
 		}

@@ -29,8 +29,8 @@ type shape struct {
 }
 
 // appendTags appends the spelling of a series' group.
-func (s *shape) appendTags(tags []byte, series points.Series) []byte {
-	for _, name := range s.GroupBy {
+func (a *Aggregation) appendTags(tags []byte, series points.Series) []byte {
+	for _, name := range a.GroupBy {
 		tags = (&points.Tag{Name: name}).AppendSpelling(tags, series.Tag(name))
 	}
 	return tags

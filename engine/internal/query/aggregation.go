@@ -40,6 +40,11 @@ type Aggregation struct {
 // onlyLast reports whether it asks for nothing but the last value of each line.
 func (a *Aggregation) onlyLast() bool { return a.Needs == Last && a.Step.Every == 0 }
 
+// GroupOf returns the Tags of the group of a series. GroupBy must be in order.
+func (a *Aggregation) GroupOf(series points.Series) points.Series {
+	return points.Series(a.appendTags(nil, series))
+}
+
 // Group holds the rows of the series that agree in the tags to group by.
 type Group struct {
 	Tags   points.Series

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -70,7 +71,7 @@ func drawPanel(t *rapid.T) (p panel) {
 	p.Span = model.Span{Min: min(from, to) * second, Max: (max(from, to)+1)*second - 1}
 	p.Tags = rapid.SampledFrom([]map[string][]string{nil, {"a": {"x"}}, {"a": {"x", "z"}}}).Draw(t, "tags")
 	if unwanted := rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "unwanted"); unwanted != "" {
-		p.MatchKey, p.Match = unwanted, func(s points.Series) bool { return s.Tag("b") != unwanted }
+		p.MatchKey, p.Match = unwanted, func(_ context.Context, s points.Series) bool { return s.Tag("b") != unwanted }
 	}
 	p.GroupBy = rapid.SampledFrom([][]string{nil, {"a"}, {"b", "a"}}).Draw(t, "group by")
 	p.Step.Every = time.Second * rapid.SampledFrom([]time.Duration{0, 20, 4, 3}).Draw(t, "every")

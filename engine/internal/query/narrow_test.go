@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
@@ -39,7 +40,7 @@ func TestListedValuesPickWhatAMatchDoesInFilesOfManyPages(t *testing.T) {
 			}
 			listed := Selector{Table: table, Span: model.AllTime(), Fields: []string{"f", "g", "h"}, Tags: tags}
 			matched, how := listed, Aggregation{GroupBy: []string{"device"}, Step: Step{Every: time.Minute}, Needs: needs}
-			matched.Tags, matched.Match = nil, func(s points.Series) bool {
+			matched.Tags, matched.Match = nil, func(_ context.Context, s points.Series) bool {
 				return slices.Contains(tags["device"], s.Tag("device")) && (tags["site"] == nil || tags["site"][0] == s.Tag("site"))
 			}
 			want, _ := snapshot.Aggregate(t.Context(), matched, how)
@@ -53,5 +54,29 @@ func TestListedValuesPickWhatAMatchDoesInFilesOfManyPages(t *testing.T) {
 	for table, needs := range map[string]Needs{"raw": Sums | Last, "sums": Sums} {
 		n.MustRewrite(t, n.FilesOf(table, model.AllTime()))
 		check(table, needs)
+	}
+}
+
+func TestAQueryThatIsCalledOffInAMatchLeavesNoResultInTheCache(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, "m,k=a f=1 1\nm,k=b f=1 1")
+	abandoned, hangUp := context.WithCancel(t.Context())
+	selector := Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}, MatchKey: "all"}
+	selector.Match = func(ctx context.Context, series points.Series) bool {
+		if series.Tag("k") == "b" {
+			hangUp()
+		}
+		return ctx.Err() == nil
+	}
+	for _, ctx := range []context.Context{abandoned, t.Context()} {
+		snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		groups, err := snapshot.Aggregate(ctx, selector, Aggregation{Needs: Totals})
+		snapshot.Close()
+		if ctx.Err() == nil && (err != nil || len(groups) != 1 || groups[0].Fields.Of("f")[0].Count != 2) {
+			t.Errorf("the next query gets %v and %v", groups, err)
+		}
 	}
 }

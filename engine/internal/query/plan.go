@@ -95,6 +95,16 @@ func (s *Snapshot) timesIn(ctx context.Context, selector Selector, window Leg) (
 	return times, err
 }
 
+// Ends returns the first and last points in some windows, for each group of some tags, which must be in order.
+// One that a window lacks is Unrecorded, and has the time of that window's edge.
+func (s *Snapshot) Ends(ctx context.Context, selector Selector, groupBy []string, windows Leg) ([]Group, error) {
+	total, err := s.execute(ctx, selector, Aggregation{GroupBy: groupBy, Needs: First | Last}, []Leg{windows})
+	if err != nil {
+		return nil, err
+	}
+	return total.result(), nil
+}
+
 // sumUp returns one row for each field that has a selected point in some legs.
 func (s *Snapshot) sumUp(ctx context.Context, selector Selector, needs Needs, legs ...Leg) (Fields, error) {
 	total, err := s.execute(ctx, selector, Aggregation{Needs: needs}, legs)

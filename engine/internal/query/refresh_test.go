@@ -21,7 +21,7 @@ func filesComputed(t *testing.T, n *fakeNode, fromMinute, toMinute int64, how Ag
 	var files atomic.Int64
 	selector := Selector{
 		Table: "m", Fields: []string{"f"}, Span: model.Span{Min: fromMinute * minute, Max: toMinute*minute - 1},
-		MatchKey: "all", Match: func(points.Series) bool { return files.Add(1) > 0 },
+		MatchKey: "all", Match: func(context.Context, points.Series) bool { return files.Add(1) > 0 },
 	}
 	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
 	if err != nil {

@@ -38,7 +38,7 @@ type Selector struct {
 	Fields []string
 	// Tags and Match are as in a reading.Selection.
 	Tags  map[string][]string
-	Match func(points.Series) bool
+	Match func(context.Context, points.Series) bool
 	// MatchKey stands for Match in the cache, so two functions with one key must agree. Without it no result is cached.
 	MatchKey string
 }

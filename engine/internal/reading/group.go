@@ -188,11 +188,11 @@ func (d *Decoded) anyRunIn(rows points.Run) bool {
 }
 
 // keepMatches drops the runs whose series is not accepted. A match may be slow, so once the read is called off it drops all.
-func (d *Decoded) keepMatches(ctx context.Context, match func(points.Series) bool) {
+func (d *Decoded) keepMatches(ctx context.Context, match func(context.Context, points.Series) bool) {
 	var series []byte
 	d.Runs = slices.DeleteFunc(d.Runs, func(r Run) bool {
 		series = d.AppendSeries(series[:0], r.From)
-		return ctx.Err() != nil || !match(points.Series(series))
+		return ctx.Err() != nil || !match(ctx, points.Series(series))
 	})
 }
 

@@ -56,8 +56,8 @@ type Selection struct {
 	Span model.Span
 	// Tags holds, for some tags, the values of which a series must have one. The empty value stands for a series without the tag.
 	Tags map[string][]string
-	// Match, if set, must accept the series too. It is called from several goroutines at once.
-	Match    func(points.Series) bool
+	// Match, if set, must accept the series too. It is called from several goroutines at once, and may give any answer once its context has ended.
+	Match    func(context.Context, points.Series) bool
 	Striping model.Striping
 	parquetfile.Projection
 }

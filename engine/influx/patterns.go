@@ -1,0 +1,63 @@
+package influx
+
+import (
+	"context"
+	"io"
+	"regexp"
+	"strings"
+
+	eval "github.com/influxdata/influxdb/query"
+	"github.com/influxdata/influxql"
+)
+
+// One match of a long pattern with a long text can take minutes, and the library cannot stop it. So it is given no pattern.
+
+var anyName = regexp.MustCompile("")
+
+// matcher matches patterns until its context ends. Its answers mean nothing from then on.
+type matcher struct{ ctx context.Context }
+
+func (m matcher) matches(pattern *regexp.Regexp, text string) bool {
+	const short = 64 // A match through a reader is slower, and the largest pattern takes under a second for this.
+	if len(text) <= short {
+		return m.ctx.Err() == nil && pattern.MatchString(text)
+	}
+	return pattern.MatchReader(stoppingReader{m.ctx, strings.NewReader(text)})
+}
+
+// Call implements influxql.CallValuer, for the functions of arithmetic and the calls of withMatchesAsCalls.
+func (m matcher) Call(name string, args []any) (any, bool) {
+	if name != matchCall && name != mismatchCall {
+		return eval.MathValuer{}.Call(name, args)
+	}
+	text, isText := args[0].(string)
+	pattern, isPattern := args[1].(*regexp.Regexp)
+	return isText && isPattern && m.matches(pattern, text) == (name == matchCall), true
+}
+
+// No statement can name these, since the parser ends its text at their first byte.
+const matchCall, mismatchCall = "\x00=~", "\x00!~"
+
+// withMatchesAsCalls returns a copy of a condition whose patterns are left to a matcher.
+func withMatchesAsCalls(condition influxql.Expr) influxql.Expr {
+	names := map[influxql.Token]string{influxql.EQREGEX: matchCall, influxql.NEQREGEX: mismatchCall}
+	return influxql.RewriteExpr(influxql.CloneExpr(condition), func(expr influxql.Expr) influxql.Expr {
+		if test, ok := expr.(*influxql.BinaryExpr); ok && influxql.IsRegexOp(test.Op) {
+			return &influxql.Call{Name: names[test.Op], Args: []influxql.Expr{test.LHS, test.RHS}}
+		}
+		return expr
+	})
+}
+
+// stoppingReader ends its text early once a context has ended.
+type stoppingReader struct {
+	ctx  context.Context
+	text io.RuneReader
+}
+
+func (r stoppingReader) ReadRune() (rune, int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, 0, err
+	}
+	return r.text.ReadRune()
+}
