@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -32,7 +30,8 @@ func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
 		refusal         model.Reason
 	}{
 		{name: "a leader always confirms", leading: true, confirmedAgo: minute, linearizable: true},
-		{name: "a cut-off leader falls back", leading: true, cutOff: true, confirmedAgo: minute},
+		{name: "a cut-off leader refuses", leading: true, cutOff: true, confirmedAgo: minute, refusal: model.NoMajority},
+		{name: "a cut-off leader refuses within any limit", leading: true, cutOff: true, confirmedAgo: minute, fresh: within(10 * minute), refusal: model.NoMajority},
 		{name: "a cut-off leader does not pretend", leading: true, cutOff: true, confirmedAgo: minute, fresh: model.Freshness{Linearizable: true}, refusal: model.NoMajority},
 		{name: "a learner answers by itself", confirmedAgo: minute},
 		{name: "a learner confirms on demand", confirmedAgo: minute, fresh: model.Freshness{Linearizable: true}, linearizable: true},
@@ -254,11 +253,22 @@ func TestANodeThatSaysItLeadsGivesOnlyLinearizableReads(t *testing.T) {
 	r := start(t)
 	r.add("wind", 1)
 	r.solo.Change(func(s *servertest.Solo) { s.News.Leading, s.CutOff = true, true })
-	var wrong error
-	if _, read, err := r.node.Select(t.Context(), everything("wind"), model.Freshness{}); err == nil && !read.Linearizable {
-		wrong = errors.New("it answered from a state that may be old")
+	_, _, err := r.node.Select(t.Context(), everything("wind"), model.Freshness{})
+	r.expectRefusal(err, model.NoMajority)
+	_, err = r.node.State(t.Context(), model.Freshness{})
+	r.expectRefusal(err, model.NoMajority)
+	_, _, err = r.client(client.Config{}).ListTables(t.Context(), model.Freshness{})
+	r.expectRefusal(err, model.NoMajority)
+}
+
+func TestALeaderThatIsCutOffStillReportsItsJobs(t *testing.T) {
+	r := start(t)
+	r.solo.Change(func(s *servertest.Solo) { s.News.Leading, s.CutOff = true, true })
+	var label *model.Read
+	r.check(r.node.Report(t.Context(), func(_ *state.View, read model.Read) { label = &read }))
+	if label == nil || label.Linearizable {
+		t.Errorf("its report is labeled %+v", label)
 	}
-	known.Bug(t, wrong)
 }
 
 func TestASelectionWithNoSpanIsOfAllTime(t *testing.T) {

@@ -22,21 +22,27 @@ const (
 // Read returns a view that is as fresh as demanded, and its label. In a halted cluster that is as fresh as this
 // log goes, which is enough to back it up or to audit it. ReadCatalog is for what clients ask.
 //
-// A leader confirms every read with a majority, and any node confirms one that it could not otherwise
-// answer. If that fails, the read is refused only when it demanded more than the node can vouch for,
-// so a leader that has been cut off still answers, with a label that does not claim to be linearizable.
+// An operator needs reports and a stale backup most when no majority answers, so here a leader that cannot
+// confirm the read still answers. Its label then does not claim to be linearizable.
 func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
+	return s.read(ctx, fresh, func() bool { return fresh.Linearizable })
+}
+
+// read confirms every read of a leader with a majority, and any that the node could not otherwise answer.
+// It asks mustConfirm again after a failure, since a leader may have stepped down meanwhile.
+func (s *Service) read(ctx context.Context, fresh model.Freshness, mustConfirm func() bool) (*state.View, model.Read, error) {
 	if err := s.awaitIndex(ctx, fresh.MinIndex); err != nil {
 		return nil, model.Read{}, err
 	}
 	view, read := s.labeled()
-	if needed := fresh.Linearizable || tooStale(read, fresh); needed || s.consensus.Status().Leading {
+	var unconfirmed error
+	if needed := mustConfirm() || tooStale(read, fresh); needed || s.consensus.Status().Leading {
 		asked := time.Now()
-		err := s.confirm(ctx, needed)
-		if err != nil && fresh.Linearizable {
-			return nil, model.Read{}, err
+		unconfirmed = s.confirm(ctx, needed)
+		if unconfirmed != nil && fresh.Linearizable {
+			return nil, model.Read{}, unconfirmed
 		}
-		if view, read = s.labeled(); err == nil && !isHalted(view) {
+		if view, read = s.labeled(); unconfirmed == nil && !isHalted(view) {
 			read.Linearizable, read.Staleness = true, min(read.Staleness, replica.Elapsed(asked, time.Now()))
 		}
 	}
@@ -45,13 +51,19 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no catalog yet: %s", s.Waiting())
 	case read.Index < fresh.MinIndex:
 		return nil, model.Read{}, model.Refuse(model.Stale, "this node has started again from index %d", read.Index)
-	case !tooStale(read, fresh):
-		return view, read, nil
-	case read.Staleness == model.UnknownStaleness:
-		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no bound on its staleness, and maxStaleness is %v", *fresh.MaxStaleness)
-	default:
-		return nil, model.Read{}, model.Refuse(model.Stale, "this node may be %v stale, and maxStaleness is %v", read.Staleness, *fresh.MaxStaleness)
+	case tooStale(read, fresh):
+		return nil, model.Read{}, refuseAsStale(read.Staleness, *fresh.MaxStaleness)
+	case unconfirmed != nil && mustConfirm():
+		return nil, model.Read{}, unconfirmed
 	}
+	return view, read, nil
+}
+
+func refuseAsStale(staleness, limit time.Duration) error {
+	if staleness == model.UnknownStaleness {
+		return model.Refuse(model.Stale, "this node has no bound on its staleness, and maxStaleness is %v", limit)
+	}
+	return model.Refuse(model.Stale, "this node may be %v stale, and maxStaleness is %v", staleness, limit)
 }
 
 // labeled returns the newest view, or nil while that is too old to serve.
@@ -70,8 +82,9 @@ func (s *Service) labeled() (*state.View, model.Read) {
 func isHalted(view *state.View) bool { return view != nil && view.Jobs().Halt() != "" }
 
 // ReadCatalog is Read for a caller to whom linearizable means every change that was ever saved.
+// A node that leads confirms such a read or refuses it, whatever was demanded.
 func (s *Service) ReadCatalog(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
-	view, read, err := s.Read(ctx, fresh)
+	view, read, err := s.read(ctx, fresh, func() bool { return fresh.Linearizable || s.consensus.Status().Leading })
 	if err == nil && fresh.Linearizable && isHalted(view) {
 		return nil, model.Read{}, model.Refuse(model.Precondition, "the cluster is halted until it is restored, and lacks saved changes: %s", view.Jobs().Halt())
 	}
@@ -140,11 +153,22 @@ func (s *Service) awaitIndex(ctx context.Context, index uint64) error {
 	return nil
 }
 
-// Scan calls look with a view, for an answer that goes over much of the state. Such an answer counts against
-// no budget until it is built, so only one is built for each core.
+// Scan calls look with the view of ReadCatalog, for an answer that goes over much of the state.
 func (s *Service) Scan(ctx context.Context, fresh model.Freshness, look func(*state.View, model.Read)) error {
+	return s.scan(ctx, s.ReadCatalog, fresh, look)
+}
+
+// Report is Scan with the view of Read, for what an operator asks about the node's own state.
+func (s *Service) Report(ctx context.Context, look func(*state.View, model.Read)) error {
+	return s.scan(ctx, s.Read, model.Freshness{}, look)
+}
+
+type readFunc func(context.Context, model.Freshness) (*state.View, model.Read, error)
+
+// scan builds only one answer for each core, since an answer counts against no budget until it is built.
+func (s *Service) scan(ctx context.Context, from readFunc, fresh model.Freshness, look func(*state.View, model.Read)) error {
 	asked := time.Now()
-	view, read, err := s.ReadCatalog(ctx, fresh)
+	view, read, err := from(ctx, fresh)
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,6 @@ func concerns(order *logpb.Order, table string) bool {
 // list answers with what build makes of the node's own state.
 func list[T any](ctx context.Context, node *service.Service, build func(*state.View, *api.Read) *T) (*connect.Response[T], error) {
 	var answer *T
-	err := node.Scan(ctx, model.Freshness{}, func(view *state.View, read model.Read) { answer = build(view, api.ReadOf(read)) })
+	err := node.Report(ctx, func(view *state.View, read model.Read) { answer = build(view, api.ReadOf(read)) })
 	return respond(answer, err)
 }

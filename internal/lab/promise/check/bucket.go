@@ -129,38 +129,38 @@ func garbageGoes(h *history, v *Verdict) {
 	}
 }
 
-// mayBeSealed reports whether a key that has been collected has a reason to hold a seal.
-func (h *history) mayBeSealed(key string) bool { return h.sealedLate(key) || h.mayBeReached(key) }
-
-// mayBeReached reports whether a key's upload may have had a copy that nobody saw answered. Either the bucket has seen a second
-// write before the deletion, or the upload met a fault, in which a copy can be lost on its way.
-func (h *history) mayBeReached(key string) bool {
-	var writes []*record.Op
-	for _, op := range h.ops[record.Call] {
-		if slices.Contains(op.Call.Deletes, key) {
-			break
-		}
-		if op.Call.Key == key {
-			writes = append(writes, op)
-		}
+// mayBeSealed reports whether the record shows a seal that followed the key's deletion, and a reason for it.
+// Either the seal was sent before the deletion, or a copy of the key's upload may still have been on its way.
+func (h *history) mayBeSealed(key string) bool {
+	calls := h.ops[record.Call]
+	deletion := slices.IndexFunc(calls, func(op *record.Op) bool { return slices.Contains(op.Call.Deletes, key) })
+	if deletion < 0 {
+		return false
 	}
-	if len(writes) != 1 {
-		return len(writes) > 1
-	}
-	return slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
-		return fault.Sent <= writes[0].Got+answerLag && writes[0].Call.Left <= fault.Got
+	reachable := h.mayHaveACopy(writesOf(key, calls[:deletion]))
+	return slices.ContainsFunc(writesOf(key, calls[deletion:]), func(op *record.Op) bool {
+		return op.Call.Size == 0 && op.Call.Succeeded() && (reachable || op.Call.Left < calls[deletion].Got)
 	})
+}
+
+func writesOf(key string, calls []*record.Op) []*record.Op {
+	return slices.DeleteFunc(slices.Clone(calls), func(op *record.Op) bool { return op.Call.Key != key })
 }
 
 // answerLag is how long after a write a fault may still keep its answer from the sender.
 const answerLag = 100 * time.Millisecond
 
-// sealedLate reports whether a seal was sent before the key's deletion and arrived after it.
-func (h *history) sealedLate(key string) bool {
-	calls := h.ops[record.Call]
-	deletion := slices.IndexFunc(calls, func(op *record.Op) bool { return slices.Contains(op.Call.Deletes, key) })
-	return deletion >= 0 && slices.ContainsFunc(calls[deletion:], func(op *record.Op) bool {
-		return op.Call.Key == key && op.Call.Size == 0 && op.Call.Succeeded() && op.Call.Left < calls[deletion].Got
+// mayHaveACopy reports whether the writes of one key may have had a copy that nobody saw answered. Either the
+// bucket has seen a second write, or the upload met a fault of its sender or of the whole cluster.
+func (h *history) mayHaveACopy(writes []*record.Op) bool {
+	if len(writes) != 1 {
+		return len(writes) > 1
+	}
+	upload := writes[0]
+	isSender := func(url string) bool { return h.names[url] == upload.Node }
+	return slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
+		during := fault.Sent <= upload.Got+answerLag && upload.Call.Left <= fault.Got
+		return during && (len(fault.Targets) == 0 || slices.ContainsFunc(fault.Targets, isSender))
 	})
 }
 

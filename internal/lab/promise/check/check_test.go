@@ -101,8 +101,13 @@ var plants = map[string]map[string]func(script){
 		"a delete stays pending": func(o script) { o["last files"].Objects[0].Deleting = true },
 	},
 	"expired objects": {
-		"garbage stays":        func(o script) { o["garbage"].Fail, o["garbage"].Size = nil, 9 },
-		"a dead key is sealed": func(o script) { o["late seal"].Call.Left = 14400 * time.Millisecond },
+		"garbage stays":                    func(o script) { o["garbage"].Fail, o["garbage"].Size = nil, 9 },
+		"a dead key is sealed":             func(o script) { o["late seal"].Call.Left = 14400 * time.Millisecond },
+		"nobody has sealed it":             func(o script) { delete(o, "late seal") },
+		"it was emptied and never deleted": func(o script) { o["collection"].Call.Deletes = []string{"old", "sealed", "faulted"} },
+		"an upload with no copy is sealed": func(o script) { delete(o, "copy") },
+		"the fault was another node's":     func(o script) { o["upload's fault"].Targets = []string{"r"} },
+		"the fault had ended":              func(o script) { o["upload's fault"].Got = 6 * s },
 	},
 	"lands work": {
 		"a follower does":                       func(o script) { o["last runs"].Runs[0].Node = "reader" },
@@ -167,6 +172,9 @@ var plants = map[string]map[string]func(script){
 	},
 	"keeps serving": {
 		"it fails a listing": func(o script) { o["on leader"].Fail = refused("unavailable", "no_majority") },
+		"it fails one in a fault, for another reason": func(o script) {
+			o["on leader"].Fail, o["outage"].Sent = refused("unavailable", "stale"), 0
+		},
 	},
 	"are linearizable": {
 		"a deposed leader answers":      func(o script) { o["on leader"].Labels[0].Index = 19 },
@@ -180,6 +188,10 @@ var plants = map[string]map[string]func(script){
 	},
 	"leader confirms": {
 		"it does not try": func(o script) { o["on leader"].Labels[0].Linearizable = false },
+		"it tries and answers all the same": func(o script) {
+			o["on leader"].Labels[0].Linearizable = false
+			o["on leader"].Got += 2 * s
+		},
 	},
 	"state at its": {
 		"it is older":            func(o script) { o["stale"].Labels[0].Index = 20 },

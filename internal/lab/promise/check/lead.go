@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -202,9 +203,17 @@ func readyNodesServe(h *history, v *Verdict) {
 		}
 		probes := h.probesAround(op.Node, spanOf(op))
 		if probes != nil && slowest(probes) < time.Second && !slices.ContainsFunc(probes, func(op *record.Op) bool { return !op.OK() }) {
-			v.observe(op.OK(), op, "the node was ready throughout: %+v", op.Fail)
+			v.observe(op.OK() || h.mayLackConfirmation(op), op, "the node was ready throughout: %+v", op.Fail)
 		}
 	}
+}
+
+// mayLackConfirmation reports whether a read was refused as a leader must refuse one that a fault keeps it from confirming.
+func (h *history) mayLackConfirmation(read *record.Op) bool {
+	hasLed := slices.Contains(slices.Collect(maps.Values(h.leaders)), h.names[read.Node])
+	return hasLed && read.RefusedAs("no_majority") && slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
+		return fault.Sent <= read.Got && read.Sent <= fault.Got+record.LeadWithin
+	})
 }
 
 // clusterRecovers is all that P6 shows by itself: an early vote or answer breaks P1, P4 or P5.

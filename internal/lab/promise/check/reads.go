@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
@@ -91,10 +90,8 @@ func linearizable(h *history, v *Verdict) {
 	}
 }
 
-// leaderConfirms looks at reads on a node that led before and after them. Such a node may
-// give up on confirming a read when it is cut off, but not without trying.
+// leaderConfirms looks at reads on a node that led before and after them.
 func leaderConfirms(h *history, v *Verdict) {
-	const trying = 500 * time.Millisecond
 	ledUntil := map[uint64]record.Time{}
 	for _, c := range h.changes {
 		if c.saved != nil {
@@ -108,7 +105,7 @@ func leaderConfirms(h *history, v *Verdict) {
 	for _, op := range h.reads() {
 		label := op.Labels[0]
 		if name := h.names[op.Node]; namesakes[name] == 1 && name == h.leaders[label.Term] && op.Got < ledUntil[label.Term] {
-			v.observe(label.Linearizable || op.Got-op.Sent > trying, op, "the leader of term %d did not confirm it", label.Term)
+			v.observe(label.Linearizable, op, "the leader of term %d did not confirm it", label.Term)
 		}
 	}
 }
