@@ -40,6 +40,21 @@ func (c cluster) awaitPage(url string, status int, phrase string) {
 	})
 }
 
+func TestACompactorWhoseWritesAreMerelySlowIsNotReported(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c, proxy := startBehindProxy(t, local.Config{Writers: 1, Compactors: 1})
+	slow := fault.BucketFault{Node: "compactor-1", Effect: fault.Hold, Match: func(r fault.Request) bool { return r.Method == http.MethodPut }}
+	held := proxy.Inject(slow)
+	defer held.Lift()
+	<-held.Hit
+	for end := time.Now().Add(12 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+		if c.try("status").is(3, "compactor-1", "bucket_fails") == nil {
+			t.Fatal("the status says that it cannot use the bucket")
+		}
+	}
+}
+
 func TestAWriterIsUnreadyOnlyIfOthersHaveTheBucket(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
@@ -48,7 +63,7 @@ func TestAWriterIsUnreadyOnlyIfOthersHaveTheBucket(t *testing.T) {
 	sick := c.writersBut(leader)[0]
 	proxy.Inject(fault.BucketFault{Node: sick.Name, Effect: fault.Reject, Status: http.StatusForbidden})
 	c.awaitPage(sick.URL()+"/readyz", http.StatusServiceUnavailable, "cannot use the bucket")
-	c.awaitStatus(leader, 3, sick.Name+" cannot use the bucket")
+	c.awaitStatus(leader, 3, sick.Name+" cannot use the bucket. Check the bucket")
 	c.awaitStatus(sick, 3, "bucket_fails", "403")
 	c.awaitPage(sick.URL()+"/metrics", http.StatusOK, `keelson_bucket_request_seconds_count{operation="PutObject",status="403"}`)
 

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -96,27 +96,31 @@ func capVersions(rig *fault.Rig) (deleteOldVersions func()) {
 }
 
 func TestRollupsGoOnAtACapOnVersions(t *testing.T) {
-	const mostVersions = 3
-	c, rig := startOnALimitedStore(t)
-	var versions sync.Map
-	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInternalServerError, Match: func(r fault.Request) bool {
-		count, _ := versions.LoadOrStore(r.Key, new(atomic.Int64))
-		return r.Method == http.MethodPut && count.(*atomic.Int64).Add(1) > mostVersions && !strings.HasSuffix(r.Key, ".trial")
+	const mostVersions = 12
+	need.Long(t)
+	t.Parallel()
+	config, _ := buckettest.Capped(t, mostVersions)
+	c := start(t, local.Config{Writers: 3, Store: &local.Store{
+		URL: config.Endpoint, Name: "keelson", AccessKey: config.Credentials.AccessKeyID, SecretKey: config.Credentials.SecretAccessKey, Region: "us-east-1",
 	}})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
-	var stopped error
-	for hour := 0; hour <= mostVersions && stopped == nil; hour++ {
+	for round := range 3 * mostVersions {
+		if round == mostVersions { // A bare majority also rewrites the ledger.
+			c.check(c.writersBut(c.leader())[0].Stop())
+		}
 		// Only a job that opens after this write can cover its hour, so each round takes a version of the head.
-		from := hoursAgo(time.Duration(10 - hour))
-		c.write("wind", readings(from, 90))
-		stopped = c.soon(func(context.Context) error {
-			if !slices.ContainsFunc(c.files("wind_1m"), func(f model.File) bool { return f.Span.Max >= from.UnixNano() }) {
-				return fmt.Errorf("the rollup has stopped after %d landings", hour)
+		from := hoursAgo(time.Duration(4*mostVersions - round))
+		c.eventually("the points are saved", func(ctx context.Context) error {
+			return c.postLines(ctx, c.leader(), lineProtocol("wind", readings(from, 90)))
+		})
+		c.eventually(fmt.Sprint("rollup ", round, " lands"), func(ctx context.Context) error {
+			listing, err := c.client(c.leader()).List(ctx, model.Selection{Table: "wind_1m"}, model.Freshness{})
+			if err == nil && !slices.ContainsFunc(listing.Files, func(f model.File) bool { return f.Span.Max >= from.UnixNano() }) {
+				return errors.New("no file covers its hour")
 			}
-			return nil
+			return err
 		})
 	}
-	known.Bug(t, stopped)
 }
 
 func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {

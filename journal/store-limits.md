@@ -1,6 +1,6 @@
 # A full bucket, and a store that caps versions
 
-A tester (a model) found two limits of real stores that stop a cluster for good. Neither is cured, and each is a known issue with a test that is expected to fail. `status` now names each, and the runbook's way out is tested on real processes.
+A tester (a model) found two limits of real stores that stop a cluster for good. The cap on versions has [since been cured](bugs/store-that-caps-versions.md). The full bucket is a known issue with a test that is expected to fail. `status` now names each, and the runbook's way out is tested on real processes.
 
 ## A bucket at its quota
 
@@ -15,6 +15,10 @@ Such a bucket refuses every PUT and allows deletes. The operator shortens a rete
 Reading the head in place of swapping it was weighed. A read proves nothing about the moment after it, and does not record the intent for a successor, so it is no fence.
 A ballast object that a leader deletes to make room was weighed too. Ingest from every writer would take that room first, unless it were stopped for as long as the delete grace, and a store may count its quota only now and then.
 That is a second mode of operation for a rare fault, where raising the quota or deleting a few old files by hand does the same.
+
+It was weighed once more after the undo's deadline had become a promise, and that closes the last way. An order that the archive lacks cannot be undone, since an undo replays the archive, and so its grace must not run.
+A full bucket takes no segment. In one history the shorter retention was meant, and the objects must go. In the other it was a slip, the quota is raised a day later, and the undo must find them. The writers see the same in both.
+Only a new kind of order, which gives up its undo and the fence against a restore, could tell them apart. Nothing was built.
 
 ## A cap on the versions of a key
 

@@ -190,7 +190,8 @@ func (r *reader) TestBucket() {
 			err = nil // The store answers this node as it would any other.
 		}
 		if err == nil && r.cfg.Role == model.Compactor {
-			err = bucket.ProbeWriting(r.ctx, store, r.cfg.Name)
+			// Nobody waits for a merge, so a write that is merely slow passes.
+			err = bucket.ProbeWriting(r.ctx, r.cfg.Bucket.Within(timers.SlowestBucket), r.cfg.Name)
 		}
 		r.with(func(c *learner.Core) { c.BucketTested(err) })
 	})

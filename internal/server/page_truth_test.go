@@ -281,3 +281,10 @@ func TestOldDeletesLeaveARollupItsLaneAndNoTermIsLeftOut(t *testing.T) {
 	b.await("the rollup has a lane", `says("#pulse", "rollup into wind_1m")`)
 	b.await("each term is shown", `$$("#terms td:first-child").length === 20 && says("#runs", "term 20")`)
 }
+
+func TestADeleteSaysHowManyRowsItTook(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Runs = []*api.Run{{Kind: "delete", Table: "wind", Index: 1, Rows: 12, Landed: beforeNoon(time.Minute)}}
+	}), func(*api.ListRunsRequest) []*api.Run { return nil })
+	b.await("the rows are named", `says("#runs", "delete of 12 rows")`)
+}

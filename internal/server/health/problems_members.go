@@ -96,7 +96,7 @@ var bucketOutages = map[string]string{
 	roomLimit: "The bucket is full. No point can be written, and retention cannot free room, since it must write before it deletes. " +
 		"Raise the quota, or delete old files by hand.",
 	versionsLimit: "The bucket takes new objects, but no rewrite of the cluster's own records, as when a store caps the versions of a key. " +
-		"Maintenance waits, and a bare majority would save nothing. Delete the old versions under _keelson/, or turn versioning off.",
+		"Maintenance waits, and a bare majority would save nothing. Let the writers list and delete the old versions under _keelson/, delete them yourself, or turn versioning off.",
 }
 
 // inBucket finds the nodes that cannot use the bucket, and reports whether that is every live voter.
@@ -119,7 +119,7 @@ func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (
 			p.add(bucketFails, "%s %s.%s", m.Name, fault, own)
 			own = ""
 		default:
-			p.add(bucketFails, "%s %s. Check its keys, its network and the bucket's policy; its log has the error.", m.Name, fault)
+			p.add(bucketFails, "%s %s. Check the bucket, and that writer's keys, network and rights; its log has the error.", m.Name, fault)
 		}
 	}
 	if own != "" {
@@ -147,7 +147,7 @@ func (p *problems) inThrottling(status *api.GetStatusResponse, live []*api.Membe
 func bucketFaultOf(r *api.Report) string {
 	switch {
 	case lacksBucket(r.Health):
-		return "cannot use the bucket, though other writers can"
+		return "cannot use the bucket" // The others' reports may be from before an outage began, so they prove nothing.
 	case r.UploadsFail:
 		return "cannot upload data to the bucket, so the points that are sent to it fail"
 	case r.LedgerFails:

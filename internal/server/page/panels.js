@@ -13,7 +13,7 @@ import { laneOf } from "./landings.js";
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string, awaitsTakeBack?: boolean}} Policy
- * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean, striping?: object}} Run
+ * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, rows?: string, node: string, term: string, revision?: boolean, striping?: object}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, criticalZones?: string[], problems?: {kind: string, message: string}[],
@@ -229,11 +229,20 @@ function policies(s) {
   return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set."), ...rest(Number(s.policyCount ?? 0) - rows.length, "none of them later")];
 }
 
+/**
+ * A delete says how much it took, since its span alone would make one series look like the whole table.
+ * @type {(r: Run) => Content}
+ */
+function kindOf(r) {
+  if (r.revision) return titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete");
+  return r.rows ? `${r.kind} of ${count(r.rows)} ${r.rows === "1" ? "row" : "rows"}` : r.kind;
+}
+
 /** @type {Panel} */
 function runs(s) {
   const newestFirst = (s.runs ?? []).toReversed();
   const rows = newestFirst.map((r) => [
-    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${count(r.term)}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+    kindOf(r), text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${count(r.term)}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
   const keys = newestFirst.map((r) => JSON.stringify([r.index, laneOf(r), r.windowStart, r.striping]));
   return [table(["Kind", "Table", "Span (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.", keys)];

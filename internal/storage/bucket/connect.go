@@ -91,13 +91,14 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	load := func(ctx context.Context) (aws.Config, error) { return config.LoadDefaultConfig(ctx, options...) }
 	settings, err := load(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the AWS settings: %w", err)
+		return nil, fmt.Errorf("read the AWS settings: %w", blameMarkedFile(err))
 	}
 	s := &S3{
 		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
 	}
 	skew := new(atomic.Int64)
+	versions := &shedder{at: location, logger: logger}
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	tuned := func(change func(*http.Transport)) func(*s3.Options) {
 		connections := &pool{client: settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change)}
@@ -109,9 +110,10 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys
 		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew}, true
-		o.APIOptions = append(o.APIOptions, s.traffic.install, refuseForeignReplies, leaveEncodingUnsigned)
+		o.APIOptions = append(o.APIOptions, s.traffic.install, versions.install, refuseForeignReplies, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})
+	versions.client = s.client
 	if s.client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}

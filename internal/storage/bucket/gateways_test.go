@@ -66,12 +66,12 @@ func TestANodeWithAWrongClockFailsNoCall(t *testing.T) {
 }
 
 func TestAStoreWithNoBatchDeleteGetsSingleOnes(t *testing.T) {
-	for _, status := range []int{http.StatusBadRequest, http.StatusNotImplemented} {
+	for status, code := range map[int]string{400: "NotImplemented", 405: "MethodNotAllowed", 501: "NotImplemented"} {
 		deleted := make(chan string, 4)
 		store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
 			switch key := path.Base(r.URL.Path); {
 			case r.Method != http.MethodDelete:
-				refuse(status, "NotImplemented")(w, r)
+				refuse(status, code)(w, r)
 			case key == "locked":
 				refuse(http.StatusForbidden, "AccessDenied")(w, r)
 			case key == "absent":

@@ -48,7 +48,7 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 			k.fail(failure)
 		}
 	}
-	return keys, err
+	return keys, blameMarkedFile(err)
 }
 
 func (k *keyring) reloadIsDue() bool {

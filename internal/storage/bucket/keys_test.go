@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,8 +14,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestKeysFollowTheCredentialsFile(t *testing.T) {
@@ -96,7 +93,7 @@ func TestAFailedRenewalIsToldAtOnceAndMadeGoodSoon(t *testing.T) {
 	})
 }
 
-func TestACredentialsFileWithAUTF8MarkIsRead(t *testing.T) {
+func TestACredentialsFileWithAUTF8MarkIsNamed(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "credentials")
 	for name, value := range map[string]string{
 		"AWS_SHARED_CREDENTIALS_FILE": file, "AWS_CONFIG_FILE": os.DevNull, "AWS_EC2_METADATA_DISABLED": "true",
@@ -111,9 +108,8 @@ func TestACredentialsFileWithAUTF8MarkIsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var wrong error
-	if !slices.Contains(kindOf(store.keys.source), aws.CredentialSourceProfile) {
-		wrong = errors.New("the file is passed over")
+	_, err = store.keys.Retrieve(t.Context())
+	if err == nil || !strings.HasPrefix(err.Error(), file+" begins with a byte order mark") {
+		t.Errorf("got %v", err)
 	}
-	known.Bug(t, wrong)
 }

@@ -95,7 +95,8 @@ func (s *S3) deleteBatch(ctx context.Context, keys []string) error {
 		named[alias.Object] = append(named[alias.Object], key)
 	}
 	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, withContentMD5(noFlaw))
-	if errors.Is(classify(err), errors.ErrUnsupported) {
+	refusal, answered := errors.AsType[*smithyhttp.ResponseError](err)
+	if errors.Is(classify(err), errors.ErrUnsupported) || answered && refusal.HTTPStatusCode() == http.StatusMethodNotAllowed {
 		return s.deleteSingly(ctx, keys)
 	}
 	if err != nil {

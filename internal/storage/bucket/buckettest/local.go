@@ -3,6 +3,7 @@
 package buckettest
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -23,11 +24,16 @@ func configFor(endpoint string) bucket.Config {
 // Local starts Keelson's own server in this process.
 func Local(t testing.TB) bucket.Config {
 	t.Helper()
+	return serveLocal(t, func(store http.Handler) http.Handler { return store })
+}
+
+func serveLocal(t testing.TB, front func(http.Handler) http.Handler) bucket.Config {
+	t.Helper()
 	server, err := s3server.Open(s3server.Config{Dir: t.TempDir(), Credentials: configFor("").Credentials, Buckets: []string{bucketName}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener := httptest.NewServer(server)
+	listener := httptest.NewServer(front(server))
 	t.Cleanup(func() {
 		listener.Close()
 		if err := server.Close(); err != nil {

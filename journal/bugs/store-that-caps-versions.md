@@ -1,0 +1,15 @@
+# A cap on versions stopped maintenance for good
+
+**Found** by a tester (a model): `store-that-caps-versions`.
+
+**How it showed.** The witnesses, the head and the ledger reached the store's cap on the versions of a key. No rollup landed after that, and a bare majority saved nothing.
+
+**Cause.** They are fixed keys that are rewritten all the time, and nothing removed their old versions sooner than a day.
+
+**Fix.** A writer whose rewrite of such a key gets 400 or 500, from a store that has given version ids, deletes a page of that key's old versions. It keeps the newest 8, so a lost head can still be put back. Moving to new keys was [weighed before](../store-limits.md), and would change the fence.
+
+The first case still fails as it is written: its store counts the writes to a key, and has no versions to list or delete. Its port runs the same load on MinIO with a cap of 40. The project's test had the same kind of store, and now has one with versions.
+
+**Cost.** Such a store must let the writers list and delete those versions. Where they may, any 500 to such a rewrite can cost old versions of that record.
+
+**Test.** `TestRollupsGoOnAtACapOnVersions`, `TestARecordIsRewrittenPastACapOnVersions` and `TestTheVersionsOfOtherObjectsStay`.
