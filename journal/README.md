@@ -122,6 +122,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Testing on real processes](real-processes.md): How do tests run a cluster?
 - [The independent promise check](promise-check.md): What did a checker that shares no code find?
 - [Keeping the runbooks true](transcripts.md): How does a test follow the manual?
+- [The fifth release beside the fourth](figures-of-the-fifth-release.md): At which commits were the present figures measured?
 - [Figures of earlier commits](figures.md): What was measured before the present figures?
 - [On separate machines](separate-machines.md): What did one machine hide?
 - [The fleet's slow saves](fleet-tails.md): Why did saves slow down beside 400 readers, and with a zone lost?

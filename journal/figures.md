@@ -1,7 +1,7 @@
 # Figures of earlier commits
 
 These measurements were made at many commits, up to `db21cc9f`, and each table names its own. They are kept because the other entries cite them.
-[The page on performance](../docs/performance.md) has the present figures. Some of the scenarios and flags below may since have changed.
+[The page on performance](../docs/performance.md) has the present figures, and [another entry](figures-of-the-fifth-release.md) has their commits. Some of the scenarios and flags below may since have changed.
 
 Except under [Maintenance](#maintenance) and [On separate machines](#on-separate-machines), all figures come from one virtual machine: 32 AMD EPYC cores, 125 GiB, Linux, every node a process on loopback. Its host is
 shared, and took about 3 cores away in the worst runs shown. Times are in milliseconds, and `a / b` is the median and
