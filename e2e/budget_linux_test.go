@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -201,9 +199,8 @@ func TestAFullWriterTakesNoMoreFilesThroughAReader(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, Readers: 1, Flags: []string{"--memory", "256MiB"}})
 	c.fillCatalog()
 	reader := api.NewCatalogServiceClient(c.HTTP, c.Nodes(model.Reader)[0].URL())
-	var wrong error
-	if _, err := reader.Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(adding(foreignFile("wind", time.Now()))))); err == nil {
-		wrong = errors.New("the catalog has grown")
+	_, err := reader.Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(adding(foreignFile("wind", time.Now())))))
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Overloaded {
+		t.Errorf("the commit ended with %v", err)
 	}
-	known.Bug(t, wrong)
 }

@@ -82,6 +82,16 @@ func IsChange(data []byte) bool {
 	return ok
 }
 
+// GrowsCatalog reports whether a command is a change that adds more files than it removes.
+func GrowsCatalog(data []byte) bool {
+	encoded, ok := cutChange(data)
+	if !ok {
+		return false
+	}
+	change, _, _ := new(decoder).change(encoded)
+	return len(change.Add) > len(change.Remove)
+}
+
 // MayListObjects reports whether a command is a change of files, or a step of a job.
 func MayListObjects(data []byte) bool {
 	var cmd logpb.Command

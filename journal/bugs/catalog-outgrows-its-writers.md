@@ -4,8 +4,10 @@
 
 **Fix.** A writer whose catalog has left it less than the least room for five seconds refuses the changes that would make it grow. Removals, retries, orders and maintenance go on. The five seconds keep a passing peak from refusing anything.
 
-**Still open.** A commit that is sent to a reader or a compactor reaches the leader already encoded, and is not checked. Nor is an adoption. A compactor with less memory than the writers can still be killed.
+**The first fix was in the wrong place.** It checked the requests that a writer took from clients. A commit through a reader, a follower or a compactor reaches the leader already encoded, and went past it, as did adoptions and copies from backups. The check is now where every command joins the queue for the log.
 
-**Cost.** Such a writer takes no points until files expire or it gets more memory.
+**Still open.** A compactor, or a follower, with less memory than the leader can still be outgrown. It loses nothing. To refuse for its sake would let the smallest node, or a stolen compactor's key, stop all writes. A compactor could page its catalog as a reader does, but its choice of merges reads every file's record.
 
-**Tests.** `TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles`. `TestAFullWriterTakesNoMoreFilesThroughAReader` is expected to fail.
+**Cost.** Such a writer takes no points until files expire or it gets more memory. Meanwhile it decodes each change once more.
+
+**Tests.** `TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles` and `TestAFullWriterTakesNoMoreFilesThroughAReader`.

@@ -50,7 +50,7 @@ func (s *Service) CanRead(ctx context.Context, view *state.View, selection model
 func (s *Service) Format() (model.Executor, model.Objects) { return s.executor, s.objects }
 
 func (s *Service) ingest(ctx context.Context, changes []model.Change) []requests.Change {
-	outcomes, proposed := s.admitChanges(changes), make([]bool, len(changes))
+	outcomes, proposed := encodeChanges(changes), make([]bool, len(changes))
 	var vetting sync.WaitGroup
 	for i, change := range changes {
 		if outcomes[i].Err != nil {

@@ -141,7 +141,7 @@ func (s *Service) Commit(ctx context.Context, change model.Change) (model.Positi
 // CommitEach saves changes that succeed or fail each by itself, and returns their outcomes in order.
 func (s *Service) CommitEach(ctx context.Context, changes ...model.Change) []requests.Change {
 	s.yieldToUndo(ctx, changes)
-	return s.proposeChanges(ctx, s.admitChanges(changes))
+	return s.proposeChanges(ctx, encodeChanges(changes))
 }
 
 func encodeChanges(changes []model.Change) []requests.Change {
