@@ -18,4 +18,4 @@
 
 **Tests.** `TestListingsAtOnceFetchOnlyWhatThereIsMemoryFor` and `TestACatalogThatFitsBecomesWholeOnceWorkLeavesItRoom`.
 
-The simulator's reader of 128 KiB then had room for one fetch at a time, and refused listings that had waited behind it for 10 s. A reader may now always hold 4 MiB of fetches, which is less than any real node's part. Whether those listings only queued, or one waited for itself, was not traced.
+That wait had [two more bugs](listing-waits-for-itself.md).

@@ -52,11 +52,11 @@ func (b batch) yieldRows(yield func(*catalog.Row) bool) bool {
 // batches yields those of a query in order. It ends after an error.
 func (p *Pager) batches(ctx context.Context, view *state.View, q catalog.Query, runs int) iter.Seq2[batch, error] {
 	return func(yield func(batch, error) bool) {
-		memory := p.newAllowance()
+		memory := new(fetched)
 		defer func() { memory.release() }()
 		for q, runs := q, runs; ; runs = min(growth*runs, maxBatchRuns) {
 			memory.release()
-			memory = p.newAllowance()
+			memory = new(fetched)
 			b, err := p.batch(ctx, view, memory, q, runs)
 			if !yield(b, err) || err != nil || b.query.Through == nil {
 				return
@@ -66,7 +66,7 @@ func (p *Pager) batches(ctx context.Context, view *state.View, q catalog.Query, 
 	}
 }
 
-func (p *Pager) batch(ctx context.Context, view *state.View, memory *allowance, q catalog.Query, runs int) (batch, error) {
+func (p *Pager) batch(ctx context.Context, view *state.View, memory *fetched, q catalog.Query, runs int) (batch, error) {
 	return obtain(ctx, p, view, memory, Request{Query: &q, Files: runs * filesPerRun},
 		func(ctx context.Context, from source) (batch, error) {
 			from, err := from.forTable(ctx, view, q.Table)
@@ -261,7 +261,7 @@ func (s source) tables(ctx context.Context, files catalog.View) ([]string, error
 		return nil, err
 	}
 	if s.memory != nil {
-		s.memory.empty()
+		s.memory.release()
 	}
 	filled, thinned := files.EditedTables()
 	emptied := map[string]bool{}
@@ -285,7 +285,7 @@ func (s source) tables(ctx context.Context, files catalog.View) ([]string, error
 
 func (s source) isEmpty(ctx context.Context, files catalog.View, table string) (bool, error) {
 	if s.memory != nil { // Many tables are looked at side by side.
-		s.memory = s.newAllowance()
+		s.memory = s.newAllowance(s.memory.line)
 		defer s.memory.release()
 	}
 	for q := (catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}); ; {

@@ -79,6 +79,78 @@ func TestListingsAtOnceFetchOnlyWhatThereIsMemoryFor(t *testing.T) {
 	})
 }
 
+// smallestReader has the heap of a reader of the least memory, and a paged table of so many megabytes.
+func smallestReader(t *testing.T, megabytes int) (_ *rig, files int) {
+	r := newRig(t, 0, 110<<20)
+	files = len(r.addBulky(largest.Table, megabytes))
+	r.addBulky("other", 1)
+	r.checkpoint()
+	r.moveOn()
+	return r, files
+}
+
+func TestAListingWithinAnotherWaitsForNoMemoryThatItHoldsItself(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, files := smallestReader(t, 4)
+		r.Bucket = hungStore{} // What a writer sends is not cached, so each listing holds its own.
+		var listings sync.WaitGroup
+		for range 100 {
+			listings.Go(func() {
+				view, failure := r.Fetching(t.Context(), r.Replica.View(), files)
+				inner := 0
+				for range view.Files(largest) {
+					time.Sleep(2 * time.Second)
+					inner = len(slices.Collect(view.Files(model.Selection{Table: "other", Span: model.AllTime()})))
+					break
+				}
+				if inner != 1000 || failure() != nil {
+					t.Errorf("the inner listing has %d files: %v", inner, failure())
+				}
+			})
+		}
+		listings.Wait()
+	})
+}
+
+// hungStore answers no read.
+type hungStore struct{ bucket.Store }
+
+func (hungStore) GetRange(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestReadsThatHangOnTheBucketHoldUpNoneThatAWriterCanServe(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := smallestReader(t, 4)
+		ask := r.Ask
+		r.Bucket = hungStore{}
+		r.Ask = func(ctx context.Context, turn int, request Request) (Reply, error) {
+			if request.Query.Table == largest.Table {
+				return Reply{}, errors.New("its history does not reach back so far")
+			}
+			return ask(ctx, turn, request)
+		}
+		var hung sync.WaitGroup
+		for range 200 {
+			hung.Go(func() { _, _ = r.Files(t.Context(), r.Replica.View(), largest) }) // Nobody can serve these.
+		}
+		synctest.Wait()
+		began := time.Now()
+		_, err := r.Files(t.Context(), r.Replica.View(), model.Selection{Table: "other", Span: model.AllTime()})
+		if err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it ended after %v with %v", time.Since(began), err)
+		}
+		hung.Wait()
+		synctest.Wait()
+		if held := r.Budget.Part(budget.Blocks).Held(); held != 0 {
+			t.Errorf("%d bytes are still held", held)
+		}
+	})
+}
+
 func TestAReaderLoadsBesideItsCatalogOnlyWhatFits(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 8<<20)

@@ -46,9 +46,10 @@ type Config struct {
 // Pager is safe for concurrent use. A nil one reads the views that lack no file.
 type Pager struct {
 	Config
-	cache *cache
-	// line orders the reads that wait for memory. pinned is what the calls of Files that are under way have fetched.
-	line    machine.Semaphore
+	cache     *cache
+	forBucket line
+	forWriter [writerTurns]line
+	// pinned is what the calls of Files that are under way have fetched.
 	pinned  atomic.Int64
 	standIn atomic.Pointer[standIn]
 	// bucketFailed is when a writer last had to stand in for the bucket.
@@ -62,7 +63,11 @@ type Pager struct {
 
 // New returns a pager whose cache is empty. From now on it holds the effects that the replica applies to the budget.
 func New(cfg Config) *Pager {
-	p := &Pager{Config: cfg, cache: newCache(cfg.Budget), line: cfg.Runtime.NewSemaphore(1)}
+	p := &Pager{Config: cfg, cache: newCache(cfg.Budget)}
+	p.forBucket.first = cfg.Runtime.NewSemaphore(1)
+	for turn := range p.forWriter {
+		p.forWriter[turn].first = cfg.Runtime.NewSemaphore(1)
+	}
 	cfg.Replica.AfterEachEdit(p.fit)
 	return p
 }
@@ -132,7 +137,7 @@ func (p *Pager) Tables(ctx context.Context, view *state.View) ([]string, error) 
 	if view.Catalog().Base() == nil {
 		return slices.Collect(view.Tables()), nil
 	}
-	memory := p.newAllowance()
+	memory := new(fetched)
 	tables, err := obtain(ctx, p, view, memory, Request{},
 		func(ctx context.Context, from source) ([]string, error) { return from.tables(ctx, view.Catalog()) },
 		func(reply Reply) ([]string, error) { return reply.Tables, nil })
@@ -192,10 +197,23 @@ const (
 	patience    = 10 * time.Second
 )
 
-var errBehindOthers = model.Refuse(model.Unreachable, "this reader does not hold that part of the catalog, and its memory for fetches is taken by earlier reads that still wait for the bucket or a writer")
+// attempt makes one fetch, once it has the memory.
+func attempt[T any](ctx context.Context, p *Pager, in *line, held *fetched, fetch func(*allowance) (T, error)) (result T, err error) {
+	memory := p.newAllowance(in)
+	if err := p.deposit(ctx, memory, depositBytes); err != nil {
+		return result, err
+	}
+	result, err = fetch(memory)
+	if err != nil {
+		memory.release()
+		return result, err
+	}
+	held.keep(memory)
+	return result, nil
+}
 
-// obtain gets something from the cache, or else from the bucket, or else from a writer. The caller must release the memory.
-func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allowance, request Request,
+// obtain gets something from the cache, or else from the bucket, or else from a writer. The caller must release what is held.
+func obtain[T any](ctx context.Context, p *Pager, view *state.View, held *fetched, request Request,
 	read func(context.Context, source) (T, error), take func(Reply) (T, error),
 ) (T, error) {
 	base := manifestOf(view.Catalog())
@@ -206,9 +224,6 @@ func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allo
 	}
 	bounded, cancel := p.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
-	if p.deposit(bounded, memory, depositBytes) != nil {
-		return *new(T), cmp.Or(ctx.Err(), errBehindOthers)
-	}
 
 	bucketsTurn := 0
 	if failed := p.bucketFailed.Load(); failed != nil && p.Runtime.Now().Sub(*failed) < distrust {
@@ -219,14 +234,20 @@ func obtain[T any](ctx context.Context, p *Pager, view *state.View, memory *allo
 	hedging := machine.Hedging{Delay: bucketPatience, Tries: 1 + writerTurns, Most: 1 + writerTurns}
 	result, err := machine.Hedge(bounded, p.Runtime, hedging, func(ctx context.Context, turn int) (result T, err error) {
 		if turn == bucketsTurn {
-			result, err = read(ctx, source{p, base, memory})
+			result, err = attempt(ctx, p, &p.forBucket, held, func(memory *allowance) (T, error) {
+				return read(ctx, source{p, base, memory})
+			})
 			ofBucket.Store(&err)
 			return result, err
 		}
-		reply, err := p.Ask(ctx, max(0, turn-1), request.within(memory))
-		if err == nil {
-			result, err = take(reply)
-		}
+		writer := max(0, turn-1)
+		result, err = attempt(ctx, p, &p.forWriter[writer], held, func(memory *allowance) (T, error) {
+			reply, err := p.Ask(ctx, writer, request.within(memory))
+			if err != nil {
+				return *new(T), err
+			}
+			return take(reply)
+		})
 		if ofWriter.Store(&err); err == nil {
 			if p.counts.fromWriters.Add(1); turn > bucketsTurn {
 				p.bucketFailed.Store(new(p.Runtime.Now()))
