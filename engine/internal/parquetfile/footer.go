@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -33,9 +34,33 @@ type chunk struct {
 	storage
 }
 
-// footerParser reuses its memory, and the last layout, which the next file mostly shares.
+// storedFooter is the part of format.FileMetaData that a read needs. All of it would take ten times the footer's length.
+type storedFooter struct {
+	RowGroups        thrift.Slice[storedGroup]     `thrift:"4,required"`
+	KeyValueMetadata thrift.Slice[format.KeyValue] `thrift:"5,optional"`
+}
+
+type storedGroup struct {
+	Columns thrift.Slice[storedChunk] `thrift:"1,required"`
+	NumRows int64                     `thrift:"3,required"`
+}
+
+type storedChunk struct {
+	MetaData struct {
+		TotalUncompressedSize int64 `thrift:"6,required"`
+		TotalCompressedSize   int64 `thrift:"7,required"`
+		DataPageOffset        int64 `thrift:"9,required"`
+		DictionaryPageOffset  int64 `thrift:"11,optional"`
+		Statistics            struct {
+			NullCount int64  `thrift:"3,optional"`
+			MaxValue  []byte `thrift:"5,optional"`
+			MinValue  []byte `thrift:"6,optional"`
+		} `thrift:"12,optional"`
+	} `thrift:"3,optional"`
+}
+
+// footerParser reuses the last layout, which the next file mostly shares.
 type footerParser struct {
-	format.FooterDecoder
 	text   string
 	layout layout
 }
@@ -49,7 +74,8 @@ func parseFooter(tail []byte) (layout, []rowGroup, error) {
 	if string(tail[len(tail)-len(magic):]) != magic {
 		return layout{}, nil, errors.New("it is not Parquet")
 	}
-	meta, _, err := p.Decode(tail[int64(len(tail))-footerLength(tail) : len(tail)-trailerBytes])
+	footer, meta := tail[int64(len(tail))-footerLength(tail):len(tail)-trailerBytes], new(storedFooter)
+	err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(footer)).Decode(meta)
 	if err != nil {
 		return layout{}, nil, err
 	}
@@ -65,7 +91,7 @@ func parseFooter(tail []byte) (layout, []rowGroup, error) {
 	return p.layout, groups, nil
 }
 
-func (p *footerParser) parseLayout(meta *format.FileMetaData) error {
+func (p *footerParser) parseLayout(meta *storedFooter) error {
 	var text string
 	if i := slices.IndexFunc(meta.KeyValueMetadata, func(pair format.KeyValue) bool { return pair.Key == footerKey }); i >= 0 {
 		text = meta.KeyValueMetadata[i].Value
@@ -96,7 +122,7 @@ func (p *footerParser) parseLayout(meta *format.FileMetaData) error {
 
 var errMismatch = fmt.Errorf("the footer's %q key does not match the schema", footerKey)
 
-func groupOf(stored *format.RowGroup, l *layout) (rowGroup, error) {
+func groupOf(stored *storedGroup, l *layout) (rowGroup, error) {
 	columns, leaf := l.Columns, 0
 	g := rowGroup{rows: int(stored.NumRows), chunks: make([]chunk, len(columns))}
 	for i := range g.chunks {
