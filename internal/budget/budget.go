@@ -91,7 +91,7 @@ func New(cfg Config) *Budget {
 	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
-		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), tables: map[string]int64{}}
+		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), forJobs: slices.Contains(jobParts, name), tables: map[string]int64{}}
 	}
 	b.SetResident(0)
 	return b

@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -12,6 +13,8 @@ type Part struct {
 	budget *Budget
 	kind   kind
 	share  share
+	// forJobs is set in the jobParts.
+	forJobs bool
 
 	keeps, most, held int64
 	// large is what the large reservations hold, and tables what those of each table do. Neither may take
@@ -20,7 +23,9 @@ type Part struct {
 	tables map[string]int64
 	// excess is what reservations hold beyond size. It counts against the commons, but not against most.
 	excess int64
-	// awaited is set while a waiter lacks only room. No later task of the part passes it.
+	// bulk is what the large reservations hold now, which may be more or less than they were granted.
+	bulk int64
+	// awaited is set while a waiter lacks only room. No later task of the part passes it, unless that is modest.
 	awaited          bool
 	waiting, refused int64
 }
@@ -77,6 +82,22 @@ func (p *Part) commonsHas(bytes int64) bool {
 	return loan == 0 || b.borrowed+loan <= b.commons-b.standing && (!b.awaited || p.kind == step)
 }
 
+// modest reports whether a small job may take more bytes at once. A large job may hold all else for minutes, and more
+// than that if the room has shrunk. The small ones take nothing that a waiter needs: once the large ones have ended,
+// they hold no more than their part keeps, or than its largest job leaves.
+func (r *Reservation) modest(bytes int64) bool {
+	p := r.Part
+	return p.forJobs && !r.large && p.held-p.bulk+bytes <= min(p.keeps, p.limit()/4)
+}
+
+func (r *Reservation) add(bytes int64) {
+	r.bytes += bytes
+	if r.large {
+		r.Part.bulk += bytes
+	}
+	r.Part.add(bytes)
+}
+
 func (p *Part) add(bytes int64) {
 	b := p.budget
 	if b.borrowed += p.borrowed(bytes) - p.borrowed(0); p.kind == standing {
@@ -94,11 +115,13 @@ type waiter struct {
 	*Reservation
 	wants   int64
 	granted chan struct{}
+	// seen is when the search for shortages first found it waiting.
+	seen time.Time
 }
 
 // Reserve implements model.Memory.
 func (p *Part) Reserve(ctx context.Context, table string, bytes int64) (model.Reservation, error) {
-	b, w := p.budget, &waiter{&Reservation{Part: p, table: table}, bytes, make(chan struct{})}
+	b, w := p.budget, &waiter{Reservation: &Reservation{Part: p, table: table}, wants: bytes, granted: make(chan struct{})}
 	b.mu.Lock()
 	if free := max(b.heap-b.resident, b.room); bytes > free {
 		p.refused++
@@ -167,7 +190,9 @@ func (w *waiter) grant() bool {
 	p := w.Part
 	bytes := min(w.wants, p.reach()-p.limit()/4)
 	excess := max(bytes-p.size(), 0)
+	w.large = w.isLarge()
 	switch {
+	case w.modest(bytes):
 	case p.awaited:
 		return false
 	case p.kind == step && p.held == 0:
@@ -178,10 +203,10 @@ func (w *waiter) grant() bool {
 		p.awaited, p.budget.awaited = true, p.budget.awaited || p.kind == work
 		return false
 	}
-	w.large, w.reserved, w.bytes, w.excess = w.isLarge(), bytes, bytes, excess
+	w.reserved, w.excess = bytes, excess
 	w.overdraft = w.wants - bytes
 	w.count(1)
-	p.add(bytes)
+	w.add(bytes)
 	return true
 }
 
@@ -239,12 +264,12 @@ func (r *Reservation) Grow(bytes int64) bool {
 	alone := p.kind == work && p.held-r.bytes <= p.limit()/8 && r.bytes+bytes > p.limit()/2
 	passes := p.awaited && r.reserved == 0 // One that was granted came before the waiters.
 	crowds := p.kind == spare && p.held+bytes > p.unclaimed()
-	if passes || crowds || !p.commonsHas(bytes) || p.held-p.excess+bytes > p.limit() && !alone {
+	lacksRoom := !p.commonsHas(bytes) || p.held-p.excess+bytes > p.limit() && !alone
+	if (passes || crowds || lacksRoom) && !r.modest(bytes) {
 		p.refused++
 		return false
 	}
-	r.bytes += bytes
-	p.add(bytes)
+	r.add(bytes)
 	return true
 }
 
@@ -278,16 +303,17 @@ func (r *Reservation) Release() {
 	r.Part.budget.mu.Lock()
 	defer r.Part.budget.mu.Unlock()
 	r.count(-1)
-	r.reserved, r.excess = 0, 0
+	r.reserved, r.excess, r.overdraft = 0, 0, 0
 	r.resize(-r.bytes)
+	r.large = false
 }
 
 // resize looks at the waiters only if it may have helped one, since every request to the node comes this way.
 func (r *Reservation) resize(by int64) {
 	p := r.Part
 	helps := by < 0 && len(p.budget.waiters) > 0 && (p.waiting > 0 || p.borrowed(0) > 0 || p.budget.awaited)
-	r.bytes += by
-	if p.add(by); helps {
+	r.add(by)
+	if helps {
 		p.budget.dispatch()
 	}
 }

@@ -25,6 +25,9 @@ const (
 	Blocks model.Part = "blocks"
 )
 
+// jobParts are those of maintenance, which may hold its memory for minutes, and waits for it with no limit.
+var jobParts = []model.Part{model.RollupMemory, model.RewriteMemory, model.CheckMemory}
+
 // kind says how a part's holders behave, and so what may be asked of them.
 type kind int
 

@@ -14,6 +14,8 @@ const (
 	shortSeconds = 5
 	// A request that waits shortBacklog for a core is close to being refused.
 	shortBacklog = 300 * time.Millisecond
+	// Maintenance is never refused for want of memory, and is short of it once a job has waited for longWait.
+	longWait = 10 * time.Second
 
 	catalogMemory = "memory for the catalog"
 )
@@ -52,6 +54,22 @@ func (b *Budget) noteShortages(now time.Time) {
 			s.seconds["memory for "+string(name)] |= 1
 		}
 	}
+	for _, name := range jobParts {
+		if b.parts[name].holdsUpATable(now) {
+			s.seconds["memory for "+string(name)] |= 1
+		}
+	}
+}
+
+// holdsUpATable reports whether a task has long been waiting, and not just behind those of its own table.
+func (p *Part) holdsUpATable(now time.Time) (found bool) {
+	for _, w := range p.budget.waiters {
+		if w.seen.IsZero() {
+			w.seen = now
+		}
+		found = found || w.Part == p && p.tables[w.table] == 0 && now.Sub(w.seen) >= longWait
+	}
+	return found
 }
 
 // Full reports whether the node is Cramped, and not just for a moment, so that its catalog must not grow.
