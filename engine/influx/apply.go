@@ -56,7 +56,7 @@ func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.Data
 
 func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Span, from stream) stream {
 	name := c.Name
-	if name == "count" && inputs[e.group.members[0].read.position].aggregated {
+	if (name == "count" || name == "spread") && inputs[e.group.members[0].read.position].aggregated {
 		name = "sum"
 	}
 	values := e.reduce(from, span, func() reducer { return newReducer(name, c) })

@@ -102,11 +102,17 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 				}
 				return time.Millisecond
 			}
-			// splits reports whether the window that is left at an edge has points on both sides of it.
+			// splits reports whether the window that is left at an edge has points of one series on both sides of it.
 			splits := func(edge time.Time) bool {
 				start := edge.Truncate(narrowest(edge))
 				before, after := panel{"count", start, edge, time.Hour}, panel{"count", edge, start.Add(narrowest(edge)), time.Hour}
-				return before.of(readings).Series != nil && after.of(readings).Series != nil
+				byTurbine := map[int][]reading{}
+				for _, r := range readings {
+					byTurbine[r.turbine] = append(byTurbine[r.turbine], r)
+				}
+				return slices.ContainsFunc(slices.Collect(maps.Values(byTurbine)), func(own []reading) bool {
+					return before.of(own).Series != nil && after.of(own).Series != nil
+				})
 			}
 			instant := func() time.Time { return draws{d.Rand, []time.Time{d.start, fineFrom, rawFrom}[d.IntN(3)]}.instant() }
 			for range 300 {

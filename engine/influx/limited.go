@@ -29,7 +29,8 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 		}
 	}
 	members, rows := map[points.Series]*member{}, map[string]int{}
-	for _, span := range widening(selector.Span, extent, in.ascending) {
+	expired := s.snapshot.State().Coverage(r.table, selector.Span).Expired
+	for _, span := range partedAfter(expired, widening(selector.Span, extent, in.ascending), in.ascending) {
 		if len(lacking) == 0 {
 			break
 		}
@@ -98,4 +99,18 @@ func widening(span, extent model.Span, ascending bool) (cut []model.Span) {
 		}
 	}
 	return append(cut, span)
+}
+
+// partedAfter cuts the slice in which the last of some expired spans ends. Its live rows may be enough, and the others are refused.
+func partedAfter(expired, cut []model.Span, ascending bool) []model.Span {
+	if len(expired) == 0 || ascending {
+		return cut
+	}
+	edge := expired[len(expired)-1].Max
+	for i, span := range cut {
+		if span.Min <= edge && edge < span.Max {
+			return slices.Replace(cut, i, i+1, model.Span{Min: edge + 1, Max: span.Max}, model.Span{Min: span.Min, Max: edge})
+		}
+	}
+	return cut
 }

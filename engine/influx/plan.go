@@ -56,7 +56,7 @@ type input struct {
 
 // needsOf has the functions that the planner computes, and what it must read for each.
 var needsOf = map[string]query.Needs{
-	"count": query.Totals, "sum": query.Totals, "mean": query.Totals, "min": query.Sums, "max": query.Sums,
+	"count": query.Totals, "sum": query.Totals, "mean": query.Totals, "min": query.Sums, "max": query.Sums, "spread": query.Sums,
 	"first": query.First, "last": query.Last,
 }
 
@@ -172,7 +172,7 @@ func (p *plan) canAggregate(in *input) bool {
 		return false
 	}
 	switch in.function {
-	case "count", "mean": // The planner's value could not be joined with the single rows of a subquery.
+	case "count", "mean", "spread": // The planner's value could not be joined with the single rows of a subquery.
 		return !p.nested
 	case "min", "max":
 		return p.step.Every == 0 || !in.timed && len(in.aux) == 0

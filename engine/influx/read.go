@@ -192,8 +192,12 @@ func (s *selection) readPoints(ctx context.Context, r *read, selector query.Sele
 
 func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selector) error {
 	aggregation := query.Aggregation{GroupBy: slices.DeleteFunc(r.inputs[0].groupBy(), func(name string) bool { return !points.MayNameTag(name) })}
-	aggregation.Step = r.step
+	aggregation.Step, aggregation.OptionalIn = r.step, map[string]query.Needs{}
+	for _, field := range selector.Fields {
+		aggregation.OptionalIn[field] = query.First | query.Last
+	}
 	for _, in := range r.inputs {
+		aggregation.OptionalIn[in.field.Val] &^= needsOf[in.function]
 		aggregation.Needs |= needsOf[in.function]
 		aggregation.Optional |= tellingKinds(in)
 	}

@@ -19,11 +19,11 @@ const day = 24 * time.Hour
 
 func hour(n int) time.Time { return time.Unix(int64(n)*3600, 0) }
 
-// writeHours gives a table the value 1 in the middle of each of the first hours of 1970.
-func (c cluster) writeHours(table string, hours int) {
+// writeHours gives the table wind the value 1 in the middle of each of the first hours of 1970.
+func (c cluster) writeHours(hours int) {
 	var lines []string
 	for n := range hours {
-		lines = append(lines, fmt.Sprintf("%s,turbine=t1 kw=1 %d", table, hour(n).Add(30*time.Minute).UnixMilli()))
+		lines = append(lines, fmt.Sprintf("wind,turbine=t1 kw=1 %d", hour(n).Add(30*time.Minute).UnixMilli()))
 	}
 	c.write(lines...)
 }
@@ -44,7 +44,7 @@ func (s server) warns(statement, want, phrase string) {
 func rolledUpByDay(t *testing.T) cluster {
 	t.Parallel()
 	c := startCluster(t)
-	c.writeHours("wind", 48)
+	c.writeHours(48)
 	c.rollUp("wind", "wind_1d", day)
 	c.awaitWhole("wind_1d", hour(48))
 	return c
@@ -86,7 +86,7 @@ func TestAClearedRollupHidesNoNewerPoint(t *testing.T) {
 func TestAPartialWindowStandsInOnlyForTablesThatAgreeWithIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.writeHours("wind", 24)
+	c.writeHours(24)
 	c.expire("wind", hour(6).Add(time.Minute), hour(6))
 	c.rollUp("wind", "wind_1h", time.Hour)
 	c.rollUp("wind", "wind_1d", day)
@@ -100,7 +100,7 @@ func TestAPartialWindowStandsInOnlyForTablesThatAgreeWithIt(t *testing.T) {
 func TestAKeptWindowShowsNoDeletedPoint(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.writeHours("wind", 24)
+	c.writeHours(24)
 	c.write("wind,turbine=t2 kw=9999 5")
 	c.rollUp("wind", "wind_1h", time.Hour)
 	c.rollUp("wind_1h", "wind_1d", day)
@@ -144,6 +144,15 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 	c.refuses("SELECT count(kw) FROM copy WHERE time < 6h", "cuts")
 	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
+	for _, step := range []struct{ cut, left string }{{"", "copy [0 48]"}, {"keep", "copy [0 24]"}, {"widen", ""}} {
+		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(30).UnixNano()), CutWindows: step.cut,
+		}))
+		if (err != nil) != (step.cut == "") {
+			t.Errorf("a delete with cutWindows %q: %v", step.cut, err)
+		}
+		c.answers("SELECT count(kw::float) FROM copy", step.left)
+	}
 }
 
 func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {

@@ -76,6 +76,10 @@ func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {
 		return points.Point{Time: row.Start, Kind: points.Integer, Bits: row.Count}
 	case numbers == 0:
 		return points.Point{}
+	case function == "spread":
+		spread := subtract(valueOf(row, "max", kinds), valueOf(row, "min", kinds))
+		spread.Time = row.Start
+		return spread
 	case function == "mean":
 		return floatAt(row.Start, row.Total()/float64(numbers))
 	}
@@ -116,7 +120,7 @@ func integerKinds(kinds names.Kinds) []points.Kind {
 
 // tellingKinds returns what must be read besides an input's values, to tell their kind where the field's own kinds do not.
 func tellingKinds(in *input) query.Needs {
-	if len(integerKinds(in.declared[in.field.Val])) > 1 && (in.function == "sum" || in.function == "min" || in.function == "max") {
+	if len(integerKinds(in.declared[in.field.Val])) > 1 && slices.Contains([]string{"sum", "min", "max", "spread"}, in.function) {
 		return query.First | query.Last
 	}
 	return 0

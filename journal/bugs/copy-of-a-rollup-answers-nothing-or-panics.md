@@ -6,6 +6,8 @@
 
 **Fix.** A file's shard now says that it holds windows, so single points are refused and `first` and `last` are read. A new copy also records the length of its windows as the table's origin, which needs no new level.
 
-**Left.** A copy that an earlier release made has no such record, so there each window counts at its start, as the manual has said. A delete on any copy goes by the start too.
+A delete went by the start too, so it took points from outside its range and kept some from inside. It now needs `widen` or `keep` where it cuts a window with rows. That is judged before the log, by the state of the node that takes the order.
+
+**Left.** A copy that an earlier release made has no such record, so there each window counts at its start, as the manual has said.
 
 **Test.** `TestACopyOfARollupAnswersAsTheRollupDoes`.

@@ -83,6 +83,24 @@ func Rivals(q Query, tiers []Tier) (rivals []Leg) {
 	return rivals
 }
 
+// Obstacles returns the windows for whose sake a query is refused, the widest first. If they have none of its points, the caller passes them to Dismiss.
+func Obstacles(q Query, tiers []Tier) (windows []Leg) {
+	lacking := q.lacking(q.usable(tiers))
+	for _, t := range slices.Backward(tiers[1:]) {
+		windows = append(windows, t.legs(lacking.intersect(t.Sole).widened(t.Grain))...)
+	}
+	return windows
+}
+
+// AreWhole reports whether some tier is whole at each instant of a span.
+func AreWhole(span model.Span, tiers []Tier) bool {
+	open := spanSet{span}
+	for _, t := range tiers {
+		open = open.minus(t.Whole)
+	}
+	return len(open) == 0
+}
+
 // Dismiss notes that some windows have none of the query's points that the finer tables lack.
 func (t *Tier) Dismiss(windows ...model.Span) { t.Sole = spansOf(t.Sole).minus(windows) }
 

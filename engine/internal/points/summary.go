@@ -142,6 +142,19 @@ func (s *Summary) Add(kind Kind, bits uint64) {
 	}
 }
 
+// Remove takes a number out of the counts and the sum, and leaves the bounds. It reports whether the sum is still precise:
+// one of floats may have been stored rounded, and then has no digits to spare for a far smaller remainder.
+func (s *Summary) Remove(kind Kind, bits uint64) (precise bool) {
+	const mostShrinkage = 1 << 10
+	var one Summary
+	one.Add(kind, bits)
+	s.Count, s.Integers = s.Count-1, s.Integers-one.Integers
+	s.addSum(-one.Sum)
+	s.addSum(-one.sumRest)
+	exact := kind != Float && s.Integers+s.Texts == s.Count
+	return s.huge == hugeSum{} && one.huge == hugeSum{} && (exact || math.Abs(one.Sum) <= mostShrinkage*math.Abs(s.Sum))
+}
+
 // OmitBounds stands for the bounds that go with a Sum, for a caller that has no use for them.
 func (s *Summary) OmitBounds() { s.hasMin, s.hasMax = true, true }
 

@@ -265,13 +265,13 @@ func (a *aggregate) all() iter.Seq2[*line, *Row] {
 }
 
 // unrecorded returns an instant in each window that holds a needed first or last point, and did not record it.
-func (a *aggregate) unrecorded(needs Needs) map[int64]bool {
+func (a *aggregate) unrecorded(how Aggregation) map[int64]bool {
 	instants := map[int64]bool{}
-	if needs&(First|Last) == 0 {
+	if how.Needs&(First|Last) == 0 {
 		return nil
 	}
-	for _, row := range a.all() {
-		for _, p := range row.ends(needs) {
+	for l, row := range a.all() {
+		for _, p := range row.ends(how.Needs &^ how.OptionalIn[l.field]) {
 			if p.Kind == points.Unrecorded {
 				instants[p.Time] = true
 			}

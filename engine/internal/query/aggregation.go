@@ -35,10 +35,12 @@ type Aggregation struct {
 	Needs   Needs
 	// Optional holds ends that are read too, and are left Unrecorded where a window lacks them.
 	Optional Needs
+	// OptionalIn holds, by field, those of the Needs that are optional for it.
+	OptionalIn map[string]Needs
 }
 
 // onlyLast reports whether it asks for nothing but the last value of each line.
-func (a *Aggregation) onlyLast() bool { return a.Needs == Last && a.Step.Every == 0 }
+func (a *Aggregation) onlyLast() bool { return a.Needs|a.Optional == Last && a.Step.Every == 0 }
 
 // GroupOf returns the Tags of the group of a series. GroupBy must be in order.
 func (a *Aggregation) GroupOf(series points.Series) points.Series {
@@ -110,20 +112,25 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 	}) {
 		how.Needs |= bounds // Only the bounds can tell whether an old window is imprecise.
 	}
-	required := how.Needs
+	required := how
 	how.Needs |= how.Optional
 	for {
 		q := planner.Query{Span: selector.Span, Step: how.Step}
 		if how.onlyLast() { // A last value has its time, so one from before the range can be dropped afterwards.
 			q.Span.Min = planner.RoundStart(q.Span, tiers)
 		}
-		legs, err := s.plan(ctx, selector, q, tiers, how.onlyLast())
+		legs, clipped, err := s.plan(ctx, selector, required, q, tiers)
 		if err != nil {
 			return nil, err
 		}
 		total, err := s.execute(ctx, selector, how, legs)
 		if err != nil {
 			return nil, err
+		}
+		for _, rows := range clipped {
+			if err := total.include(rows, s.Grow); err != nil {
+				return nil, err
+			}
 		}
 		unrecorded := total.unrecorded(required)
 		if len(unrecorded) == 0 {

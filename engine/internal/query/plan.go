@@ -18,16 +18,19 @@ type Leg = planner.Leg
 // Cut refuses a range that cuts a window whose raw points have expired.
 type Cut = planner.Cut
 
-// plan returns legs that count just the selected points. Where the catalog cannot show that, it asks the files before it refuses.
-// If takesEarlier is set, the legs may also count points from before the span.
-func (s *Snapshot) plan(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier, takesEarlier bool) ([]Leg, error) {
-	legs, err := planner.Plan(q, tiers)
+// plan returns legs that count just the selected points, together with some rows from windows that the span cuts. Where the catalog
+// cannot show that, it asks the files before it refuses. For only last values, the legs may also count points from before the span.
+func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) (legs []Leg, clipped []*partial, err error) {
+	legs, err = planner.Plan(q, tiers)
 	if err == nil {
-		return legs, nil
+		return legs, nil, nil
 	}
 	tiers, err = s.dismissRivals(ctx, selector, q, tiers)
+	if err == nil {
+		err = s.dismissEmpty(ctx, selector, q, tiers)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	asked := q.Span
 	var cut []Leg
@@ -35,19 +38,43 @@ func (s *Snapshot) plan(ctx context.Context, selector Selector, q planner.Query,
 		times, err := s.timesIn(ctx, selector, window)
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		case times.Max < asked.Min || times.Min > asked.Max:
 			q.Span = planner.Without(q.Span, window.Span)
-		case times.Max <= asked.Max && (times.Min >= asked.Min || takesEarlier):
+			continue
+		case times.Max <= asked.Max && (times.Min >= asked.Min || how.onlyLast()):
 			q.Span = planner.With(q.Span, window.Span)
-		default:
+			continue
+		}
+		switch rows, err := s.clip(ctx, selector, how, window); {
+		case err != nil:
+			return nil, nil, err
+		case rows == nil:
 			cut = append(cut, window)
+		default:
+			q.Span, clipped = planner.Without(q.Span, window.Span), append(clipped, rows)
 		}
 	}
 	if len(cut) > 0 {
-		return nil, planner.RefuseCut(selector.Span, cut)
+		return nil, nil, planner.RefuseCut(selector.Span, cut)
 	}
-	return planner.Plan(q, tiers)
+	legs, err = planner.Plan(q, tiers)
+	return legs, clipped, err
+}
+
+// dismissEmpty sets aside the windows that are in a query's way, up to the first that has one of its points.
+func (s *Snapshot) dismissEmpty(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) error {
+	for _, windows := range planner.Obstacles(q, tiers) {
+		counts, err := s.sumUp(ctx, selector, Totals, windows)
+		if model.ReasonOf(err) == model.Invalid { // They are too many to read, and the plan's own refusal says more.
+			return nil
+		}
+		if err != nil || len(counts) > 0 {
+			return err
+		}
+		tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == windows.Table })].Dismiss(windows.Span)
+	}
+	return nil
 }
 
 // dismissRivals returns the tiers without those rival windows that add nothing to the finer tables.
@@ -66,10 +93,14 @@ func (s *Snapshot) dismissRivals(ctx context.Context, selector Selector, q plann
 	return tiers, nil
 }
 
-// isRedundant reports whether some windows have no selected point, or sum up to the same as the finer tables do.
+// isRedundant reports whether some windows have selected points only where the finer tables lack none, or sum up to the same as those do.
 func (s *Snapshot) isRedundant(ctx context.Context, selector Selector, windows Leg, finer []planner.Tier) (bool, error) {
 	own, err := s.sumUp(ctx, selector, Sums, windows)
 	if err != nil || len(own) == 0 {
+		return err == nil, err
+	}
+	times, err := s.timesIn(ctx, selector, windows)
+	if err != nil || planner.AreWhole(times, finer) {
 		return err == nil, err
 	}
 	legs, refusal := planner.Plan(planner.Query{Span: windows.Span}, finer)

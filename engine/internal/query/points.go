@@ -33,7 +33,7 @@ func (s *Snapshot) Points(ctx context.Context, selector Selector) ([]SeriesPoint
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.plan(ctx, selector, planner.Query{Span: selector.Span, Points: true}, tiers, false); err != nil {
+	if _, _, err := s.plan(ctx, selector, Aggregation{}, planner.Query{Span: selector.Span, Points: true}, tiers); err != nil {
 		return nil, err
 	}
 	var found []SeriesPoints

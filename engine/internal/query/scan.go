@@ -31,10 +31,11 @@ type segment struct {
 func scanRollup(ctx context.Context, l listed, how shape) (*aggregate, error) {
 	s := scanner{aggregate: newAggregate(how, l.held)}
 	l.selection.NoVersions, l.selection.NoBounds = true, how.Needs&bounds == 0
-	return s.aggregate, l.inTurn(ctx, s.addGroup)
+	return s.aggregate, l.inTurn(ctx, func(g *reading.Group) error { return s.eachField(g, s.sumField) })
 }
 
-func (s *scanner) addGroup(g *reading.Group) error {
+// eachField takes a row group in hand, and visits the column of counts of each of its fields.
+func (s *scanner) eachField(g *reading.Group, visit func(counts *points.Column) error) error {
 	s.group, s.tags = g, s.tags[:0]
 	for _, name := range s.GroupBy {
 		if tag, present := g.Tag(name); present {
@@ -46,22 +47,25 @@ func (s *scanner) addGroup(g *reading.Group) error {
 		case !counts.Kind.Summarises():
 			return errRawRows
 		case counts.Kind == points.Count: // Every summary has one.
-			if err := s.findSegments(counts); err != nil {
+			if err := visit(counts); err != nil {
 				return err
 			}
-			s.addField(counts.Field)
 		}
 	}
 	return nil
 }
 
-// findSegments cuts the visible rows that have a count at the edges of steps.
-func (s *scanner) findSegments(counts *points.Column) error {
+func (s *scanner) beginField() {
 	s.segments, s.lines = s.segments[:0], points.Resize(s.lines, 1)
 	if len(s.tags) == 1 {
 		s.lines = points.Resize(s.lines, len(s.tags[0].Values))
 	}
 	clear(s.lines)
+}
+
+// sumField cuts the visible rows that have a count at the edges of steps, and adds them.
+func (s *scanner) sumField(counts *points.Column) error {
+	s.beginField()
 	times := s.group.Times
 	for _, run := range s.group.Runs {
 		for cell, end := counts.CellAt(run.From), counts.CellAt(run.To); cell < end; {
@@ -80,6 +84,7 @@ func (s *scanner) findSegments(counts *points.Column) error {
 			s.segments = append(s.segments, segment{row, from, last + 1})
 		}
 	}
+	s.addField(counts.Field)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,6 +36,9 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		}
 		d.Opaque = !s.writersKeepTags(ctx, view, order.Table)
 	}
+	if err := s.fitToCopy(ctx, order); err != nil {
+		return nil, err
+	}
 	if req.Msg.DryRun {
 		return respond(dryRun(ctx, s, order, s.dryRunDelete))
 	}
@@ -47,6 +51,18 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
 	return connect.NewResponse(res), nil
+}
+
+// fitToCopy gives whole windows to a delete from the copy of a rollup. That is done before the log, so it holds at every level.
+func (s Maintenance) fitToCopy(ctx context.Context, order *logpb.Order) error {
+	view, d := s.node.Replica().View(), order.GetDelete()
+	if view == nil || !view.Jobs().Table(order.Table).IsCopyOfRollup() {
+		return nil
+	}
+	listed, failure := s.node.Fetching(ctx, view, 1)
+	span, err := listed.Jobs().SpanInCopy(order.Table, d, listed)
+	d.MinTime, d.MaxTime = span.Min, span.Max
+	return cmp.Or(err, failure())
 }
 
 // beforeTaggedDelete is beforeOrder, which a writer whose rollups keep their tags can do without.
