@@ -141,7 +141,7 @@ func (c Config) member(id uint64) roster.Member {
 }
 
 func (c Config) witness(cluster discovery.Cluster, id, boot uint64) discovery.Witness {
-	witness := discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot}
+	witness := discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot, CountsOn: true}
 	if c.Locate != nil {
 		witness.Directory = c.Locate(filepath.Join(c.Dir, lockFile))
 	}

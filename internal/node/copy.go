@@ -10,6 +10,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -109,9 +111,8 @@ func (w *writer) witnessStop(ctx context.Context, keeper *discovery.Tenure) {
 	}
 }
 
-// checkNotBehind refuses a new place that lacks what this directory has written to its bucket. It would lack
-// saved files too, and new ones would be split between the two. A store that does not answer proves nothing, and
-// is asked again before the witness is written, which would erase the proof.
+// checkNotBehind refuses a bucket that lacks what this directory has written to its own. It would lack saved files too,
+// and new ones would be split between the two. A store that does not answer proves nothing.
 func (n *Node) checkNotBehind(ctx context.Context) error {
 	id := n.uncompared.Load()
 	if id == nil {
@@ -119,14 +120,41 @@ func (n *Node) checkNotBehind(ctx context.Context) error {
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
 	defer cancel()
-	mark, damaged, err := discovery.Witnessed(ctx, n.records, id.ID)
+	stored, damaged, err := discovery.Witnessed(ctx, n.records, id.ID)
+	if errors.Is(err, bucket.ErrDenied) && !n.away() { // Its uploads may be allowed all the same.
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	// A higher index is later whatever its count, which release 79c5c2f begins anew in each process.
-	if mark.Index <= id.Index && !mark.Covers(id.Mark) && !damaged { // A damaged witness proves nothing, and never will.
-		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d and write %d of its witness, and not %d and %d. "+
-			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, mark.Index, mark.Count, id.Index, id.Count)
+	return n.compareWitness(stored, damaged)
+}
+
+// checkNewPlace is checkNotBehind in a new place. In the usual one, only uploads wait for that. The rest is left to the
+// first write of the witness, which reads it anyway, so that a restart takes no further call to the bucket.
+func (n *Node) checkNewPlace(ctx context.Context) error {
+	if !n.inUncomparedPlace() {
+		return nil
+	}
+	return n.checkNotBehind(ctx)
+}
+
+func (n *Node) inUncomparedPlace() bool { return n.uncompared.Load() != nil && n.away() }
+
+// compareWitness must precede the first write of the witness, which would erase the proof.
+func (n *Node) compareWitness(stored discovery.Witness, damaged bool) error {
+	id := n.uncompared.Load()
+	if id == nil {
+		return nil
+	}
+	behind := fmt.Sprintf("it knows this writer up to index %d and write %d of its witness, and not %d and %d", stored.Commit.Index, stored.Count, id.Index, id.Count)
+	switch {
+	case damaged: // It proves nothing, and never will.
+	case n.away() && (stored.ID == "" || stored.Commit.Index < id.Index || stored.Precedes(id.Mark)):
+		return fmt.Errorf("%v is %w of %s: %s. Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, behind)
+	case stored.Precedes(id.Mark):
+		return fmt.Errorf("%v has been replaced by %w: %s. Put the newer objects back. If they are lost for good, delete the objects under %s, "+
+			"start the writers, and run `keelson audit`", n.cfg.Place, errOlderCopy, behind, layout.WitnessPrefix)
 	}
 	n.uncompared.Store(nil)
 	return nil

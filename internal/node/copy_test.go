@@ -96,7 +96,9 @@ func TestAWitnessWithAHigherIndexAndALowerCountIsOfNoOlderCopy(t *testing.T) {
 }
 
 func TestAWitnessWhoseCountAloneHasBegunAnewIsOfNoOlderCopy(t *testing.T) {
-	known.Bug(t, moveAfterARollback(t, 0))
+	if err := moveAfterARollback(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 // moveAfterARollback returns the error of a writer that starts on a sound copy, after release 79c5c2f has witnessed some
@@ -108,7 +110,7 @@ func moveAfterARollback(t *testing.T, entries uint64) error {
 	witnesses, err := discovery.AllWitnesses(t.Context(), machine.System(), moved.bucket)
 	c.must(err)
 	witness := slices.MinFunc(witnesses, func(a, b discovery.Witness) int { return cmp.Compare(a.Commit.Index, b.Commit.Index) })
-	witness.Count = 0
+	witness.Count, witness.CountsOn = 0, false
 	witness.Commit.Index += entries
 	c.must(moved.bucket.Delete(t.Context(), []string{layout.WitnessKey(witness.Writer)}))
 	c.must(discovery.NewKeeper(moved.bucket, witness).Raise(t.Context(), witness.Progress))
@@ -121,20 +123,52 @@ func moveAfterARollback(t *testing.T, entries uint64) error {
 }
 
 func TestNoWriterStartsOnAnOlderCopyInTheSamePlace(t *testing.T) {
+	c, early := replacedByAnOlderCopy(t)
+	for range 2 { // A supervisor starts them again.
+		early.startWriters(threeWriters...)
+		for _, n := range early.nodes {
+			if early.serves(n) {
+				t.Fatal("it serves on a copy that lacks a saved file")
+			}
+		}
+		early.awaitMostToRefuse("older copy")
+		early.stopAll()
+	}
+	c.startWriters(threeWriters...)
+	c.save("w1")
+	c.checkSaved()
+}
+
+// A copy from just before a crash passes in the same way.
+func TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway(t *testing.T) {
 	need.Long(t)
-	c := newSettledCluster(t)
+	_, early := replacedByAnOlderCopy(t)
+	witnesses, err := discovery.AllWitnesses(t.Context(), machine.System(), early.bucket)
+	early.must(err)
+	for _, witness := range witnesses {
+		early.must(early.bucket.Delete(t.Context(), []string{layout.WitnessKey(witness.Writer)}))
+	}
+	early.startWriters(threeWriters...)
+	var served error
+	if early.serves(early.nodes["w1"]) {
+		served = errors.New("it serves on a copy that lacks a saved file")
+	}
+	known.Bug(t, served)
+}
+
+// replacedByAnOlderCopy returns a cluster that has stopped, and the same on a copy that lacks its last file.
+func replacedByAnOlderCopy(t *testing.T) (c, early *cluster) {
+	c = newSettledCluster(t)
 	c.uploadSaved()
-	early := c.copyBucket()
+	early = c.copyBucket()
 	c.save("w1")
 	c.uploadSaved()
 	c.stopAll()
 	early.place, early.sockets = c.place, c.sockets
-	early.startWriters(threeWriters...)
-	n := early.nodes["w1"]
-	early.await("it stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
-	var served error
-	if len(n.ended) == 0 {
-		served = errors.New("it serves on a copy that lacks a saved file")
-	}
-	known.Bug(t, served)
+	return c, early
+}
+
+func (c *cluster) serves(n *member) bool {
+	c.await("it stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
+	return len(n.ended) == 0
 }

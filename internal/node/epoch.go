@@ -38,7 +38,7 @@ func (n *Node) ConfirmEpoch(ctx context.Context) error {
 		return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
 	}
 	if n.checkNotBehind(ctx) != nil { // On an older copy, keepWitness ends the process.
-		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", n.cfg.Name)
+		return model.Refuse(model.Unreachable, "%s has restarted, and its bucket has not yet shown that it is no older copy", n.cfg.Name)
 	}
 	return n.awaitMove(ctx)
 }
@@ -51,8 +51,8 @@ func (n *Node) mayArchive() bool {
 	return n.epoch.Load().Place != epoch.Arrived && n.doubt.Load() == nil
 }
 
-// confirmed reports whether the bucket has shown the epoch, and that it is no older copy.
-func (n *Node) confirmed() bool { return n.epoch.Load().Sighted && n.uncompared.Load() == nil }
+// confirmed reports whether the bucket has shown the epoch, and in a new place that it is no older copy.
+func (n *Node) confirmed() bool { return n.epoch.Load().Sighted && !n.inUncomparedPlace() }
 
 // seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.
 func (n *Node) seeEpoch(ctx context.Context, id identity) error {
@@ -68,7 +68,7 @@ func (n *Node) seeEpoch(ctx context.Context, id identity) error {
 	case ending != nil:
 		return ending
 	}
-	return n.checkNotBehind(ctx)
+	return n.checkNewPlace(ctx)
 }
 
 // checkHead fails while a restore is ending the epoch. It replaces the head first and the claim last, and in

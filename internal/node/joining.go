@@ -82,7 +82,7 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	if moved {
 		patience = movedClaimPatience
 	}
-	if moved && id.Bucket != "" && id.Mark != (discovery.Mark{}) {
+	if id.Bucket != "" && id.Mark != (discovery.Mark{}) {
 		n.uncompared.Store(&id)
 	}
 	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
@@ -98,14 +98,14 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	}
 	comparing := n.cfg.Runtime.NewGroup()
 	defer comparing.Wait()
-	if n.uncompared.Load() != nil {
-		comparing.Go(func() { _ = n.checkNotBehind(attempts) }) // If it passes, that below needs no call.
+	if n.inUncomparedPlace() {
+		comparing.Go(func() { _ = n.checkNewPlace(attempts) }) // If it passes, that below needs no call.
 	}
 	for {
 		reached, err := n.checkClaim(attempts, id)
 		if reached && err == nil {
 			comparing.Wait()
-			if behind := n.checkNotBehind(ctx); errors.Is(behind, errOlderCopy) {
+			if behind := n.checkNewPlace(ctx); errors.Is(behind, errOlderCopy) {
 				return behind
 			}
 		}

@@ -47,7 +47,7 @@ type Node struct {
 	apart   atomic.Pointer[string]
 	// epoch is never nil. On a learner it never changes.
 	epoch atomic.Pointer[epochStatus]
-	// uncompared is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
+	// uncompared is the identity of a writer that has yet to compare its bucket with what it has witnessed, or nil.
 	uncompared atomic.Pointer[identity]
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]

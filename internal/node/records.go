@@ -54,6 +54,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 	own := w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)
 	own.Count = w.id.Count // The stored witness may have been lost.
 	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, own), Last: last}
+	keeper.Vet = w.node.compareWitness
 	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 		continue // The rest of the log may add writers.
 	}
@@ -105,7 +106,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 1 }
 
 func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
-	if err := w.node.checkNotBehind(ctx); err != nil {
+	if err := w.node.checkNewPlace(ctx); err != nil {
 		return err
 	}
 	defer func() {

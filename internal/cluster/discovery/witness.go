@@ -33,6 +33,8 @@ type Witness struct {
 	// Boot and Count make each body differ, since an ETag may be a hash of it. Count goes on from one process to the next.
 	Boot  uint64 `json:"boot,string"`
 	Count uint64 `json:"probe"`
+	// CountsOn says so. Release 79c5c2f begins the count anew in each process.
+	CountsOn bool `json:"countsOn,omitempty"`
 	Progress
 }
 
@@ -55,8 +57,11 @@ type Mark struct {
 // Max returns the higher of each part.
 func (m Mark) Max(other Mark) Mark { return Mark{max(m.Index, other.Index), max(m.Count, other.Count)} }
 
-// Covers reports whether m is behind the other in neither part.
-func (m Mark) Covers(other Mark) bool { return m.Max(other) == m }
+// Precedes reports whether a witness is shown to be older than one of the same writer that had reached a mark. A lower
+// index alone does not show that, since a process that finds no witness first writes one without any.
+func (w Witness) Precedes(reached Mark) bool {
+	return w.ID != "" && w.Count < reached.Count && (w.CountsOn || w.Commit.Index < reached.Index)
+}
 
 func (w Witness) mark() Mark { return Mark{w.Commit.Index, w.Count} }
 
@@ -88,10 +93,10 @@ func ReadWitness(ctx context.Context, store bucket.Store, writer uint64) (Witnes
 	return witness, err
 }
 
-// Witnessed returns the mark of a writer's witness, which is zero if it has none or that is damaged.
-func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (mark Mark, damaged bool, err error) {
+// Witnessed is ReadWitness, and also tells a damaged witness from an absent one.
+func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (_ Witness, damaged bool, err error) {
 	witness, etag, err := readOwn[Witness](ctx, store, layout.WitnessKey(writer))
-	return witness.mark(), etag != "" && witness.ID == "", err
+	return witness, etag != "" && witness.ID == "", err
 }
 
 // AllWitnesses returns the witnesses of every cluster and epoch.
@@ -139,6 +144,9 @@ func Dismiss(ctx context.Context, store bucket.Store, retired []roster.Retired) 
 
 // Keeper raises one writer's witness. It has one user at a time.
 type Keeper struct {
+	// Vet, if set, is shown what is stored before that is replaced. Its error keeps the witness as it is.
+	Vet func(stored Witness, damaged bool) error
+
 	store bucket.Store
 	own   Witness
 	// etag is empty when the stored witness must be read first.
@@ -165,6 +173,9 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 	key := layout.WitnessKey(k.own.Writer)
 	if k.etag == "" {
 		stored, etag, err := readOwn[Witness](ctx, k.store, key)
+		if err == nil && k.Vet != nil {
+			err = k.Vet(stored, etag != "" && stored.ID == "")
+		}
 		if err != nil {
 			return err
 		}
