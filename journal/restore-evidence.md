@@ -33,4 +33,3 @@ The test also found [a bug in one of the fixes](bugs/restore-without-the-last-se
 
 - **Plain commits that the archive lacks** are lost with the disks. They are confirmed before the bucket has them, which is what lets them go on without it. A shorter gap between segments would only narrow that, and was not tried again.
 - **Writers that run on through a restore** [cannot know of it](no-fix.md#writers-that-run-on-through-a-restore).
-- **A repeated delete from a rollup** takes the raw rows where the restored state has yet to make the window. A standing delete would spare them, but closes the raw table to writes there and is limited to 256. No fix was tried.

@@ -31,7 +31,10 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	switch {
 	case r.Lossless && len(r.Lost)+len(r.Missing) > 0:
 		fmt.Fprintf(out, "That is the end of its archive, but THE BUCKET LACKS THE OBJECTS OF %s.\n", strings.ToUpper(count(len(r.Lost)+len(r.Missing), "file")))
-	case r.Lossless:
+	case r.Lossless && !r.EveryPoint:
+		fmt.Fprintf(out, "That is the end of its archive, which does not account for %s in the bucket. A write that is cut off before it is confirmed leaves such an object.\n", count(len(r.Unaccounted), "recent object"))
+		fmt.Fprintf(out, "So does a confirmed one, if the bucket has lost the newest objects under %s. If it may have, put those back first.\n", layout.LogPrefix)
+	case r.EveryPoint:
 		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
 	case r.Copy:
 		fmt.Fprintf(out, "This bucket is a copy, so it has only what had been copied. The original reached at least index %d.\n", r.Reached)
@@ -59,9 +62,8 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	printAny(out, "Prefixes that are not swept, since the old cluster had stopped that", r.Unswept, func(prefix string) string { return printable(cmp.Or(prefix, "/")) })
 	printAny(out, "Files that are left out, because their objects are gone", r.Missing, describeMissing)
 	printAny(out, "Files whose objects are gone, so that their queries fail until you put those back or run `keelson drop-file`", r.Lost, describeMissing)
-	printAny(out, "Objects that the catalog will not list, which hold the rows written or compacted since", r.Unlisted, func(o recovery.Object) string {
-		return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
-	})
+	printAny(out, "Objects that the catalog will not list, which hold the rows written or compacted since", r.Unlisted, describeUnlisted)
+	printAny(out, "Objects that the archive does not account for, whose rows are left out", r.Unaccounted, describeUnlisted)
 	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
 		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
 	})
@@ -71,6 +73,10 @@ func printAny[T any](out io.Writer, title string, findings []T, describe func(T)
 	if len(findings) > 0 {
 		printFindings(out, title, uint64(len(findings)), findings, describe)
 	}
+}
+
+func describeUnlisted(o recovery.Object) string {
+	return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
 }
 
 func describeMissing(f recovery.MissingFile) string {

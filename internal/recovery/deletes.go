@@ -34,7 +34,7 @@ type Delete struct {
 	Cut    logpb.RowDelete_Cut `json:"cut,omitempty"`
 	Opaque bool                `json:"opaque,omitempty"`
 	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
-	// left in the delete's windows, which are of Window. So where those rows come back, the delete takes them too.
+	// left in the delete's windows, which are of Window. So where those rows come back, the delete must keep them out of the rollup.
 	Below  []string      `json:"below,omitempty"`
 	Window time.Duration `json:"window,omitempty"`
 	// Beside are other rollups of those rows, which lose them too wherever they are made again.
@@ -42,7 +42,7 @@ type Delete struct {
 
 	// TookBelow is set if the restored state could keep the rows out of the rollup only by deleting those below.
 	TookBelow bool `json:"tookBelow,omitempty"`
-	// Stands is set if the restored state takes them from the rollup when that is made, since another has yet to count them.
+	// Stands is set if the restored state takes them from the rollup when that is made.
 	Stands bool `json:"stands,omitempty"`
 	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
 	// cannot any more, so that delete's series go from all of the window.

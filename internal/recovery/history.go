@@ -165,6 +165,8 @@ type archived struct {
 	state.Logged
 	// hash is the state's after the entry, or zero.
 	hash uint64
+	// saved is archive.Entry.Saved.
+	saved int64
 }
 
 // entries yields those of an epoch after one index and through another, or to the archive's end. It skips none: where one
@@ -213,7 +215,7 @@ func entriesOf(segment *archive.Segment) iter.Seq[archived] {
 			for len(orders) > 0 && orders[0].Index < e.Index {
 				orders = orders[1:]
 			}
-			entry := archived{Logged: state.Logged{Entry: e.Entry, Verdict: e.Verdict, Recorded: len(orders) > 0 && orders[0].Index == e.Index}}
+			entry := archived{Logged: state.Logged{Entry: e.Entry, Verdict: e.Verdict, Recorded: len(orders) > 0 && orders[0].Index == e.Index}, saved: e.Saved}
 			if e.Index == segment.Cursor.Last.Index {
 				entry.hash = segment.Hash
 			}

@@ -252,16 +252,23 @@ func (r *Restore) addedAfter(present int64) (ranges []Range) {
 }
 
 // hasObjectsBeyondLatest reports whether an unlisted object may have been committed after the latest state.
-func (r *Restore) hasObjectsBeyondLatest() bool {
+func (r *Restore) hasObjectsBeyondLatest() bool { return len(r.beyondLatest(r.Unlisted)) > 0 }
+
+// beyondLatest returns, of some objects that the source does not list, those that may have been committed after the latest state.
+func (r *Restore) beyondLatest(unlisted []Object) []Object {
 	latest := r.past.latest
 	known := deadKeysOf(latest)
+	shared := r.Source.Index
+	if r.RedoneFrom != 0 {
+		shared = r.RedoneFrom - 1
+	}
 	for table := range latest.Tables() {
-		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
+		for file := range latest.FilesAddedAfter(table, shared) {
 			known[file.Key] = kept
 		}
 	}
-	return slices.ContainsFunc(r.Unlisted, func(o Object) bool {
-		return known[o.Key] == 0 && !latest.Jobs().Barred(o.Key, jobs.Clock(latest.Clock()))
+	return slices.DeleteFunc(slices.Clone(unlisted), func(o Object) bool {
+		return known[o.Key] != 0 || latest.Jobs().Barred(o.Key, jobs.Clock(latest.Clock()))
 	})
 }
 

@@ -52,8 +52,8 @@ func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
 
 		h := r.restore(t, from(backups[stage]))
 		d, view := h.report.Deletes[0], h.State.View()
-		if d.NotApplied != "" || d.TookBelow == (stage == "made") || (h.pending("wind") == 1) != d.TookBelow || h.pending("beside") != 0 {
-			t.Errorf("%s: the raw rows must go only if they would be rolled up again, and the other rollup keep its own: %+v", stage, d)
+		if d.NotApplied != "" || d.Stands == (stage == "made") || h.pending("wind") != 0 || h.pending("beside") != 0 {
+			t.Errorf("%s: the raw rows must stay, and the other rollup keep its own: %+v", stage, d)
 		}
 		if _, reason := view.Jobs().Policy("wind", view, jobs.Clock(view.Clock())).Door.Closed(firstHour); reason == nil {
 			t.Errorf("%s: a late point would have a window made again", stage)
@@ -61,6 +61,12 @@ func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
 		// To freeze a window that has yet to be made would lose the series that nobody deleted.
 		if stage == "made" && h.pending("hours") != 1 || stage == "due" && view.Jobs().Table("hours").Rollup.InputIndex(firstHour) == 0 {
 			t.Errorf("%s: the rollup is %+v", stage, view.Jobs().Table("hours"))
+		}
+		if stage != "made" {
+			h.rollUp(t, "hours", firstHour)
+		}
+		if h.counted("hours") != 0 {
+			t.Errorf("%s: the deleted window is back", stage)
 		}
 	}
 }

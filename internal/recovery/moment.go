@@ -41,7 +41,7 @@ func (r *Restore) indexAt(ctx context.Context, when time.Time, latest Point) (ui
 	log.endBy(slices.MaxFunc([]time.Time{r.cfg.Runtime.Wall(), r.cfg.Store.Time()}, time.Time.Compare))
 	earliest, last := log.bounds(when)
 	if earliest != last {
-		return 0, &InexactError{earliest, last, "the writers' clocks have jumped"}
+		return 0, &InexactError{earliest, last, log.doubt()}
 	}
 	if resumed, atHole := log.holes[last]; atHole {
 		return 0, &InexactError{last, resumed, "the archive lacks the entries between those"}
@@ -121,7 +121,7 @@ func (h *history) readTimes(ctx context.Context, epoch uint64, bases []Point) (*
 			if err != nil {
 				return nil, err
 			}
-			log.add(e.Entry)
+			log.add(e)
 		}
 	}
 	return log, nil

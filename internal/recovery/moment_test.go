@@ -111,3 +111,41 @@ func TestARequestFromAFastClockHidesNoLaterOneThatWasInTime(t *testing.T) {
 		r.restore(t, recovery.Request{ToTime: when}).shows(t, 1, 2)
 	}
 }
+
+// savedBetweenTicks saves a point 0.2 s after a tick, under an id of some time after that tick, and returns its index.
+func (r ruin) savedBetweenTicks(t *testing.T, id time.Duration) (index uint64, tick time.Time) {
+	r.checkpoint(t)
+	file := r.upload(t, "wind", at(1))
+	tick, r.Now = r.Now, r.Now.Add(200*time.Millisecond)
+	outcome := r.Apply(must(state.EncodeCommit(model.Change{ID: r.IDAt(tick.Add(id)), Add: []model.File{file}})))
+	check(t, outcome.Err())
+	r.Pass(50 * time.Millisecond)
+	return outcome.Index, tick
+}
+
+func TestARestoreToATimeKeepsNoCommitThatWasSavedLater(t *testing.T) {
+	r := newRuin(t)
+	_, tick := r.savedBetweenTicks(t, 0)
+	r.restore(t, recovery.Request{ToTime: tick.Add(100 * time.Millisecond)}).shows(t)
+}
+
+func TestARestoreToATimeKeepsACommitWhoseIDIsALittleAhead(t *testing.T) {
+	r := newRuin(t)
+	_, tick := r.savedBetweenTicks(t, 240*time.Millisecond)
+	r.restore(t, recovery.Request{ToTime: tick.Add(210 * time.Millisecond)}).shows(t, 1)
+}
+
+func TestATimeBesideACommitThatTellsNoneIsRefused(t *testing.T) {
+	r := newRuin(t)
+	r.recorder.Now = nil
+	index, tick := r.savedBetweenTicks(t, 0)
+	_, err := r.plan(t, recovery.Request{ToTime: tick.Add(100 * time.Millisecond)})
+	inexact := refusal[*recovery.InexactError](t, err)
+	if inexact.Earliest >= index || inexact.Latest != index {
+		t.Errorf("it names %+v, and the commit is at %d", inexact, index)
+	}
+	for range 5 {
+		r.Pass(time.Second)
+	}
+	r.restore(t, recovery.Request{ToTime: tick.Add(4 * time.Second)}).shows(t, 1)
+}

@@ -36,9 +36,10 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 			return err
 		}
 	}
+	unlisted := []Object{}
 	inventory, err := r.takeInventory(ctx, source, func(o bucket.Object) {
-		if !r.Lossless && !source.Jobs().Barred(o.Key, jobs.Clock(source.Clock())) {
-			r.Unlisted = append(r.Unlisted, Object{o.Key, o.Size, o.Modified.UTC()})
+		if !source.Jobs().Barred(o.Key, jobs.Clock(source.Clock())) {
+			unlisted = append(unlisted, Object{o.Key, o.Size, o.Modified.UTC()})
 		}
 	})
 	if err != nil {
@@ -47,7 +48,13 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	if r.Copy {
 		r.uncopied = absentDeadKeys(inventory, source)
 	}
-	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
+	slices.SortStableFunc(unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
+	if r.Lossless {
+		isJobOutput := func(o Object) bool { return r.past.latest.Jobs().Reserved(o.Key) } // It holds no point of its own.
+		r.Unaccounted = slices.DeleteFunc(r.beyondLatest(unlisted), isJobOutput)
+	} else {
+		r.Unlisted = unlisted
+	}
 	began, err := r.history.report(ctx, r.Source.Epoch)
 	if err != nil {
 		return err
@@ -55,6 +62,7 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	r.UnlistedCount = uint64(len(r.Unlisted)) + began.untakenIn(source)
 	r.Files = source.Catalog().Len()
 	lacking := lackingIn(inventory, source, r.past.latest)
+	r.EveryPoint = r.Lossless && len(lacking)+len(r.Unaccounted) == 0
 	switch {
 	case len(lacking) == 0:
 	case r.Lossless && r.watcher.usedThisPlace(): // The old cluster lacked them too, so the restore makes nothing worse.

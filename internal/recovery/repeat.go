@@ -20,7 +20,7 @@ func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
 			if d := &deletes[i]; !d.Earlier && d.NotApplied != undoneByOperator {
-				d.NotApplied, d.TookBelow, d.Stands, d.Widened = "", false, false, nil
+				d.NotApplied, d.Stands, d.Widened = "", false, nil
 				if err := s.repeat(d); err != nil {
 					d.NotApplied = err.Error()
 				}
@@ -87,14 +87,19 @@ func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
 	return deleteOrder(d, d.Table, rows)
 }
 
-// deleteFromRollup leaves the raw rows if it can. Where the restored state has yet to make the windows, or has no such
-// rollup, they would bring the series back, so it takes it from them, unless another rollup needs them.
+// deleteFromRollup leaves the raw rows. Where the restored state has yet to make the windows, or has no such rollup,
+// they would bring the series back, so the delete stands. Only if it cannot does it take the series from them.
+//
+// It also takes them where a redo meets a restore that did, since the log goes on from that.
 func (s repeater) deleteFromRollup(d *Delete) error {
+	tookBefore := d.TookBelow
+	d.TookBelow = false
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
 		return nil
 	}
-	if d.Stands = s.Stand(d.order(d.Cut), d.Window, d.Below); d.Stands {
+	d.Stands = !tookBefore && s.Stand(d.order(d.Cut), d.Window, d.Below)
+	if d.Stands {
 		return s.checkCuts(d)
 	}
 	if windows := d.windows(d.Window); windows.Min <= windows.Max {

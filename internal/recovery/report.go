@@ -43,6 +43,8 @@ type Report struct {
 	Source   Point `json:"source"`
 	Lossless bool  `json:"lossless"`
 	Files    int   `json:"files"`
+	// EveryPoint is set if the restore is Lossless, and the bucket's objects bear that out: none is absent, and none Unaccounted.
+	EveryPoint bool `json:"everyPoint"`
 	// Newer is Ended, if that is later than the source.
 	Newer *Point `json:"newerCheckpoint,omitempty"`
 	// RedoneFrom, unless zero, is the index from which the source holds only what clients saved.
@@ -77,6 +79,9 @@ type Report struct {
 	Unlisted []Object `json:"unlisted"`
 	// UnlistedCount is their number, with that of earlier restores for which the sweep is still held.
 	UnlistedCount uint64 `json:"unlistedCount,omitempty"`
+	// Unaccounted are the objects that a commit beyond the archive's end may have named, if the restore is Lossless. Their
+	// writes were never confirmed, unless the bucket has lost its newest segments. The report in the bucket leaves them out.
+	Unaccounted []Object `json:"unaccounted,omitempty"`
 
 	// Start is where the new epoch begins, and Level its level.
 	Start Point       `json:"start"`
@@ -183,7 +188,7 @@ func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report,
 // write replaces any object at the report's key. The epoch is new, so that is no earlier report.
 func (r Report) write(ctx context.Context, store bucket.Store) error {
 	key := layout.ReportKey(r.Start.Epoch)
-	r.Unlisted = nil // They can be millions, and an audit lists them.
+	r.Unlisted, r.Unaccounted = nil, nil // They can be millions, and an audit lists them.
 	body, err := bucket.MarshalRecord(r)
 	if err == nil {
 		_, etag, _ := store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.

@@ -68,6 +68,7 @@ func newRuin(t *testing.T) ruin { return newRuinAt(t, level.Newest) }
 func newRuinAt(t *testing.T, at level.Level) ruin {
 	r := ruin{Log: statetest.New(t), store: bucket.NewMemory(time.Now), recorder: new(archivetest.Recorder)}
 	r.State, r.Now = statetest.GenesisAt(at), time.Now().Add(-time.Minute)
+	r.recorder.Now = func() time.Time { return r.Now }
 	r.Observe = func(e state.Entry) { r.recorder.Note(e, r.State.Level()) }
 	r.Pass(0)
 	r.kept = r.upload(t, "solar", model.Span{Min: 1, Max: 2})

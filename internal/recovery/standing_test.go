@@ -92,3 +92,23 @@ func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
 		t.Errorf("the two windows were hidden under %v", ids)
 	}
 }
+
+func TestARepeatedDeleteFromARollupTakesNoRawRows(t *testing.T) {
+	for _, deletes := range []int{1, 300} {
+		r := newRuin(t)
+		raw := r.save(t, firstHour)
+		backup := r.backUp(t)
+		r.rollUp(t, "hours", firstHour)
+		r.expire(t, raw)
+		for range deletes {
+			r.erase(t, "hours", firstHour)
+		}
+		r.checkpoint(t)
+		h := r.restore(t, from(backup))
+		h.shows(t, firstHour.Min, firstHour.Max)
+		h.rollUp(t, "hours", firstHour)
+		if h.counted("hours") != 0 {
+			t.Error("the deleted window is back")
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -10,8 +11,11 @@ import (
 // leastJump is more than a tick's wall clock wavers. That comes from the peers' pulses, and may lag by 2 s before it is overruled.
 const leastJump = 2500 * time.Millisecond
 
-// timetable says when the entries of a log were made. Ticks tell the time four times a second, and between two of them
-// the ids of requests do.
+// unbounded is the latest time of a request that tells none.
+const unbounded = math.MaxInt64
+
+// timetable says when the entries of a log were saved. Most say so themselves. For the others there are only
+// the bounds that their neighbours give, and the ticks, which tell the time four times a second.
 //
 // The clocks may jump, and the log does not show whether they were right before a jump or after it. So the table takes
 // the jumps out, and looks a time up once for the clocks at their furthest ahead, and once at their furthest behind.
@@ -29,11 +33,10 @@ type timetable struct {
 	shift, least, most int64
 }
 
-// moment is an entry's time, less the jumps before it. before is the index that precedes the entry.
+// moment bounds an entry's time, less the jumps before it. before is the index that precedes the entry.
 type moment struct {
-	before uint64
-	at     int64
-	isTick bool
+	before           uint64
+	earliest, latest int64
 }
 
 // resume goes on from a stored state.
@@ -44,17 +47,29 @@ func (t *timetable) resume(base Point) {
 		t.holes[t.end] = base.Index
 	}
 	t.addTick(&logpb.Tick{Wall: base.Time.UnixNano()}, 0)
+	t.note(t.tick.Wall, t.tick.Wall+int64(leastJump))
 	t.end = base.Index
 }
 
-func (t *timetable) add(e state.Entry) {
-	at, tick := state.TimeOf(e.Data)
+func (t *timetable) add(e archived) {
+	tick := state.TickIn(e.Data)
 	if tick != nil {
 		t.addTick(tick, e.Term)
-	} else if !at.IsZero() {
-		t.moments = append(t.moments, moment{before: t.end, at: at.UnixNano() - t.shift})
+	}
+	switch {
+	case time.Duration(e.saved-t.tick.Wall).Abs() < leastJump: // Otherwise it is unknown, or a jump may lie between the two.
+		t.note(e.saved, e.saved)
+	case tick != nil:
+		t.note(tick.Wall, max(e.saved, tick.Wall+int64(leastJump)))
+	case state.IsChange(e.Data) || state.IsOrder(e.Data):
+		t.moments = append(t.moments, moment{t.end, math.MinInt64, unbounded})
 	}
 	t.end = e.Index
+}
+
+// note bounds the time of the next entry.
+func (t *timetable) note(earliest, latest int64) {
+	t.moments = append(t.moments, moment{t.end, earliest - t.shift, latest - t.shift})
 }
 
 func (t *timetable) addTick(tick *logpb.Tick, term uint64) {
@@ -69,7 +84,6 @@ func (t *timetable) addTick(tick *logpb.Tick, term uint64) {
 		}
 	}
 	t.tick, t.term = tick, term
-	t.moments = append(t.moments, moment{before: t.end, at: tick.Wall - t.shift, isTick: true})
 }
 
 // endBy takes the present time. Clocks that were ahead of that have yet to jump back.
@@ -84,30 +98,31 @@ func (t *timetable) jump(by int64) {
 
 // bounds returns the lowest and the highest index that may have been the last at a time.
 func (t *timetable) bounds(when time.Time) (earliest, latest uint64) {
-	return t.lastBy(when.UnixNano() - t.most), t.lastBy(when.UnixNano() - t.least)
+	earliest, _ = t.lastBy(when.UnixNano() - t.most)
+	_, latest = t.lastBy(when.UnixNano() - t.least)
+	return earliest, latest
 }
 
-// lastBy returns the index from which, up to the first tick that is later than a time, every request is later too. A
-// request counts only if it agrees with that tick, since its id may be from a clock that is ahead.
-func (t *timetable) lastBy(when int64) uint64 {
-	var late []moment
+// lastBy is bounds for one setting of the clocks. The two differ only if a request with no time lies between them.
+func (t *timetable) lastBy(when int64) (earliest, latest uint64) {
+	beforeOpen := uint64(endOfLog) // It precedes the first request that may be later.
 	for _, m := range t.moments {
 		switch {
-		case m.at <= when:
-			late = nil
-		case !m.isTick:
-			late = append(late, m)
-		default:
-			for _, request := range late {
-				if request.at <= m.at {
-					return request.before
-				}
-			}
-			return m.before
+		case m.earliest > when:
+			return min(beforeOpen, m.before), m.before
+		case m.latest <= when:
+			beforeOpen = endOfLog
+		case m.latest == unbounded:
+			beforeOpen = min(beforeOpen, m.before)
 		}
 	}
-	if len(late) > 0 {
-		return late[0].before
+	return min(beforeOpen, t.end), t.end
+}
+
+// doubt says why bounds may differ.
+func (t *timetable) doubt() string {
+	if t.least != t.most {
+		return "the writers' clocks have jumped"
 	}
-	return t.end
+	return "the archive does not say when the requests between those were saved"
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -29,17 +28,11 @@ func (s *State) Replay(e Logged) error {
 	return outcome.Halt
 }
 
-// TimeOf returns the time of a tick, with the tick, or else that in the id of a request. It is zero for any other command.
-func TimeOf(data []byte) (time.Time, *logpb.Tick) {
-	if change, ok := cutChange(data); ok {
-		return change.id.Timestamp(), nil
+// TickIn returns the tick that a command is, or nil.
+func TickIn(data []byte) *logpb.Tick {
+	if IsChange(data) {
+		return nil
 	}
-	cmd, _ := decode(data) // A malformed command has no time.
-	switch {
-	case cmd.GetTick() != nil:
-		return time.Unix(0, cmd.GetTick().GetWall()), cmd.GetTick()
-	case len(cmd.GetId()) > 0:
-		return idOf(cmd.GetId()).Timestamp(), nil
-	}
-	return time.Time{}, nil
+	cmd, _ := decode(data) // A malformed command is no tick.
+	return cmd.GetTick()
 }

@@ -29,6 +29,8 @@ type Extension struct {
 	// Entries follow Start.
 	Start   model.Position
 	Entries []*raftpb.Entry
+	// Saved holds the archive.Entry.Saved of each.
+	Saved []int64
 	// View has applied the entries.
 	View *state.View
 }
@@ -48,6 +50,7 @@ type Found struct {
 type archiver struct {
 	archiving.Tracker
 	schedule archiving.Schedule
+	times    archiving.Times
 	// on is set once the cluster is known to be at a level that has an archive.
 	on bool
 	// empty is set once the bucket has shown that the chain has not begun.
@@ -221,7 +224,20 @@ func (c *Core) extensionFrom(end archiving.Cursor, start uint64) Extension {
 	must(err)
 	entries, err := c.log.Entries(start+1, c.applied.Index+1, segmentBytes)
 	must(err)
-	return Extension{After: end, Resumes: start != end.Last.Index, Start: model.Position{Index: start, Term: term}, Entries: entries, View: c.Replica.View()}
+	saved := make([]int64, len(entries))
+	for i, e := range entries {
+		saved[i] = c.archive.times.Of(e.GetIndex())
+	}
+	return Extension{After: end, Resumes: start != end.Last.Index, Start: model.Position{Index: start, Term: term}, Entries: entries, Saved: saved, View: c.Replica.View()}
+}
+
+// noteSaved dates entries that this leader has applied, and has yet to answer. One of an earlier term may have been answered long ago.
+func (c *Core) noteSaved(batch []state.Entry) {
+	own := slices.IndexFunc(batch, func(e state.Entry) bool { return e.Term == c.leading.term })
+	now, known := c.World.Wall()
+	if own >= 0 && known && c.archives() {
+		c.archive.times.Note(batch[own].Index, batch[len(batch)-1].Index, now)
+	}
 }
 
 // FoundInArchive answers World.FindArchive and World.ExtendArchive.
@@ -259,6 +275,7 @@ func (c *Core) advanceArchive(to archiving.Cursor, own bool) bool {
 		return false
 	}
 	a.schedule.Grew(c.awake, own)
+	a.times.Forget(to.Last.Index)
 	a.failure, a.needsCheckpoint, a.leftTo = nil, false, ""
 	return true
 }

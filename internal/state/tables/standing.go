@@ -13,19 +13,16 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore may have to repeat a delete on a rollup that has yet to count the raw rows, while another rollup has yet to
-// count them too. Neither may freeze then, and the rows must stay. So the delete stands: it takes its series from those
+// A restore may have to repeat a delete on a rollup that has yet to count the raw rows. The rollup may not freeze
+// then, and the rows must stay, since nobody deleted those. So the delete stands: it takes its series from those
 // windows whenever they land. It cannot tell a later point from the others, so the raw table takes none there.
 
-// maxStanding bounds the deletes that a restore lets stand. Every write looks at each.
-const maxStanding = 256
-
-// Stand obeys a delete on a rollup in that way, if another rollup needs it. The rollup need not be set. It has some window,
+// Stand obeys a delete on a rollup in that way, if there are rows below it. The rollup need not be set. It has some window,
 // and is made through some tables, of which the last is the raw one.
 func (s *State) Stand(order *logpb.Order, window time.Duration, through []string, env jobs.Env) (stands bool) {
 	d, table, root := order.GetDelete(), order.Table, through[len(through)-1]
 	windows := WholeWindows(spans.Of(d), window, d.Cut == logpb.RowDelete_CUT_WIDEN)
-	if s.trusting || s.Table(root).Rollup != nil || len(s.standing) >= maxStanding || windows.Min > windows.Max || !s.othersWait(table, through, windows) {
+	if s.trusting || s.Table(root).Rollup != nil || windows.Min > windows.Max {
 		return false
 	}
 	rows := spans.Nowhere

@@ -61,7 +61,7 @@ func (s *Segment) encode(key string, created int64) ([]byte, error) {
 		if want := s.Start().Index + 1 + uint64(i); e.Index != want {
 			return nil, fmt.Errorf("%s would have entry %d in place of %d", key, e.Index, want)
 		}
-		entries[i] = archivepb.Entry{Term: e.Term, Data: e.Data, Reconfigures: e.Reconfigures, Verdict: string(e.Verdict)}
+		entries[i] = archivepb.Entry{Term: e.Term, Data: e.Data, Reconfigures: e.Reconfigures, Verdict: string(e.Verdict), Saved: e.Saved}
 		stored.Entries[i] = &entries[i]
 	}
 	plain, err := proto.Marshal(stored)
@@ -99,7 +99,7 @@ func decode(key string, object []byte) (*Segment, error) {
 	}
 	for i, e := range stored.GetEntries() {
 		s.Entries[i].Entry = state.Entry{Index: s.Start().Index + 1 + uint64(i), Term: e.GetTerm(), Data: e.GetData(), Reconfigures: e.GetReconfigures()}
-		s.Entries[i].Verdict = state.Verdict(e.GetVerdict())
+		s.Entries[i].Verdict, s.Entries[i].Saved = state.Verdict(e.GetVerdict()), e.GetSaved()
 	}
 	s.setCursor(binary.BigEndian.Uint64(object[end:]), stored.GetCreated())
 	return s, nil

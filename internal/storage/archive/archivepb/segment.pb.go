@@ -261,11 +261,13 @@ func (x *Checkpoint) GetUnformed() bool {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Reconfigures  bool                   `protobuf:"varint,3,opt,name=reconfigures,proto3" json:"reconfigures,omitempty"`
-	Verdict       string                 `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Term         uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Data         []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Reconfigures bool                   `protobuf:"varint,3,opt,name=reconfigures,proto3" json:"reconfigures,omitempty"`
+	Verdict      string                 `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// When its leader saved it, in Unix nanoseconds, or zero. Only a restore to a time reads it, so it needs no level.
+	Saved         int64 `protobuf:"fixed64,5,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Entry) GetVerdict() string {
 	return ""
 }
 
+func (x *Entry) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
 var File_keelson_archive_v1_segment_proto protoreflect.FileDescriptor
 
 const file_keelson_archive_v1_segment_proto_rawDesc = "" +
@@ -352,12 +361,13 @@ const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bunformed\x18\x04 \x01(\bR\bunformed\"m\n" +
+	"\bunformed\x18\x04 \x01(\bR\bunformed\"\x83\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\"\n" +
 	"\freconfigures\x18\x03 \x01(\bR\freconfigures\x12\x18\n" +
-	"\averdict\x18\x04 \x01(\tR\averdictBEZCgithub.com/tidewell-grid/keelson/internal/storage/archive/archivepbb\x06proto3"
+	"\averdict\x18\x04 \x01(\tR\averdict\x12\x14\n" +
+	"\x05saved\x18\x05 \x01(\x10R\x05savedBEZCgithub.com/tidewell-grid/keelson/internal/storage/archive/archivepbb\x06proto3"
 
 var (
 	file_keelson_archive_v1_segment_proto_rawDescOnce sync.Once

@@ -4,6 +4,7 @@ package archivetest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -17,18 +18,27 @@ import (
 type Recorder struct {
 	// Unformed is that of the checkpoint with which a chain begins.
 	Unformed bool
-	pending  []state.Entry
+	// Now, if set, tells when each entry is saved.
+	Now func() time.Time
+
+	pending []state.Entry
+	saved   []int64
 }
 
 // Note takes an entry that a state has applied. Below level 5 nothing is archived.
 func (r *Recorder) Note(e state.Entry, at level.Level) {
-	if at >= level.Five {
-		r.pending = append(r.pending, e)
+	if at < level.Five {
+		return
 	}
+	var saved int64
+	if r.Now != nil {
+		saved = r.Now().UnixNano()
+	}
+	r.pending, r.saved = append(r.pending, e), append(r.saved, saved)
 }
 
 // Drop forgets the entries that have not been flushed, as the loss of every disk does.
-func (r *Recorder) Drop() { r.pending = nil }
+func (r *Recorder) Drop() { r.pending, r.saved = nil, nil }
 
 // Flush adds the entries to the chain as one segment. The view must be that of the last of them.
 func (r *Recorder) Flush(ctx context.Context, store bucket.Store, view *state.View) error {
@@ -49,9 +59,14 @@ func (r *Recorder) Flush(ctx context.Context, store bucket.Store, view *state.Vi
 		after = last.Cursor
 	}
 	segment, err := archive.Compose(view, after, resume, r.pending)
-	if r.Drop(); err == nil {
-		segment.Hash = view.Hash()
-		_, err = chain.Extend(ctx, segment)
+	defer r.Drop()
+	if err != nil {
+		return err
 	}
+	for i, saved := range r.saved {
+		segment.Entries[i].Saved = saved
+	}
+	segment.Hash = view.Hash()
+	_, err = chain.Extend(ctx, segment)
 	return err
 }

@@ -1,0 +1,47 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// lostUnwitnessed loses the segment with a late point of a window that was rolled up.
+func lostUnwitnessed(t *testing.T) (ruin, model.File) {
+	r := newRuin(t)
+	r.save(t, at(0))
+	r.rollUp(t, "hours", firstHour)
+	r.checkpoint(t)
+	r.leaveWitness(t)
+	late := r.save(t, at(1))
+	r.archive(t)
+	r.lose(t, r.chain().Key(2))
+	return r, late
+}
+
+func TestARestoreNoticesTheLossOfASegmentThatNoWitnessHasSeen(t *testing.T) {
+	r, late := lostUnwitnessed(t)
+	plan := must(r.planAt(t, "prod", toTheEnd))
+	if plan.EveryPoint || len(plan.Unaccounted) != 1 || plan.Unaccounted[0].Key != late.Key {
+		t.Errorf("it must name %s, and not claim every point: %+v", late.Key, plan.Report)
+	}
+}
+
+func TestTheOutputsOfJobsCastNoDoubtOnTheArchivesEnd(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(0))
+	r.checkpoint(t)
+	mistake := r.retain(t, "wind", 1_000_000*hour)
+	r.rollUp(t, "landed", firstHour)
+	r.setRollup(t, "open")
+	work := r.State.View().Jobs()
+	job := work.NewRollupJob(work.Table("open").Rollup, firstHour, model.Striping{})
+	job.Outputs = []string{r.upload(t, "open", at(0)).Key}
+	r.open(t, job)
+	for _, undo := range [][]uint64{nil, {mistake}} {
+		plan := must(r.plan(t, undoing(undo...)))
+		if !plan.EveryPoint {
+			t.Errorf("with %v undone, it doubts %+v", undo, plan.Unaccounted)
+		}
+	}
+}

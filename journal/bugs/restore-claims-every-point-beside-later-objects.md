@@ -1,0 +1,25 @@
+# A restore claimed every point beside objects that said otherwise
+
+**Found** by a model, while it fixed [the loss of a witnessed segment](restore-without-the-last-segment-says-it-has-everything.md).
+
+**How it showed.** The bucket lost the archive's newest segment before any witness had named it. The restore lacked that segment's points, and said that it had every one.
+
+**Cause.** The usual restore listed the bucket, and ignored each object that its state did not know.
+
+**Fix.** It names the objects that a later commit could have registered, apart from the outputs of open jobs. It says "every point" only if there are none. A point is uploaded before it is committed, so that is evidence.
+
+**What cannot be fixed.** Take a write whose object is uploaded. In one history every writer dies before the segment is written, and the write is never confirmed. In the other the segment is written,
+the write is confirmed, every writer dies, and the bucket loses the segment. The two buckets have the same bytes, so a restore does the same in both.
+
+| Option | Verdict |
+|---|---|
+| Refuse, or doubt every rollup | The first history is every crash under load. The design demands that its restore works and leaves the rollups whole. |
+| Take the objects back | It would bring back writes that were refused, and rows that a lost delete took. |
+| Let each answer wait for a second object | It adds a write to every answer, and a store that loses its last second loses both. |
+| **Name the objects, and claim nothing** | Chosen. |
+
+The others were ruled out by argument. A lost segment that held only orders leaves no object, and is not noticed.
+
+**Cost.** After a crash under load, the restore prints the longer text and `everyPoint` is false. `lossless` still says only that nothing in the archive is given up.
+
+**Tests.** `TestARestoreNoticesTheLossOfASegmentThatNoWitnessHasSeen` and `TestTheOutputsOfJobsCastNoDoubtOnTheArchivesEnd`. What stays is shown by `TestNoRollupIsWholeWithoutThePointsOfASegmentThatNoWitnessHasSeen`, which is expected to fail.
