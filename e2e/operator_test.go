@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -92,4 +93,16 @@ func TestStatusNamesDeniedUploadsBeforeAnyPointFails(t *testing.T) {
 		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
 	}})
 	c.eventually("status names it", func(context.Context) error { return c.try("status").is(3, "403") })
+}
+
+func TestStatusNamesDeniedUploadsInAnIdleClusterThatHasFiles(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c, proxy := startBehindProxy(t, local.Config{Writers: 1})
+	c.write("wind", readings(hoursAgo(2), 90))
+	time.Sleep(20 * time.Second) // The trials of a cluster with no file end.
+	proxy.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusForbidden, Match: func(r fault.Request) bool {
+		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
+	}})
+	known.Bug(t, c.soon(func(context.Context) error { return c.try("status").is(3, "403") }))
 }

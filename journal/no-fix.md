@@ -166,3 +166,13 @@ A file of the first two releases has no checksum of its footer, and the catalog 
 A rollup keeps a sum of floats in one double, or two. An exact sum needs up to 2,098 bits, and the windows that exist have lost the rest. Exact sums of raw points alone would make answers differ more between tables, so that was not built.
 
 DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. That was not tried.
+
+## A store that is only rarely unfit
+
+The check makes a bounded number of requests. A sound store, and one that lets a second writer win once in ten thousand races, give it the same answers almost every time. It must pass the first.
+[Delaying a racer's body](bugs/racy-store-passes-the-check.md) widened the one gap that a client can widen.
+
+## A suspension that no clock shows
+
+A reader is cut off, and its machine is stopped and resumed with both clocks where they were. All that the process can see is as if no time had passed, and then it must give a small staleness.
+`CLOCK_BOOTTIME` would help where Linux itself suspends the machine and the wall clock is set back meanwhile. That was not built, and it misses a virtual machine that is paused. Linearizable reads use no clock.

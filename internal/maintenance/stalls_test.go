@@ -316,3 +316,26 @@ func TestDeniedCheckpointsHoldUpNoLaterLeader(t *testing.T) {
 		c.await("sums", 3)
 	})
 }
+
+func TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		aDelete.prepare(c)
+		var denials atomic.Int64
+		leader := c.elect(onWrite("data", func(context.Context, func() error) error {
+			denials.Add(1)
+			return bucket.ErrDenied
+		}))
+		time.Sleep(30 * time.Minute)
+		before := denials.Load()
+		c.until("another attempt", 6*time.Minute, func() bool { return denials.Load() > before })
+		time.Sleep(time.Second)
+		leader.set(healthy)
+		time.Sleep(40 * time.Second)
+		var wrong error
+		if !aDelete.done(c) {
+			wrong = errors.New("it still waits after 40 s")
+		}
+		known.Bug(t, wrong)
+	})
+}

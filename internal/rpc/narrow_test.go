@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // narrow takes all that is written to it at once, as a socket does, and carries so many bits a second.
@@ -82,4 +84,9 @@ func TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABodyPassesALinkOf15KilobitsASecond(t *testing.T) {
+	_, err := sendOverNarrowLink(t, ofNodes, 15_000, time.Hour)
+	known.Bug(t, err)
 }

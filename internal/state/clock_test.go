@@ -1,11 +1,14 @@
 package state_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -273,4 +276,28 @@ func TestAHoldThatIsPlacedWhileTheClocksAreSetBackLastsAsLong(t *testing.T) {
 			t.Errorf("after %d s more it stands: %v", c.seconds, !c.stands)
 		}
 	}
+}
+
+func TestAnObjectUnderALongGraceHoldsUpNoLaterOne(t *testing.T) {
+	l := statetest.New(t)
+	pass := func(ticks int, grace time.Duration) {
+		for range ticks {
+			l.Now = l.Now.Add(time.Second)
+			l.Apply(state.Tick{Wall: l.Now, Elapsed: time.Second, Settings: roster.Settings{Grace: grace}}.Encode(level.Served))
+		}
+	}
+	first, second := l.Traffic(1), l.Traffic(1)
+	l.Commit(slices.Concat(first, second), nil)
+	pass(1, 360*time.Hour)
+	l.Commit(nil, first)
+	pass(3, 360*time.Hour)
+	pass(1, time.Second)
+	l.Commit(nil, second)
+	stamp := l.State.View().Clock().Now
+	pass(4, time.Second)
+	var wrong error
+	if clock := l.State.View().Clock(); stamp+int64(clock.Grace) > clock.Now {
+		wrong = errors.New("an object that was removed under a grace of 1 s waits for the one before it")
+	}
+	known.Bug(t, wrong)
 }

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -420,4 +422,19 @@ func TestAReadIsRefusedInTimeWhenTheBucketOfABareMajorityHangs(t *testing.T) {
 		s.Confirm(leader).IsRefused(model.NoMajority)
 		atMost(t, "the time to a refusal", s.Now()-asked, 2*time.Second)
 	}
+}
+
+func TestReadsAreConfirmedThroughABucketThatTakesFourSeconds(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.ExceedPromises()
+	followers[0].Crash()
+	all(s, func(n *sim.Node) { n.BucketLatency = 4 * time.Second })
+	s.Run(30 * time.Second)
+	var wrong error
+	for range 10 {
+		read := s.Confirm(leader)
+		s.Run(15 * time.Second)
+		wrong = cmp.Or(wrong, read.Err)
+	}
+	known.Bug(t, wrong)
 }

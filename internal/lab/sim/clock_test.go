@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestStalenessCountsASuspension(t *testing.T) {
@@ -29,4 +32,23 @@ func TestStalenessCountsASuspension(t *testing.T) {
 		s.Heal()
 		s.Await(n.Name+" is fresh again", 5*time.Second, func() bool { _, label := n.Read(); return label.Staleness < time.Second })
 	}
+}
+
+func TestStalenessCountsASuspensionThatNoClockShows(t *testing.T) {
+	s := Start(t, Config{Writers: 3, Readers: 1})
+	s.ExceedPromises()
+	leader, _ := s.Writers()
+	reader := s.Nodes[3]
+	s.Isolate(reader)
+	reader.Suspend()
+	s.Commit(leader).Succeeds(time.Second)
+	s.Run(time.Minute)
+	reader.Skew = -time.Minute
+	reader.Resume()
+	var wrong error
+	if _, label := reader.Read(); label.Staleness < time.Minute {
+		wrong = fmt.Errorf("it calls itself %v stale", label.Staleness)
+	}
+	known.Bug(t, wrong)
+	reader.Crash()
 }

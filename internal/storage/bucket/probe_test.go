@@ -9,10 +9,12 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -266,4 +268,21 @@ func TestABatchDeleteCarriesContentMD5AndNoOtherSum(t *testing.T) {
 		}
 	})
 	wantError(t, store.Delete(t.Context(), []string{"k"}), nil)
+}
+
+func TestAStoreThatOnlyRarelyLetsTwoWritesWinIsRefused(t *testing.T) {
+	var refusals atomic.Int64
+	err := quirky{put: func(m *bucket.Memory, key string, body []byte, etag string) (string, error) {
+		stored, err := bucket.Replace(background, m, key, body, etag)
+		if !errors.Is(err, bucket.ErrPrecondition) || refusals.Add(1)%10_000 != 0 {
+			return stored, err
+		}
+		_, winner, _ := m.Get(background, key)
+		return m.Swap(background, key, body, winner)
+	}}.probe()
+	var wrong error
+	if err == nil {
+		wrong = errors.New("it passes the check")
+	}
+	known.Bug(t, wrong)
 }
