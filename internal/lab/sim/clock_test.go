@@ -45,6 +45,7 @@ func TestStalenessCountsASuspensionThatNoClockShows(t *testing.T) {
 	s.Run(time.Minute)
 	reader.Skew = -time.Minute
 	reader.Resume()
+	s.Run(time.Millisecond)
 	var wrong error
 	if _, label := reader.Read(); label.Staleness < time.Minute {
 		wrong = fmt.Errorf("it calls itself %v stale", label.Staleness)
