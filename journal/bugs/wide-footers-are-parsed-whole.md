@@ -6,6 +6,8 @@
 
 **Fix.** Only the fields that a read uses are decoded, and nothing of them is pooled.
 
-**Cost.** Each opening allocates, which was not measured. Damage to a field that no read uses goes unnoticed in a file with no seal.
+**A twin in queries.** A query takes room for a tail of about 100 KB for each file that it opens ahead, and then read footers of up to 2 MiB unasked. Such files now share half of its read-ahead, and the others wait.
 
-**Test.** `TestOpeningAWideFileTakesLittleMemoryForEachColumn`.
+**Cost.** Each opening allocates, and a query needs one more request for a wide file whose footer is not cached. Neither was measured. Damage to a field that no read uses goes unnoticed in a file with no seal.
+
+**Tests.** `TestOpeningAWideFileTakesLittleMemoryForEachColumn` and `TestAQueryOpensFewWideFilesAhead`.

@@ -21,13 +21,14 @@ const (
 // shortReads refuses to read a long footer, and notes the memory that it would take.
 type shortReads struct {
 	objects model.Objects
+	longest int64
 	// open is set once the footer has been read. Row groups may be of any length.
 	open   bool
 	needed int64
 }
 
 func (s *shortReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if !s.open && length > shortFooterBytes {
+	if !s.open && length > s.longest {
 		s.needed = length * memoryPerFooterByte
 		return nil, errors.New("the footer is long")
 	}
@@ -58,8 +59,26 @@ func (p *pipeline) tailBytes(file *model.File) int64 {
 }
 
 // openAhead leaves a file with a long footer for awaitOpen.
-func (p *pipeline) openAhead(ctx context.Context, f *openFile) (err error) {
-	reads, file := &shortReads{objects: p.objects}, p.Files[f.position]
+//
+// A query has taken room for only a small tail, and a wide table's footer may be ten times as long. Such a file waits
+// for room among the wide ones. It does so between two attempts, since other queries may be waiting for either.
+func (p *pipeline) openAhead(ctx, untilDue context.Context, f *openFile) error {
+	defer close(f.opened)
+	expected := min(2*(p.tailBytes(p.Files[f.position])+footerBytes), shortFooterBytes)
+	f.err = p.openShort(ctx, f, expected)
+	if f.err != nil || f.reader != nil || f.footerBytes > shortFooterBytes*memoryPerFooterByte {
+		return f.err
+	}
+	if p.wide.TryAcquire(f.footerBytes) || p.wide.Acquire(untilDue, f.footerBytes) == nil {
+		f.wide = f.footerBytes
+		f.err = p.openShort(ctx, f, shortFooterBytes)
+	}
+	return f.err
+}
+
+// openShort opens a file, or else notes the memory for a footer that needs a longer read than it allows.
+func (p *pipeline) openShort(ctx context.Context, f *openFile, longest int64) (err error) {
+	reads, file := &shortReads{objects: p.objects, longest: longest}, p.Files[f.position]
 	if access, cached := p.objects.(*Access); cached {
 		f.reader, err = access.open(ctx, reads, file, p.tailBytes(file))
 	} else {
@@ -69,14 +88,17 @@ func (p *pipeline) openAhead(ctx context.Context, f *openFile) (err error) {
 		return err
 	}
 	f.footerBytes, reads.open = reads.needed, true
-	close(f.opened)
 	return nil
 }
 
 // awaitOpen opens a file with a long footer in its turn. The files that are open before it need nothing more to be closed.
 func (p *pipeline) awaitOpen(ctx context.Context, f *openFile) (err error) {
-	if err := await(ctx, f.opened); err != nil || f.reader != nil {
+	f.due()
+	if err := await(ctx, f.opened); err != nil {
 		return err
+	}
+	if f.err != nil || f.reader != nil {
+		return f.err
 	}
 	if f.footer, err = p.footers.Reserve(ctx, "", f.footerBytes); err != nil {
 		return err
@@ -87,6 +109,7 @@ func (p *pipeline) awaitOpen(ctx context.Context, f *openFile) (err error) {
 }
 
 func (p *pipeline) closeFile(f *openFile) {
+	p.wide.Release(f.wide)
 	if p.tails.Release(f.held); f.footer != nil {
 		f.footer.Release()
 	}

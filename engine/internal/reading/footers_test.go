@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -58,4 +60,52 @@ func TestLongFootersWaitForRoomAndGiveItBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// meteredObject counts the bytes of its long reads.
+type meteredObject struct {
+	oneObject
+	long atomic.Int64
+}
+
+func (o *meteredObject) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if length > 256<<10 {
+		o.long.Add(length)
+	}
+	return o.oneObject.GetRange(ctx, key, offset, length)
+}
+
+func TestAQueryOpensFewWideFilesAhead(t *testing.T) {
+	const files, ahead = 100, 32 << 20
+	rows, schema := &points.Vectors{Times: []int64{1}}, parquetfile.NewSchema()
+	for i := range 400 {
+		rows.AddColumn(fmt.Sprint(i, strings.Repeat("f", 1000)), points.Float).Add(0, 0)
+	}
+	schema.Add(rows)
+	output, err := parquetfile.Encode("wind", schema, rows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		resources, objects := budget.New(budget.Config{Role: model.Reader, Heap: 200 << 20}), &meteredObject{oneObject: output.Body}
+		request := Request{Selection: Selection{Span: model.AllTime()}}
+		for i := range files {
+			request.Files = append(request.Files, new(output.File(model.NewID(), fmt.Sprint(i), "wind")))
+		}
+		var visited atomic.Int64
+		err := NewReader(resources, model.QueryWork, NewCache(objects, resources).Access(), ahead).Each(t.Context(), request, func(g *Group) error {
+			visited.Add(1)
+			if g.File > 0 {
+				return g.AwaitTurn()
+			}
+			time.Sleep(time.Second)
+			if held := objects.long.Load(); held > ahead/2 {
+				t.Errorf("%d MiB of footers were read ahead", held>>20)
+			}
+			return nil
+		})
+		if err != nil || visited.Load() != files {
+			t.Errorf("%d files were read: %v", visited.Load(), err)
+		}
+	})
 }

@@ -128,7 +128,7 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
 		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects,
-		tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
+		wide: semaphore.NewWeighted(ahead), tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
 	}
 	outer := ctx
@@ -157,6 +157,8 @@ type pipeline struct {
 	footers, rowGroups model.Memory
 	tails, chunks      window
 	tasks              *tasks.Group
+	// wide bounds the footers that are open ahead, and longer than their files' sizes suggested.
+	wide *semaphore.Weighted
 	// longFooters is all that it has reserved for them. An error leaves some files open.
 	longFooters []model.Reservation
 
@@ -168,12 +170,14 @@ type pipeline struct {
 
 type openFile struct {
 	position int
-	// opened is closed once reader is set, or the footer has proved long.
+	// opened is closed once reader or err is set, or the footer has proved long. due says that the file's turn has come.
 	opened chan struct{}
+	due    context.CancelFunc
 	reader *parquetfile.Reader
-	// held is of the pipeline's tails. A long footer needs footerBytes, which footer holds once the file is open.
-	held, footerBytes int64
-	footer            model.Reservation
+	err    error
+	// held is of the pipeline's tails, and wide of its wide footers. A long footer needs footerBytes, which footer holds once the file is open.
+	held, wide, footerBytes int64
+	footer                  model.Reservation
 }
 
 func (p *pipeline) open(ctx context.Context) (err error) {
@@ -190,7 +194,8 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 		if kept != nil && p.Opened == nil && !kept.MayCarryAny(p.Tags) { // Most flushes lack any one series.
 			continue
 		}
-		f := &openFile{position: position, opened: make(chan struct{})}
+		untilDue, due := context.WithCancel(ctx)
+		f := &openFile{position: position, opened: make(chan struct{}), due: due}
 		if f.held, err = p.tails.take(ctx, p.tailBytes(file)+footerBytes); err != nil {
 			return err
 		}
@@ -198,7 +203,7 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 			return err
 		}
 		if kept == nil {
-			p.tasks.Go(func() error { return p.openAhead(ctx, f) })
+			p.tasks.Go(func() error { return p.openAhead(ctx, untilDue, f) })
 			continue
 		}
 		f.reader = kept.Through(access.fetchOf(file))
