@@ -27,7 +27,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	if err != nil {
 		return nil, err
 	}
-	if view.Jobs().LastAdoption() > 0 && view.HasStubs() {
+	if view.Jobs().MayKnowOriginals() && view.HasStubs() {
 		return nil, model.Refuse(model.Unreachable, "this reader does not hold the records of the adopted originals: ask a writer")
 	}
 	var listed []*logpb.Erasure

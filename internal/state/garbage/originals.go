@@ -28,6 +28,10 @@ const (
 // LastAdoption returns the index of the last change that adopted files, or of a later undo. It is zero if none has.
 func (v *Bin) LastAdoption() uint64 { return v.adoptions.GetLast() }
 
+// MayKnowOriginals reports whether any tombstone may be an adopted file's. A restored state that has adopted nothing
+// may have inherited some.
+func (v *Bin) MayKnowOriginals() bool { return v.adoptions != nil }
+
 // Kept yields the originals that have left the catalog, and are in the bucket as far as is known.
 func (v *Bin) Kept() iter.Seq[Tombstone] { return tombstonesIn(v.kept) }
 
@@ -38,7 +42,7 @@ func (v *Bin) Released() iter.Seq[Tombstone] {
 
 func (v *Bin) aliasesIn(queues []cow.Queue) iter.Seq[Tombstone] {
 	return func(yield func(Tombstone) bool) {
-		if v.adoptions == nil {
+		if !v.MayKnowOriginals() {
 			return
 		}
 		for _, q := range queues {
