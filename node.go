@@ -92,7 +92,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	network := peer.TCP{Budget: n.budget}
 	if credentials != nil {
-		network.Credentials = credentials
+		network.Credentials, member.Revocations = credentials, credentials.Revocations()
 	}
 	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
 	member.Budget = n.budget

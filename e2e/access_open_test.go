@@ -61,5 +61,12 @@ func TestARevocationReachesANodeThatMissedTheFile(t *testing.T) {
 	})
 	time.Sleep(3 * time.Second)
 	_, err := atReader.Tables(c.ctx())
-	known.Bug(t, taken(err))
+	if model.ReasonOf(err) != model.Unauthenticated {
+		t.Errorf("the reader answers with %v", err)
+	}
+	c.check(os.WriteFile(filepath.Join(c.Credentials("writer"), identity.RevokedFile), nil, 0o600))
+	c.eventually("the reader takes the token again", func(ctx context.Context) error {
+		_, err := atReader.Tables(ctx)
+		return err
+	})
 }

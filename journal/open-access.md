@@ -1,13 +1,12 @@
 # What a credential can still do
 
-A reviewer, who was a model, listed nine weaknesses of access. The evaluator's is [closed](influxql-levels.md). For the others nothing new was built, and this says why. Only the first two arguments are proofs.
+A reviewer, who was a model, listed nine weaknesses of access. The evaluator's is [closed](influxql-levels.md), and so is [the revocation that missed a node](bugs/revocation-misses-a-node.md). For the others nothing new was built, and this says why. Only the first two arguments are proofs.
 
 | Weakness | Why it stays |
 |---|---|
 | A reader can use a token that it was shown. | InfluxDB's clients send a constant header and sign nothing. A reader that repeats it sends the same bytes as the client would, so no writer can tell the two apart. Refusing tokens on a reader's own connections would not help, since a thief shows no certificate. A client certificate has no such weakness. |
 | A reader's key can invent 2,000 readers behind one proxy. | Readers share one key and choose their names, so an invented one and a true one from the same address look alike. Any bound keeps some out, and evicting the oldest would throw out true readers that had joined. Those that are kept out still serve. |
 | The `ingest` right can take a table's name first, or use up the room for tables or schemas. | Rights hold for all tables, so nothing says whose table it is. That needs rights by table, which is a feature. Checking the schemas of foreign files would gain nothing, since line protocol can fill the same room. A table that gets no room is undescribed, and its names are read from its files. |
-| A node that misses `revoked` still takes the credential. | Learners could poll the writers for their lists. But one that restarts, or is cut off, would have none and must still serve. A whole fix puts the list into the replicated state and its checkpoints, with a command to change it. Until then the manual's check asks every member. |
 | An admitted caller's flood can cost a small leader its term. | [Two attempts](budget.md#a-flood-from-an-admitted-caller) gained nothing. What is left is to poll the sockets outside of Go's scheduler. |
 | A stranger's flood of HTTP/2 streams delays new connections. | It is [the price of the turns](bugs/connections-that-wait.md), without which the same flood moved the lead. A new connection has shown no credential either, so it cannot be put first. It was not measured again. |
 | Level 4 trusts compactors and the `ingest` right further. | Those rules are in the log, which an earlier build must apply alike. Finishing the upgrade ends it. |

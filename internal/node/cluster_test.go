@@ -51,6 +51,8 @@ type cluster struct {
 	disk disk.FS
 	// blind holds the names of the nodes that may read no data.
 	blind sync.Map
+	// revocations holds those of some nodes, by name.
+	revocations map[string]node.Revocations
 }
 
 // nodesBucket is one node's way to the bucket.
@@ -148,7 +150,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers, Convert: c.converts,
 		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: transfer.New(machine.System(), nodesBucket{c.bucket, c, name}, 256), Place: c.place, Uptime: c.uptime,
-		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
+		Revocations: c.revocations[name], Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

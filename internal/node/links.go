@@ -123,7 +123,7 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 			if r.dialing.Store(nil); err == nil {
 				patience = 2*runtime.Now().Sub(began) + timers.Redial
 				w.connected(to.ID, kind)
-				r.carry(ctx, conn)
+				r.carry(ctx, conn, func(m proto.Message) { w.node.hearRevoked(to.Name, m) })
 			}
 			abandon()
 			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(timers.Redial)) // The loop sees ctx end.
@@ -142,7 +142,10 @@ func (w *writer) connected(id uint64, kind peer.Kind) {
 
 // carry sends the queue until the peer's keepalives stop. Their echo keeps an idle route open at the
 // other end.
-func (r *route) carry(ctx context.Context, conn *connection) {
-	echo := func(keepalive proto.Message) { r.queue.Offer(keepalive) }
+func (r *route) carry(ctx context.Context, conn *connection, hear func(proto.Message)) {
+	echo := func(keepalive proto.Message) {
+		hear(keepalive)
+		r.queue.Offer(&peerpb.Keepalive{})
+	}
 	conn.converse(ctx, conn.sendAll(r.queue), conn.receiveAll(echo), conn.untilSilent(timers.DeadRoute))
 }

@@ -139,6 +139,9 @@ func (r *reader) follow(source roster.Member) {
 	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
 	batches := peerpb.Decompressor{KeepChunk: r.node.pager.KeepChunk}
 	receive := func(m proto.Message) {
+		if r.node.hearRevoked(anyFeed, m) {
+			return
+		}
 		if m, err := batches.Unpack(m); err != nil {
 			r.cfg.Logger.Warn("a feed is damaged", "source", source.Name, "error", err)
 			out.Close()

@@ -29,6 +29,8 @@ type Credentials struct {
 	problem atomic.Pointer[error]
 	// used holds the use of each token and certificate, by its Expiry.
 	used sync.Map
+
+	revocations Revocations
 }
 
 // Load reads a credential directory. A client with a token needs only CAFile in it.
@@ -62,7 +64,9 @@ func (c *Credentials) load() error {
 	}
 	if old != nil {
 		names, _ := parseRevoked(f.revoked) // parse reports a bad line
-		if old.revokedSince.Store(&names); old.source == f {
+		old.revokedSince.Store(&names)
+		c.revocations.setOwn(old.revoked, names)
+		if old.source == f {
 			return old.badLine
 		}
 	}
@@ -79,6 +83,8 @@ func (c *Credentials) load() error {
 	if old != nil && m.badLine != nil { // The line may be a name that was revoked until now.
 		maps.Copy(m.revoked, old.revoked)
 	}
+	m.told = &c.revocations
+	c.revocations.setOwn(m.revoked, nil)
 	c.material.Store(m)
 	return m.badLine
 }
@@ -99,6 +105,9 @@ func (c *Credentials) Problem() error {
 	}
 	return fmt.Errorf("credentials in %s: the certificate is for %q, which %s lists", c.dir, m.holder.Name, RevokedFile)
 }
+
+// Revocations returns the way to exchange revoked names with other nodes.
+func (c *Credentials) Revocations() *Revocations { return &c.revocations }
 
 // Holder returns whom the certificate names. It is zero if there is none.
 func (c *Credentials) Holder() Holder { return c.current().holder }

@@ -48,8 +48,10 @@ type material struct {
 	badLine error
 	// revokedSince holds the names in a later version that cannot be used as a whole.
 	revokedSince atomic.Pointer[map[string]bool]
-	pair         tls.Certificate // empty for a client that has only a token
-	holder       Holder
+	// told is nil unless the material is that of Credentials.
+	told   *Revocations
+	pair   tls.Certificate // empty for a client that has only a token
+	holder Holder
 	// tokens spares a signature check on each request. It holds only tokens that the authority
 	// signed, which bounds it.
 	tokens sync.Map // token to claims
@@ -87,24 +89,6 @@ func parse(f files) (*material, error) {
 	return m, err
 }
 
-// fromUTF16 leaves the letters of a name that is in UTF-16, as PowerShell appends it to a file of any encoding.
-var fromUTF16 = strings.NewReplacer("\x00", "", "\xff\xfe", "", "\xfe\xff", "")
-
-// parseRevoked returns the names, and an error if a line is no name: skipping it unseen would leave someone's access in place.
-func parseRevoked(text string) (names map[string]bool, err error) {
-	names = map[string]bool{}
-	text = fromUTF16.Replace(text)
-	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
-		name, _, _ := strings.Cut(line, "#")
-		if name = strings.TrimSpace(name); validName.MatchString(name) {
-			names[strings.ToLower(name)] = true
-		} else if name != "" && err == nil {
-			err = fmt.Errorf("%s: %.80q is not a name (write one to a line)", RevokedFile, name)
-		}
-	}
-	return names, err
-}
-
 // verify checks a leaf, followed by its intermediates, against the authorities.
 func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	options := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
@@ -121,6 +105,9 @@ func (m *material) admit(h Holder, expires time.Time) (Holder, error) {
 	}
 	if m.revokes(h.Name) {
 		return Holder{}, fmt.Errorf("the credential of %q is revoked", h.Name)
+	}
+	if m.told.revoke(h) {
+		return Holder{}, fmt.Errorf("the credential of %q is revoked by a writer's file", h.Name)
 	}
 	return h, nil
 }
