@@ -7,9 +7,9 @@
 -- On a rollup's table, ask `visible` for sum(power_count), sum(power_sum), min(power_min) and max(power_max).
 
 create table files as
-select getvariable('folder') || f.key as path, f.index, f.pendingDeletes, f.expired
+select getvariable('folder') || f.key as path, f.index, f.minTime::timestamp_ns as first, f.maxTime::timestamp_ns as last, f.pendingDeletes, f.expired
 from (select unnest(files) as f from read_json(getvariable('listing'), maximum_object_size = 1000000000, columns = {files: 'struct(
-    key text, "index" ubigint, expired struct(minTime timestamptz, maxTime timestamptz)[],
+    key text, "index" ubigint, minTime text, maxTime text, expired struct(minTime timestamptz, maxTime timestamptz)[],
     pendingDeletes struct(minTime timestamptz, maxTime timestamptz, tags map(text, text), striping struct(tag text, stripes ubigint))[])[]'}));
 set variable paths = (select coalesce(list(path), error('the listing has no files, so there are no points to read')) from files);
 
@@ -95,9 +95,15 @@ anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.
     and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
 
 -- The rows that hold the last value of a field. After an earlier release's take-back, two files may hold the same version of a point.
+-- DuckDB reads times in microseconds. Rows of one are still different points if they share a file, or if their files share no nanosecond.
 create macro last_values(_field) as table
-from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null))))
-qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;
+with _filled as (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null)))),
+_copies as (
+    select distinct _filled._tags, _filled.time, _filled._version, _filled._file, files.first, files.last from _filled join files on files.path = _filled._file),
+_overwritten as (
+    from _copies own semi join _copies other on other._tags = own._tags and other.time = own.time and other._file != own._file
+        and (other._version, own._file) > (own._version, other._file) and other.first <= own.last and own.first <= other.last)
+from _filled anti join _overwritten using (_tags, time, _version, _file);
 
 -- A field whose other values were all overwritten or hidden has only strings, or only integers, which take its name again.
 set variable searches = (

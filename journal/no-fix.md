@@ -163,9 +163,13 @@ Refusing every write that names no bucket would stop the clients that the manual
 
 A file of the first two releases has no checksum of its footer, and the catalog has none of the file. If every copy of a field's name is damaged alike, the result is a valid file of another field. A merge gives it a seal, but can only seal what it reads.
 
-A rollup keeps a sum of floats in one double, or two. An exact sum needs up to 2,098 bits, and the windows that exist have lost the rest. Exact sums of raw points alone would make answers differ more between tables, so that was not built.
+A window that an earlier release made has kept its sum of floats in one double, and the rest is lost.
 
-DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. That was not tried.
+The copy of a rollup that the last release made has the same bytes whether its windows are hours or days, if each has points only in its first hour. So a delete cannot know which windows it cuts. The common divisor of the starts was weighed as a guess, but it is 23 hours for one day in 23.
+
+At level 5, a delete that keeps a window changes nothing but the list of the last orders and erasures. Once those have moved on, the state is that of a history with no such delete. To search those lists in each query would refuse for a while, and then answer wrongly again. That was not built: the raise to level 6 searches them once.
+
+DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. That was not tried. The script does [use what the listing knows](bugs/points-sql-merges-points-of-one-microsecond.md).
 
 ## A store that is only rarely unfit
 

@@ -2,6 +2,7 @@ package influx
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,7 +50,7 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 		return never, err
 	}
 	sure := steps
-	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs))}
+	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs)), digits: map[string]json.Number{}}
 	e := evaluation{selection: s, plan: p, out: out, row: row, shown: make([]any, len(p.computed))}
 	for _, g := range groups {
 		e.group, e.passed, e.begun, e.sure = g, 0, false, steps
@@ -141,6 +143,15 @@ type evaluation struct {
 type rowValues struct {
 	eval.MathValuer
 	values []any
+	// digits holds, by position, those of the values that are floats only for being too long.
+	digits map[string]json.Number
+}
+
+func (r *rowValues) set(position int, p points.Point) {
+	r.values[position] = native(p)
+	if digits := digitsOf(p); digits != "" {
+		r.digits[strconv.Itoa(position)] = digits
+	}
 }
 
 func (r *rowValues) Value(position string) (any, bool) {
@@ -176,7 +187,7 @@ func (e *evaluation) giveRawRows() {
 // giveRowsOfOneCall has nothing to join, and so holds no value.
 func (e *evaluation) giveRowsOfOneCall() {
 	for s := range e.apply(e.plan.calls[0].Call, e.plan.inputs[0], 0) {
-		e.row.values[0] = native(s.Point)
+		e.row.set(0, s.Point)
 		e.setRefs(s.aux)
 		if !e.give(s.Time) {
 			return
@@ -200,7 +211,8 @@ func (e *evaluation) giveJoinedRows() {
 		}
 		for i, left := range columns {
 			if len(left) > 0 && left[0].Time == at {
-				e.row.values[i], columns[i] = native(left[0].Point), left[1:]
+				e.row.set(i, left[0].Point)
+				columns[i] = left[1:]
 				e.setRefs(left[0].aux)
 			} else if t := e.resultType(e.plan.calls[i].Call, e.plan.inputs[i]); t != influxql.Unknown {
 				e.setMissing(i, t)
@@ -256,6 +268,7 @@ func (e *evaluation) setMissing(position int, t influxql.DataType) {
 
 // give computes the row in hand if it is on the level's page, and reports whether more are wanted.
 func (e *evaluation) give(at int64) bool {
+	defer clear(e.row.digits)
 	e.passed++
 	if e.passed <= e.plan.rows.offset || !e.sure.Holds(at) {
 		return e.meter.work(len(e.row.values)) == nil && e.passed != e.plan.rows.end()
@@ -269,6 +282,9 @@ func (e *evaluation) give(at int64) bool {
 		e.shown[i] = arithmetic.Eval(column)
 		if number, ok := e.shown[i].(float64); ok && math.IsNaN(number) {
 			e.shown[i] = nil
+		}
+		if alone, ok := column.(*influxql.VarRef); ok && e.plan.depth == 0 && e.row.digits[alone.Val] != "" {
+			e.shown[i] = e.row.digits[alone.Val]
 		}
 	}
 	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.plan.rows.end()

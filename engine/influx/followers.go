@@ -67,13 +67,10 @@ func elapsed(unit time.Duration) follower {
 }
 
 func runningSum() follower {
-	var sum points.Point
+	var sum runningTotal
 	return func(p points.Point) points.Point {
-		if sum.Kind != 0 {
-			p = add(sum, p)
-		}
-		sum = p
-		return sum
+		sum.add(p)
+		return sum.value()
 	}
 }
 

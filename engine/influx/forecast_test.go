@@ -84,7 +84,7 @@ func TestOneLongMatchStopsWithItsClient(t *testing.T) {
 	need.Long(t)
 	c, long := startCluster(t), strings.Repeat("a", 60_000)
 	c.write(`text s="`+long+`" 0`, "tag,k="+long+" v=1 0", "key,"+long+"=x v=1 0", "field "+long+"=1 0")
-	c.answers("SELECT count(v) FROM tag", "tag [0 1]")
+	c.answers(`SELECT count(v) FROM "tag"`, "tag [0 1]")
 	slow := "/" + strings.Repeat("(?:.?){1000}", 150) + "x/" // One match would take minutes.
 	for _, statement := range []string{
 		"SELECT s FROM text WHERE s =~ %s", `SELECT count(v) FROM "tag" WHERE k !~ %s`, `SHOW SERIES FROM "tag" WHERE k =~ %s`,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"reflect"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -134,7 +134,33 @@ func (s server) failsToAnswer(statement, want string) (wrong error) {
 
 func TestASumOfFloatsIsRoundedOnce(t *testing.T) {
 	t.Parallel()
+	c, d := startCluster(t), newDraws(0)
+	lines, exact := []string{"m v=1e16 1", "m v=1 2", "m v=-1e16 7200000"}, new(big.Float).SetPrec(2000)
+	for i := range 5000 {
+		value := float64(d.IntN(2_000_000)-1_000_000) / 1000
+		lines = append(lines, fmt.Sprintf("m,k=%d w=%v %d", i%7, value, i*30_000))
+		exact.Add(exact, big.NewFloat(value))
+	}
+	nearest, _ := exact.Float64()
+	c.write(lines...)
+	c.answers("SELECT sum(v) FROM m WHERE v != 5", "m [0 1]")
+	c.answers("SELECT sum(w) FROM m WHERE w < 5000", fmt.Sprintf("m [0 %v]", nearest))
+	c.answers("SELECT sum(v), sum(w) FROM m", fmt.Sprintf("m [0 1 %v]", nearest))
+	c.rollUp("m", "m_1h", time.Hour)
+	c.rollUp("m_1h", "m_1d", day)
+	c.awaitWhole("m_1d", hour(48))
+	for _, table := range []string{"m", "m_1h", "m_1d"} {
+		c.answers("SELECT sum(v), sum(w) FROM "+table, fmt.Sprintf("%s [0 1 %v]", table, nearest))
+	}
+}
+
+func TestASumOfIntegersKeepsItsDigitsPast64Bits(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
-	c.write("m v=1e16 1", "m v=1 2", "m v=-1e16 3")
-	known.Bug(t, c.failsToAnswer("SELECT sum(v) FROM m", "m [0 1]"))
+	c.write("m,k=a v=9223372036854775807i 1", "m,k=a v=9223372036854775807i 2", "m,k=a v=9223372036854775807i 3", "m,k=b v=9007199254740993i 1")
+	for _, condition := range []string{"", "WHERE v > 0"} {
+		for _, page := range []string{"", " LIMIT 1"} {
+			c.answers("SELECT sum(v) FROM m "+condition+" GROUP BY k"+page, "m map[k:a] [0 27670116110564327421]; m map[k:b] [0 9007199254740993]")
+		}
+	}
 }

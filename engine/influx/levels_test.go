@@ -44,7 +44,7 @@ func TestAnswersThatInfluxDBsEvaluatorGetsWrong(t *testing.T) {
 			"SELECT max(v) FROM gaps WHERE k = 'a' AND time >= 0 AND time < 3m GROUP BY time(1m) fill(previous) ORDER BY time DESC": "gaps [120000 3] [60000 1] [0 1]",
 		},
 		"integers do not wrap around": {
-			"SELECT sum(v) FROM large WHERE v > 0":                        "large [0 27670116110564327000]",
+			"SELECT sum(v) FROM large WHERE v > 0":                        "large [0 27670116110564327421]",
 			"SELECT difference(u), non_negative_difference(u) FROM large": "large [1 -2 <nil>]",
 		},
 		"a time range is never ignored": {

@@ -2,7 +2,9 @@ package influx
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
+	"math/big"
 	"math/bits"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -34,13 +36,49 @@ func (w whole) point(kind points.Kind) points.Point {
 	return floatAt(0, math.Ldexp(float64(w.high), 64)+float64(w.low))
 }
 
-func add(a, b points.Point) points.Point {
-	if a.Kind == points.Float || b.Kind == points.Float {
-		return floatAt(0, asNumber[float64](a)+asNumber[float64](b))
+// runningTotal adds up as the planner does, so that a sum is the same whichever of the two computes it.
+type runningTotal struct {
+	first points.Point
+	points.Summary
+}
+
+func (t *runningTotal) add(p points.Point) {
+	if t.Count == 0 {
+		t.first = p
 	}
-	x, y := wholeOf(a), wholeOf(b)
-	low, carry := bits.Add64(x.low, y.low, 0)
-	return whole{x.high + y.high + int64(carry), low}.point(a.Kind)
+	t.Add(p.Kind, p.Bits)
+}
+
+func (t *runningTotal) value() points.Point {
+	switch exact, _, _ := t.Exact(); {
+	case t.Count <= 1:
+		return t.first
+	case t.Integers != t.Count:
+		return floatAt(0, t.Total())
+	case exact != nil:
+		return longInteger(exact, t.first.Kind)
+	}
+	return wholeOf(pointOf(int64(t.Total()))).point(t.first.Kind)
+}
+
+// longInteger prefers a kind. What passes 64 bits becomes the nearest float, with its digits as its Text for the answer to show.
+func longInteger(n *big.Int, kind points.Kind) points.Point {
+	switch {
+	case n.IsInt64():
+		return wholeOf(pointOf(n.Int64())).point(kind)
+	case n.IsUint64():
+		return pointOf(n.Uint64())
+	}
+	near, _ := n.Float64()
+	return points.Point{Kind: points.Float, Bits: math.Float64bits(near), Text: n.String()}
+}
+
+// digitsOf is empty unless a point is a longInteger that has become a float.
+func digitsOf(p points.Point) json.Number {
+	if p.Kind != points.Float {
+		return ""
+	}
+	return json.Number(p.Text)
 }
 
 func subtract(a, b points.Point) points.Point {

@@ -130,7 +130,7 @@ func (w *plainWriter) writeRow(at int64) error {
 			w.out.write(c.filler)
 			continue
 		}
-		if err := w.writeTyped(c.value, c.result); err != nil {
+		if err := w.writeTyped(c.value, c.typeOfValue()); err != nil {
 			return err
 		}
 		w.advance(c)
@@ -152,6 +152,9 @@ func (w *plainWriter) writeTyped(p points.Point, t influxql.DataType) error {
 		return w.out.writeValue(p.Bits != 0)
 	case influxql.String:
 		return w.out.writeValue(native(p))
+	}
+	if digits := digitsOf(p); digits != "" {
+		return w.out.writeValue(digits)
 	}
 	if value := asNumber[float64](p); !math.IsNaN(value) {
 		return w.out.writeFloat(value)

@@ -125,7 +125,11 @@ func (r *read) noteKinds() error {
 				if err := rows[i].Inexact(in.function == "mean" && all.Has(points.Text)); err != nil && needsOf[in.function]&query.Sums != 0 {
 					return err
 				}
-				if p := valueOf(rows[i], in.function, all); p.Kind != 0 && in.function != "mean" { // That is a float for any field.
+				switch p := valueOf(rows[i], in.function, all); {
+				case p.Kind == 0 || in.function == "mean": // That is a float for any field.
+				case p.Kind == points.Unsigned && in.function == "sum", digitsOf(p) != "": // One long sum must not round the others.
+					kinds = kinds.With(integerKind(rows[i], all, in.function))
+				default:
 					kinds = kinds.With(p.Kind)
 				}
 			}

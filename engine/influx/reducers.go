@@ -64,19 +64,21 @@ func only(p points.Point, at int64) []sample {
 }
 
 type totals struct {
-	function         string
-	count            int64
-	sum, least, most points.Point
+	function    string
+	count       int64
+	least, most points.Point
+	sum         runningTotal
 }
 
 func (t *totals) add(s sample) int {
 	t.count++
+	if t.function == "sum" || t.function == "mean" {
+		t.sum.add(s.Point)
+	}
 	switch {
 	case t.count == 1:
-		t.sum, t.least, t.most = s.Point, s.Point, s.Point
-	case t.function == "count":
+		t.least, t.most = s.Point, s.Point
 	case t.function != "spread":
-		t.sum = add(t.sum, s.Point)
 	case compare(s.Point, t.least) < 0:
 		t.least = s.Point
 	case compare(s.Point, t.most) > 0:
@@ -86,12 +88,12 @@ func (t *totals) add(s sample) int {
 }
 
 func (t *totals) values() []sample {
-	value := t.sum
+	value := t.sum.value()
 	switch t.function {
 	case "count":
 		value = pointOf(t.count)
 	case "mean":
-		value = pointOf(asNumber[float64](t.sum) / float64(t.count))
+		value = pointOf(asNumber[float64](value) / float64(t.count))
 	case "spread":
 		value = subtract(t.most, t.least)
 	}

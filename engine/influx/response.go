@@ -231,6 +231,8 @@ func (r *response) writeValue(value any) error {
 		r.body = strconv.AppendInt(r.body, v, 10)
 	case uint64:
 		r.body = strconv.AppendUint(r.body, v, 10)
+	case json.Number:
+		r.write(string(v))
 	case bool:
 		r.body = strconv.AppendBool(r.body, v)
 	case string:

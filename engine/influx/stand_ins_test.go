@@ -144,6 +144,13 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 	c.refuses("SELECT count(kw) FROM copy WHERE time < 6h", "cuts")
 	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
+	if r := c.send(http.MethodPost, "/write", "copy,turbine=t1 kw=1 1"); !strings.Contains(r.body, "copy of a rollup") {
+		t.Errorf("a point got %d %s", r.status, r.body)
+	}
+	_, err = c.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{Id: model.NewID().String(), Table: "copy", Into: "odd", Window: durationpb.New(36 * time.Hour)}))
+	if err == nil || !strings.Contains(err.Error(), "not a multiple") {
+		t.Fatalf("a rollup that cuts its windows: %v", err)
+	}
 	for _, step := range []struct{ cut, left string }{{"", "copy [0 48]"}, {"keep", "copy [0 24]"}, {"widen", ""}} {
 		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
 			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(30).UnixNano()), CutWindows: step.cut,
@@ -155,13 +162,35 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 }
 
-func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
+// withOlderCopy adds the table copy, as the last release made it from wind_1d.
+func withOlderCopy(t *testing.T) cluster {
 	c := rolledUpByDay(t)
 	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{
 		Id: model.NewID().String(), Into: "copy", First: true, Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
 	}))
 	check(t, err)
-	known.Bug(t, c.failsToAnswer("SELECT count(kw) FROM copy WHERE time < 6h", "copy [0 6]"))
+	return c
+}
+
+func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
+	c := withOlderCopy(t)
+	for _, rest := range []string{"time < 6h", "time >= 6h", "time >= 0 AND time < 2d GROUP BY time(6h)"} {
+		c.refuses("SELECT count(kw) FROM copy WHERE "+rest, "cuts the window")
+	}
+	c.answers("SELECT count(kw) FROM copy WHERE time >= 1d AND time < 2d GROUP BY time(1d)", "copy [86400000 24]")
+	c.answers("SELECT max(kw) FROM copy", "copy [0 1]")
+}
+
+func TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts(t *testing.T) {
+	c := withOlderCopy(t)
+	_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(6).UnixNano()),
+	}))
+	var wrong error
+	if err == nil {
+		wrong = c.failsToAnswer("SELECT count(kw) FROM copy", "copy [0 42]")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {

@@ -77,7 +77,7 @@ func aggregateSamples(m *member, in *input) samples {
 	values.begin(m)
 	return func() (sample, bool) {
 		found := values.advance()
-		return sample{convert(values.value, values.result), aux}, found
+		return sample{convert(values.value, values.typeOfValue()), aux}, found
 	}
 }
 

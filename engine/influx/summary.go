@@ -53,8 +53,8 @@ func (a *aggregates) advance() bool {
 				p.Time = reached
 			}
 		}
-		if a.isCast {
-			*p = cast(*p, a.result)
+		if a.isCast && p.Kind != 0 {
+			*p = cast(*p, a.typeOfValue())
 		}
 		// A rollup's window may reach beyond the range.
 		if p.Time = min(max(p.Time, a.span.Min), a.span.Max); convertible(*p, a.result) {
@@ -62,6 +62,14 @@ func (a *aggregates) advance() bool {
 		}
 	}
 	return false
+}
+
+// typeOfValue is that of the column, unless a sum of integers has outgrown it.
+func (a *aggregates) typeOfValue() influxql.DataType {
+	if a.function == "sum" && a.result != influxql.Float {
+		return dataTypes[a.value.Kind]
+	}
+	return a.result
 }
 
 // valueOf returns a function's value for one step of a field that has had some kinds. It has no kind if it is null.
@@ -97,14 +105,9 @@ func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {
 		return floatAt(row.Start, near)
 	}
 	p := points.Point{Time: row.Start, Kind: integerKind(row, kinds, function), Bits: uint64(int64(near))}
-	switch {
-	case exact == nil:
-	case exact.IsInt64():
-		p.Bits = uint64(exact.Int64())
-	case exact.IsUint64():
-		p.Kind, p.Bits = points.Unsigned, exact.Uint64()
-	default: // InfluxDB would let such a sum wrap around.
-		return floatAt(row.Start, near)
+	if exact != nil {
+		p = longInteger(exact, p.Kind)
+		p.Time = row.Start
 	}
 	return p
 }

@@ -29,7 +29,7 @@ func TestEachTotalOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 	var lines []string
 	for k, count := range []int{400, 100, 30, 2} {
 		for range count {
-			lines = append(lines, fmt.Sprintf("m,k=%d v=%v %d", k, float64(d.IntN(30))+float64(k)/4, d.IntN(48*3_600_000)))
+			lines = append(lines, fmt.Sprintf("m,k=%d v=%v %d", k, float64(d.IntN(30))+float64(k)/10, d.IntN(48*3_600_000)))
 		}
 	}
 	c.write(lines...)

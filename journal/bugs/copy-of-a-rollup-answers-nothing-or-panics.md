@@ -8,6 +8,6 @@
 
 A delete went by the start too, so it took points from outside its range and kept some from inside. It now needs `widen` or `keep` where it cuts a window with rows. That is judged before the log, by the state of the node that takes the order.
 
-**Left.** A copy that an earlier release made has no such record, so there each window counts at its start, as the manual has said.
+**Left.** A copy that an earlier release made has no such record, so there each window counts at its start. A query now reads the last times of its windows, and is refused where they show a cut (`TestAnOlderCopyOfARollupCountsNoWindowThatIsCut`). That misses windows with no last value, a range that lists no file, and deletes.
 
 **Test.** `TestACopyOfARollupAnswersAsTheRollupDoes`.

@@ -230,8 +230,22 @@ func TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart(t *testing.T) {
 	n := newFakeNode()
 	n.MustWrite(t, "m power=1 1001")
 	n.MustWrite(t, "m power=1 1002")
+	n.MustWrite(t, "m power=5 1002")
+	for range 2 {
+		if got := askDuckDB(t, n, "m", "select count(*), sum(power) from points('power')"); got != "2,6.0\n" {
+			t.Errorf("%d files give %s", len(n.Files), got)
+		}
+		n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
+	}
+}
+
+func TestTheDocumentedScriptTellsThemApartInFilesThatOverlap(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := newFakeNode()
+	n.MustWrite(t, "m power=1 1001\nm power=1 5000")
+	n.MustWrite(t, "m power=1 1002")
 	var wrong error
-	if got := askDuckDB(t, n, "m", "select count(*) from points('power')"); got != "2\n" {
+	if got := askDuckDB(t, n, "m", "select count(*) from points('power')"); got != "3\n" {
 		wrong = fmt.Errorf("it counts %s", got)
 	}
 	known.Bug(t, wrong)

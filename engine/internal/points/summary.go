@@ -11,7 +11,7 @@ const ExactBelow = 1 << 53
 // Summary aggregates points. A Boolean is the integer 0 or 1, and a Text is only counted.
 //
 // Total, Min and Max are the nearest doubles, and zero if no point was a number. What rounding took
-// from an integer is kept beside each, so that the exact values can be told.
+// is kept beside each, so that an integer can be told exactly, and no sum depends on the order of its terms.
 type Summary struct {
 	// Count includes the Texts and the Integers.
 	Count, Texts, Integers uint64
@@ -31,28 +31,27 @@ func (s *Summary) AddAll(kind Kind, cells []uint64) {
 	case len(cells) == 1:
 		s.Add(kind, cells[0])
 	case kind == Float:
-		sum, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1))
+		sum, rest, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1))
 		if IsHuge(sum) {
 			s.addEach(kind, cells)
 			return
 		}
-		s.Count, s.Sum = s.Count+uint64(len(cells)), s.Sum+sum
+		s.Count += uint64(len(cells))
+		s.Sum, s.sumRest = AddSums(s.Sum, s.sumRest, sum, rest)
 		s.addMin(least, 0)
 		s.addMax(most, 0)
 	case kind == Count:
 		for _, count := range cells {
 			s.Count += count
 		}
-	case kind == Sum:
-		for _, bits := range cells {
-			if sum := s.Sum + math.Float64frombits(bits); s.sumRest == 0 && math.Abs(sum) < ExactBelow && math.Abs(s.Sum) < ExactBelow {
-				s.Sum = sum
-			} else {
-				s.Add(kind, bits)
-			}
+	case kind == Sum || kind == SumRest:
+		if sum, rest, least, most := AddFloats(cells, 0, 0); max(-least, most) < ExactBelow {
+			s.Sum, s.sumRest = AddSums(s.Sum, s.sumRest, sum, rest)
+		} else {
+			s.addEach(kind, cells)
 		}
 	case (kind == Min || kind == Max) && len(cells) > 0:
-		if _, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1)); kind == Min {
+		if _, _, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1)); kind == Min {
 			s.addMin(least, 0)
 		} else {
 			s.addMax(most, 0)
@@ -68,11 +67,12 @@ func (s *Summary) addEach(kind Kind, cells []uint64) {
 	}
 }
 
-// AddFloats returns the sum of some Floats, and two bounds widened to hold them.
-func AddFloats(cells []uint64, least, most float64) (sum, newLeast, newMost float64) {
+// AddFloats returns the sum of some Floats, what rounding took from it, and two bounds widened to hold them.
+func AddFloats(cells []uint64, least, most float64) (sum, rest, newLeast, newMost float64) {
 	for _, bits := range cells {
 		number := math.Float64frombits(bits)
-		sum += number
+		next, lost := twoSum(sum, number)
+		sum, rest = next, rest+lost
 		if number < least {
 			least = number
 		}
@@ -80,7 +80,7 @@ func AddFloats(cells []uint64, least, most float64) (sum, newLeast, newMost floa
 			most = number
 		}
 	}
-	return sum, least, most
+	return sum, rest, least, most
 }
 
 // addSmallIntegers does nothing unless a double holds every sum of some of them.
@@ -107,7 +107,7 @@ func (s *Summary) Add(kind Kind, bits uint64) {
 		if s.Count++; IsHuge(number) {
 			s.huge.add(number)
 		} else {
-			s.Sum += number
+			s.addSum(number)
 		}
 		s.addMin(number, 0)
 		s.addMax(number, 0)
@@ -169,14 +169,13 @@ func (s *Summary) addInteger(near float64, rest int16) {
 	s.addMax(near, rest)
 }
 
-// addSum loses nothing of a sum of integers that is under 2^105.
-func (s *Summary) addSum(number float64) {
-	if sum := s.Sum + number; s.sumRest == 0 && math.Abs(sum) < ExactBelow {
-		s.Sum = sum
-		return
-	}
-	sum, lost := twoSum(s.Sum, number)
-	s.Sum, s.sumRest = twoSum(sum, s.sumRest+lost)
+func (s *Summary) addSum(number float64) { s.Sum, s.sumRest = AddSums(s.Sum, s.sumRest, number, 0) }
+
+// AddSums adds two numbers, each of which is a double and what rounding took from that. It loses nothing as long as the
+// sums stay under 2^105 times the lowest bit of any term. The first result is then the nearest double to the true sum.
+func AddSums(a, aRest, b, bRest float64) (sum, rest float64) {
+	sum, lost := twoSum(a, b)
+	return twoSum(sum, aRest+bRest+lost)
 }
 
 func (s *Summary) addMin(near float64, rest int16) {
@@ -277,7 +276,7 @@ func (s Summary) Parts(yield func(Kind, uint64)) {
 	if !s.hasMin {
 		return
 	}
-	total, rest := s.Total(), s.restOfSum()
+	total, rest := s.Total(), s.sumRest
 	if math.IsInf(total, 0) {
 		rest = s.huge.beside()
 	}

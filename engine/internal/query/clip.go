@@ -36,14 +36,19 @@ type clipper struct {
 	required Needs
 }
 
-func (c *clipper) clipField(counts *points.Column) error {
-	c.beginField()
-	for _, run := range c.group.Runs {
+// readEachWindow gives each visible row of a field a segment and a Row of its own.
+func (s *scanner) readEachWindow(counts *points.Column) {
+	s.beginField()
+	for _, run := range s.group.Runs {
 		for cell, end := counts.CellAt(run.From), counts.CellAt(run.To); cell < end; cell++ {
-			c.segments = append(c.segments, segment{new(Row), counts.Row(cell), counts.Row(cell) + 1})
+			s.segments = append(s.segments, segment{new(Row), counts.Row(cell), counts.Row(cell) + 1})
 		}
 	}
-	c.addField(counts.Field)
+	s.addField(counts.Field)
+}
+
+func (c *clipper) clipField(counts *points.Column) error {
+	c.readEachWindow(counts)
 	for _, seg := range c.segments {
 		part, known := seg.into.within(c.span, c.required)
 		if !known {

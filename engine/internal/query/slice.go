@@ -48,6 +48,11 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 		return nil, err
 	}
 	e.releases = append(e.releases, release)
+	if leg.Grain == 1 && hasWindows(files) {
+		if err := e.checkOldCopy(ctx, leg); err != nil {
+			return nil, err
+		}
+	}
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 		// A query of a few series reads little of each file, and has few viewers to share that with.

@@ -25,8 +25,8 @@ type sumPage struct {
 
 // floats is a summary of floats. Its bounds are crossed until it has some.
 type floats struct {
-	count         uint64
-	sum, min, max float64
+	count               uint64
+	sum, rest, min, max float64
 }
 
 var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})}
@@ -67,16 +67,17 @@ func (page *sumPage) addFloats(number uint32, pieces []Piece, cells []uint64) in
 			return i
 		}
 		f := &page.floats[p.Slot%pageSlots]
-		sum := math.Float64frombits(cells[p.From])
+		sum, rest := math.Float64frombits(cells[p.From]), 0.0
 		if p.To-p.From == 1 { // A branch on a young bound would often be guessed wrong.
 			f.min, f.max = min(f.min, sum), max(f.max, sum)
 		} else {
-			sum, f.min, f.max = points.AddFloats(cells[p.From:p.To], f.min, f.max)
+			sum, rest, f.min, f.max = points.AddFloats(cells[p.From:p.To], f.min, f.max)
 		}
-		if sum += f.sum; points.IsHuge(sum) {
+		sum, rest = points.AddSums(f.sum, f.rest, sum, rest)
+		if points.IsHuge(sum) {
 			return i
 		}
-		f.count, f.sum = f.count+uint64(p.To-p.From), sum
+		f.count, f.sum, f.rest = f.count+uint64(p.To-p.From), sum, rest
 	}
 	return len(pieces)
 }
@@ -88,7 +89,7 @@ func (page *sumPage) addParts(number uint32, pieces []Piece, kind points.Kind, c
 			return i
 		}
 		f := &page.floats[p.Slot%pageSlots]
-		sum := f.sum
+		sum, rest := f.sum, f.rest
 		for _, bits := range cells[p.From:p.To] {
 			switch value := math.Float64frombits(bits); kind {
 			case points.Count:
@@ -97,15 +98,16 @@ func (page *sumPage) addParts(number uint32, pieces []Piece, kind points.Kind, c
 				f.min = min(f.min, value)
 			case points.Max:
 				f.max = max(f.max, value)
-			case points.Sum:
-				if sum += value; !(math.Abs(sum) < points.ExactBelow) {
-					return i // It may be of integers.
+			case points.Sum, points.SumRest:
+				if points.IsHuge(value) {
+					return i
 				}
+				sum, rest = points.AddSums(sum, rest, value, 0)
 			default:
 				return i
 			}
 		}
-		f.sum = sum
+		f.sum, f.rest = sum, rest
 	}
 	return len(pieces)
 }
@@ -119,7 +121,9 @@ func (s *Sums) widen(page *sumPage) *[pageSlots]points.Summary {
 	s.bytes += int64(unsafe.Sizeof(*page.full))
 	for i, f := range page.floats {
 		full := &page.full[i]
-		if full.Count, full.Sum = f.count, f.sum; !math.IsInf(f.min, 1) {
+		full.Count, full.Sum = f.count, f.sum
+		full.Add(points.SumRest, math.Float64bits(f.rest))
+		if !math.IsInf(f.min, 1) {
 			full.Add(points.Min, math.Float64bits(f.min))
 		}
 		if !math.IsInf(f.max, -1) {
@@ -172,7 +176,7 @@ func (page *sumPage) cells(c *pageCells) {
 		}
 		return
 	}
-	var counted, bounded slotSet
+	var counted, bounded, rounded slotSet
 	for i := range page.floats {
 		f := &page.floats[i]
 		c.bits[points.Count][i], c.bits[points.Sum][i] = f.count, math.Float64bits(f.sum)
@@ -183,6 +187,10 @@ func (page *sumPage) cells(c *pageCells) {
 		if f.min <= f.max {
 			bounded |= 1 << i
 		}
+		if f.rest != 0 {
+			c.bits[points.SumRest][i], rounded = math.Float64bits(f.rest), rounded|1<<i
+		}
 	}
+	c.slots[points.SumRest] = rounded
 	c.slots[points.Count], c.slots[points.Sum], c.slots[points.Min], c.slots[points.Max] = counted, bounded, bounded, bounded
 }

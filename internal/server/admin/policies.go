@@ -73,6 +73,9 @@ func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *
 	if view.Jobs().Standing(order.Table, policy) != nil {
 		return nil
 	}
+	if err := view.Jobs().Table(order.Table).CheckRollupOfCopy(policy); err != nil {
+		return err
+	}
 	listed, failure := s.node.Fetching(ctx, view, 1)
 	if err := cmp.Or(listed.Jobs().CheckResumable(order.Table, policy, listed), failure()); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"time"
+
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -28,4 +30,20 @@ func (v *View) SpanInCopy(table string, d *logpb.RowDelete, files jobs.Lister) (
 		}
 	}
 	return span, nil
+}
+
+// checkNoCopy refuses raw rows for the copy of a rollup, whose windows may count them already.
+func (t *Table) checkNoCopy() error {
+	if t.IsCopyOfRollup() {
+		return model.Refuse(model.Precondition, "table %q is the copy of a rollup, and takes no other rows", t.Name)
+	}
+	return nil
+}
+
+// CheckRollupOfCopy refuses a rollup whose windows would cut those that the table has copied.
+func (t *Table) CheckRollupOfCopy(policy *logpb.Policy) error {
+	if own, wanted := copiedWindow(t.Origin), time.Duration(policy.Window); t.IsCopyOfRollup() && wanted%own != 0 {
+		return model.Refuse(model.Precondition, "table %q holds windows of %s, and %s is not a multiple of that", t.Name, own, wanted)
+	}
+	return nil
 }

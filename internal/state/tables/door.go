@@ -68,7 +68,7 @@ func (s *State) admit(add, remove []model.File, env jobs.Env) error {
 				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 			}
 			if s.level >= level.Six && len(remove) == 0 && !env.TakenBack { // A client must be able to merge the rest of a window.
-				if _, reason := s.closedByCleared(name, files[i].Span, env.Catalog); reason != nil {
+				if reason := s.checkNewRows(&files[i], env.Catalog); reason != nil {
 					return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 				}
 			}
@@ -78,6 +78,15 @@ func (s *State) admit(add, remove []model.File, env jobs.Env) error {
 		}
 	}
 	return nil
+}
+
+// checkNewRows holds a file to the rules that only the door knew before level 6.
+func (v *View) checkNewRows(f *model.File, files jobs.Lister) error {
+	if err := v.Table(f.Table).checkNoCopy(); err != nil && f.Shard != model.RollupShard {
+		return err
+	}
+	_, reason := v.closedByCleared(f.Table, f.Span, files)
+	return reason
 }
 
 // closed is model.Door.
@@ -124,6 +133,9 @@ type door struct {
 }
 
 func (d door) Closed(span model.Span) (model.Span, error) {
+	if reason := d.view.Table(d.table).checkNoCopy(); reason != nil {
+		return span, reason
+	}
 	if part, reason := d.view.closed(d.table, span, d.files); reason != nil {
 		return part, reason
 	}

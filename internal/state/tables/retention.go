@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -27,6 +28,9 @@ func (t *Table) cutoff(now int64) int64 {
 // neither take a late point nor give up a deleted one.
 func (v *View) ExpiryGrain(t *Table) int64 {
 	grain := max(1, int64(t.Grain))
+	if v.level >= level.Six && t.IsCopyOfRollup() {
+		grain = int64(copiedWindow(t.Origin))
+	}
 	for r := range v.RollupsOf(t.Name) {
 		if !r.Cleared {
 			grain = max(grain, r.Window)
