@@ -75,6 +75,9 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if err != nil {
 		return err
 	}
+	if err := r.recheck(ctx, view, objects); err != nil {
+		return err
+	}
 	return r.adopt(ctx, objects, report)
 }
 

@@ -45,6 +45,8 @@ type commits struct {
 	added, removed map[string]bool
 	// unreadable, if set, says why the lists cannot be relied on.
 	unreadable error
+	// superseded, if set, is the key of a removed file whose rows the table has.
+	superseded string
 }
 
 func newCommits(folder string) *commits {
@@ -121,11 +123,23 @@ func (c *commits) speaksFor(key string) bool {
 
 func (c *commits) names(name string) bool { return c.added[name] || c.removed[name] }
 
+func (c *commits) findSuperseded(isInTable func(key string) bool) {
+	for _, name := range slices.Sorted(maps.Keys(c.removed)) {
+		if isInTable(c.folder + name) {
+			c.superseded = c.folder + name
+			return
+		}
+	}
+}
+
 // judge refuses a file of which the lists say nothing. Old lists are cleared away, so it may well have been committed.
 func (c *commits) judge(name string) verdict {
 	switch {
 	case c.unreadable != nil:
 		return refusal(c.unreadable.Error())
+	case c.superseded != "" && c.names(name):
+		return refusal(fmt.Sprintf("a job of Spark's has removed %q, whose rows the table still has, so they would count twice: "+
+			"take each such file out with `keelson drop-file --damaged`, or drop the table, and adopt again", c.superseded))
 	case c.added[name] && !c.removed[name]:
 		return verdict{}
 	case c.removed[name], c.knowsJobOf(name):

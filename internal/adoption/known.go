@@ -181,6 +181,16 @@ func (k *known) isCondemned(key string) bool {
 	return slices.ContainsFunc(k.claimsOn(key), func(c claim) bool { return c.standing == condemnedKey })
 }
 
+// isInTable reports whether rows that were adopted from a key live on in the run's table.
+func (k *known) isInTable(key string) bool {
+	claims := k.claimsOn(key)
+	isDropped := func(c claim) bool { return c.standing == dropped }
+	livesOn := func(c claim) bool {
+		return c.home == thisTable && slices.Contains([]standing{live, liveForGood, condemnedKey, condemnedVersion, kept}, c.standing)
+	}
+	return slices.ContainsFunc(claims, livesOn) && !slices.ContainsFunc(claims, isDropped)
+}
+
 // learnCopies asks the bucket for the noted copies of the files that have had a key.
 func (k *known) learnCopies(ctx context.Context, store bucket.Store, key string) error {
 	for _, c := range k.claimsOn(key) {

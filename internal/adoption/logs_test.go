@@ -75,3 +75,21 @@ func TestAStreamsLogHidesNoFileOfAnotherJobBeneathIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatSparkHasReplacedIsNotCountedBesideItsSuccessor(t *testing.T) {
+	const named = `removed "old/part-tid-1-a"`
+	r := newRig(t, 0)
+	r.upload("old/part-tid-1-a", "0")
+	r.upload("old/_committed_1", `{"added":["part-tid-1-a"]}`)
+	r.expect(false, 1, 0)
+	r.upload("old/part-tid-2-a", "0")
+	r.upload("old/_committed_2", `{"added":["part-tid-2-a"],"removed":["part-tid-1-a"]}`)
+	r.expect(false, 0, 0, named, named)
+	r.rewrite()
+	if err := r.store.Delete(t.Context(), []string{"old/part-tid-1-a"}); err != nil {
+		t.Fatal(err)
+	}
+	r.expect(false, 0, 0, named)
+	r.drop()
+	r.expect(false, 1, 0)
+}

@@ -65,8 +65,13 @@ func (p past) standingOf(table string, rank uint64, original *logpb.KeptOriginal
 	return unaccounted
 }
 
-// accountsFor reports whether a table has rows within a span, or is not meant to keep any.
+// accountsFor reports whether a table has rows within a span, or is not meant to keep any. Nothing says which file has an
+// original's rows, so any loss in the part that the retention keeps counts against it.
 func (p past) accountsFor(table string, rank uint64, span model.Span) bool {
+	retained := model.Span{Min: max(span.Min, p.cutoffOf(table)), Max: span.Max}
+	if retained.Min <= retained.Max && p.view.Jobs().Table(table).HasLostRows(retained) {
+		return false
+	}
 	for range p.view.Files(model.Selection{Table: table, Span: span}) {
 		return true
 	}

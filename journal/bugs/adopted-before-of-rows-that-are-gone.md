@@ -10,6 +10,6 @@
 
 **Cost.** One look into the catalog for each such original. An original is also refused if deletes by tag have emptied its whole span.
 
-**Still open.** Other rows within its span pass for its own. Nothing records which file holds the rows of a merged original. No fix was built.
+**A second fix.** Other rows within its span passed for its own, since nothing records which file holds the rows of a merged original. But a table records the times at which it has lost rows. An original is now refused if those reach the part of its span that the retention keeps, even if the loss was another file's.
 
-**Test.** `TestWhatItsTableLacksWasNotAdoptedBefore`, `TestAForgottenDropGivesNoAdoptedBefore`, `TestTheRowsOfAForgottenDeleteDoNotReturn`.
+**Test.** `TestWhatItsTableLacksWasNotAdoptedBefore`, `TestWhatItsTableHasLostAmongOtherRowsWasNotAdoptedBefore`, `TestAnOriginalThatHasExpiredAmongOtherRowsWasNotAdoptedBefore`, `TestAForgottenDropGivesNoAdoptedBefore`, `TestTheRowsOfAForgottenDeleteDoNotReturn`.

@@ -50,6 +50,9 @@ func (s *State) markShort(r *Tier, span model.Span) {
 	}
 }
 
+// HasLostRows reports whether a raw table has lost some within a span since its last drop, other than by a delete.
+func (t *Table) HasLostRows(span model.Span) bool { return !t.dropped && t.gone.Overlaps(span) }
+
 // markGone records that a raw table lacks saved points for good.
 func (s *State) markGone(table string, span model.Span) {
 	t := s.edit(table)

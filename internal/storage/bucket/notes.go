@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,8 @@ type note struct {
 	Copy
 	// SHA256 is the digest of the bytes, if they have been read.
 	SHA256 string `json:"sha256,omitempty"`
+	// Checked is set by Vouch.
+	Checked bool `json:"checked,omitempty"`
 	// ownETag is that of the note itself.
 	ownETag string
 }
@@ -81,6 +84,24 @@ func NeededDigest(ctx context.Context, objects model.Objects, alias string, size
 func NoteDigest(ctx context.Context, store Store, key, digest string) error {
 	alias := resolve(key)
 	return note{Copy: Copy{alias.ETag, alias.VersionID}, SHA256: digest}.write(ctx, store, alias.ID)
+}
+
+// Vouch notes the digest of an original that was adopted unread, if it passes a check. It does nothing the second time.
+func Vouch(ctx context.Context, store Store, key string, size int64, check func() error) error {
+	alias := resolve(key)
+	n, err := readNote(ctx, ClientOf(store).Do, alias.ID)
+	if err != nil || n.Checked {
+		return err
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	found, err := examine(ctx, store, key, size, alias.ETag)
+	if err != nil {
+		return err
+	}
+	n.Copy, n.SHA256, n.Checked = cmp.Or(n.Copy, Copy{alias.ETag, alias.VersionID}), found.sha256, true
+	return n.write(ctx, store, alias.ID)
 }
 
 // Recognition says what the bucket has of an adopted file.

@@ -116,3 +116,18 @@ func TestACopyOfAnEncryptedOriginalOfAnEarlierReleaseIsRecognized(t *testing.T) 
 	_, err := store.GetRange(t.Context(), alias.Key(), 0, 1)
 	known.Bug(t, err)
 }
+
+func TestACopyOfAnEncryptedOriginalIsRecognizedOnceThatHasBeenVouchedFor(t *testing.T) {
+	ctx, store, checks := t.Context(), buckettest.NewVersions(), 0
+	alias := store.Upload("old/f", buckettest.Version{Body: "rows", ETag: "opaque"})
+	for range 2 {
+		if err := bucket.Vouch(ctx, store, alias.Key(), 4, func() error { checks++; return nil }); err != nil || checks != 1 {
+			t.Fatalf("got %v after %d checks", err, checks)
+		}
+	}
+	store.Expire(alias)
+	store.Upload("old/f", buckettest.Version{Body: "rows", ETag: "moved"})
+	if got, err := bucket.Recognize(ctx, store, alias, 4); err != nil || got != bucket.Recognized {
+		t.Errorf("got %v and %v", got, err)
+	}
+}

@@ -1,0 +1,94 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A regular adoption runs between a mistaken drop and its undo. Neither may bring erased rows back, or overwrite a correction.
+func TestAnAdoptionAfterAMistakenDropUndoesNoErasureAndNoCorrection(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	points := readings(hoursAgo(3), 60)
+	c.upload("old/f.parquet", c.parquetOf(points))
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(1)), "is removed")
+	want := without(points, isNorth)
+	want[0].power += 1000
+	c.write("wind", want[:1])
+	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")
+
+	drop := c.dropWind()
+	c.awaitDelete(drop, "is removed")
+	c.adopt("wind", "old", "--yes").expect(t, 3, "would return", "Adopted 0 files")
+	c.keelson("undo", drop, "--yes")
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
+	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")
+}
+
+func TestAnAdoptionStraightAfterADropAdoptsEveryOriginal(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3})
+	points := readings(hoursAgo(3), 200)
+	for i := range points {
+		c.upload(fmt.Sprintf("old/%d.parquet", i), c.parquetOf(points[i:i+1]))
+	}
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	for range 3 {
+		drop := c.dropWind()
+		c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 0")
+		c.awaitDelete(drop, "is removed")
+		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
+	}
+}
+
+func TestTheLaterOriginalWinsInTwoAdoptionsAtOnce(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3})
+	first, corrected := readings(hoursAgo(3), 100), readings(hoursAgo(3), 100)
+	for i := range first {
+		corrected[i].power = first[i].power + 1
+		c.upload(fmt.Sprintf("old/%03d/1-first.parquet", i), c.parquetOf(first[i:i+1]))
+		c.upload(fmt.Sprintf("old/%03d/2-corrected.parquet", i), c.parquetOf(corrected[i:i+1]))
+	}
+	var runs sync.WaitGroup
+	failures := make([]error, 2)
+	for i, writer := range c.Nodes(model.Writer)[:2] {
+		runs.Go(func() { failures[i] = c.adopt("wind", "old", "--yes", "--allow-repeats", "--url", writer.URL()).is(0) })
+	}
+	runs.Wait()
+	if !slices.Contains(failures, nil) {
+		t.Fatal(failures)
+	}
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, corrected))
+}
+
+func TestAnOriginalThatHasExpiredAmongOtherRowsWasNotAdoptedBefore(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.upload("old/f.parquet", c.parquetOf(readings(hoursAgo(50), 60)))
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	c.keelson("policy", "retention", "wind", "1d", "--yes")
+	c.eventually("it has expired", func(context.Context) error {
+		if files := c.files("wind"); len(files) > 0 {
+			return fmt.Errorf("%d files", len(files))
+		}
+		return nil
+	})
+	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")
+	c.keelson("policy", "retention", "wind", "30d", "--yes")
+	c.write("wind", readings(hoursAgo(50), 1))
+	c.adopt("wind", "old", "--yes").expect(t, 3, "Adopted before: 0", "may since have expired")
+}
