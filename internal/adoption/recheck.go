@@ -3,6 +3,7 @@ package adoption
 import (
 	"context"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -11,7 +12,7 @@ import (
 // recheck reads, once, the objects that an earlier release has adopted by their footers alone. Only then does "adopted
 // before" say that a query finds their rows, and that a copy of them can be recognized.
 func (r *run) recheck(ctx context.Context, view *state.View, objects []*listed) error {
-	checker, ok := r.Executor.(model.SpanChecker)
+	checker, ok := guard.As[model.SpanChecker](r.Executor)
 	if !ok || r.DryRun {
 		return nil
 	}

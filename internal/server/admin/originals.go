@@ -48,4 +48,5 @@ func (s Maintenance) nameRemnants(ctx context.Context, view *state.View, erasure
 	if len(d.Originals) > 0 {
 		d.WaitsFor = health.AwaitsDeletionOf(d.Originals[0])
 	}
+	health.WithholdLive(view, d)
 }

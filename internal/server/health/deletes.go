@@ -30,7 +30,40 @@ func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int) (al
 		}
 		all = append(all, d)
 	}
+	WithholdLive(view, all...)
 	return all
+}
+
+// WithholdLive takes those that a live file needs out of the originals that some deletes name. After a restore, no
+// record but the catalog shows that an object was adopted in both histories.
+func WithholdLive(view *state.View, deletions ...*api.Deletion) {
+	liveAs := map[string]string{}
+	for _, d := range deletions {
+		for _, name := range d.Originals {
+			liveAs[name] = ""
+		}
+	}
+	if len(liveAs) == 0 {
+		return
+	}
+	for file := range view.Catalog().Outside(garbage.Folder(view.Roster().Cluster), 0) {
+		alias, _ := model.ParseAlias(file.Key)
+		if _, named := liveAs[alias.Original()]; named {
+			liveAs[alias.Original()] = file.Key
+		}
+	}
+	for _, d := range deletions {
+		if len(d.Originals) == 0 {
+			continue
+		}
+		d.WaitsFor = AwaitsAnotherDelete(liveAs[d.Originals[0]])
+		d.Originals = slices.DeleteFunc(d.Originals, func(name string) bool { return liveAs[name] != "" })
+		slices.Sort(d.Originals)
+		d.Originals = slices.Compact(d.Originals)
+		if len(d.Originals) > 0 {
+			d.WaitsFor = AwaitsDeletionOf(d.Originals[0])
+		}
+	}
 }
 
 // nameOriginals asks for their deletion only once they are free, which is when no undo and no backup can list them again.

@@ -3,6 +3,7 @@ package garbage
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -233,36 +234,50 @@ func (s *State) InheritCondemned(later *Bin) {
 	}
 }
 
-// InheritErased remembers, in a restored state, the kept originals that the history which it ends has adopted and then deleted
+// InheritErased remembers, in a restored state, the originals that the history which it ends has adopted and then deleted
 // rows from. The restore repeats those deletes, which must wait for them. Their other rows are lost, so they may be adopted
-// again. The files are each state's adopted ones, and the erasures are the later one's.
+// again unless they are condemned. The files are each state's adopted ones, and the erasures are the later one's.
 func (s *State) InheritErased(files iter.Seq[model.File], later *Bin, laterFiles iter.Seq[model.File], erasures iter.Seq[*logpb.Erasure]) {
-	known, byTable := map[string]bool{}, map[string][]*logpb.Erasure{}
-	for t := range s.keptAmong(files) {
-		known[t.Key] = true
+	type use struct{ table, original string }
+	known, live, byTable := map[model.ID]bool{}, map[use]bool{}, map[string][]*logpb.Erasure{}
+	for alias := range s.originalsAmong(files) {
+		known[alias.ID] = true
+	}
+	for file := range files { // A repeated delete meets these themselves, under whichever alias.
+		alias, _ := model.ParseAlias(file.Key)
+		live[use{file.Table, alias.Original()}] = true
 	}
 	for erasure := range erasures {
 		byTable[erasure.Table] = append(byTable[erasure.Table], erasure)
 	}
-	for t := range later.keptAmong(laterFiles) {
-		if !known[t.Key] && slices.ContainsFunc(byTable[t.Burial.GetTable()], t.MayHoldRowsOf) {
-			t.Burial.Original.Lost = true
-			s.rememberOriginal(t)
+	for alias, burial := range later.originalsAmong(laterFiles) {
+		t := Tombstone{Key: alias.Key(), Burial: burial}
+		if !known[alias.ID] && !live[use{burial.Table, alias.Original()}] && slices.ContainsFunc(byTable[burial.Table], t.MayHoldRowsOf) {
+			known[alias.ID], burial.Original.Lost = true, true
+			s.pushTombstone(&s.kept, t)
 			s.adoptions = &logpb.Adoptions{Last: max(s.LastAdoption(), 1), Count: s.adoptions.GetCount() + 1}
 		}
 	}
 }
 
-// keptAmong yields the tombstone of each kept original that is remembered, and the one that each kept file would get.
-func (v *Bin) keptAmong(files iter.Seq[model.File]) iter.Seq[Tombstone] {
-	return func(yield func(Tombstone) bool) {
-		for t := range v.Released() {
-			if model.IsKept(t.Key) && !yield(t) {
+// originalsAmong yields those that may still be in the bucket, with their tables and spans. That of a live file counts as
+// kept, since no DELETE of it can have been sent.
+func (v *Bin) originalsAmong(files iter.Seq[model.File]) iter.Seq2[model.Alias, *logpb.Burial] {
+	return func(yield func(model.Alias, *logpb.Burial) bool) {
+		for t := range v.aliasesIn(append(v.deadQueues(), v.kept)) {
+			alias, _ := model.ParseAlias(t.Key)
+			original := t.Burial.GetOriginal()
+			if original == nil { // Level 5 keeps no span of one that was handed over.
+				original = &logpb.KeptOriginal{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Seen: alias.Rank}
+			}
+			if !yield(alias, &logpb.Burial{Table: t.Burial.GetTable(), Original: original}) {
 				return
 			}
 		}
 		for file := range files {
-			if model.IsKept(file.Key) && !yield(Tombstone{Key: file.Key, Burial: &logpb.Burial{Table: file.Table, Original: keptOriginal(&file, false)}}) {
+			alias, adopted := model.ParseAlias(file.Key)
+			alias.Owned = false
+			if adopted && !yield(alias, &logpb.Burial{Table: file.Table, Original: keptOriginal(&file, false)}) {
 				return
 			}
 		}
