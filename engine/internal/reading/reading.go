@@ -5,6 +5,7 @@ package reading
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -228,11 +229,10 @@ func (p *pipeline) fetch(ctx context.Context) error {
 		if err != nil {
 			return Blame(p.Files[f.position], err)
 		}
-		groups := p.groupsOf(f, numbers, hider, horizons[f.position])
-		if len(groups) == 0 {
+		if len(numbers) == 0 {
 			p.closeFile(f)
 		}
-		for _, g := range groups {
+		for g := range p.groupsOf(f, numbers, hider, horizons[f.position]) {
 			if err := p.start(ctx, g); err != nil {
 				return err
 			}
@@ -265,20 +265,26 @@ func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
 	return numbers
 }
 
-func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon int64) (groups []*Group) {
-	spans := f.reader.Spans()
-	for _, number := range numbers {
-		groups = append(groups, &Group{
-			File: f.position, Number: number, Span: spans[number], Only: len(spans) == 1,
-			stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
-		})
+// groupsOf makes each as it is asked for. A list would keep all that they fetch and decode until the file's end.
+func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon int64) iter.Seq[*Group] {
+	spans, horizons := f.reader.Spans(), make([]int64, len(numbers))
+	for i, number := range slices.Backward(numbers) {
+		horizons[i], horizon = horizon, min(horizon, spans[number].Min)
 	}
-	for i, g := range slices.Backward(groups) {
-		if g.Horizon, horizon = horizon, min(horizon, g.Span.Min); i == len(groups)-1 {
-			g.last = f
+	return func(yield func(*Group) bool) {
+		for i, number := range numbers {
+			g := &Group{
+				File: f.position, Number: number, Span: spans[number], Only: len(spans) == 1, Horizon: horizons[i],
+				stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
+			}
+			if i == len(numbers)-1 {
+				g.last = f
+			}
+			if !yield(g) {
+				return
+			}
 		}
 	}
-	return groups
 }
 
 func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
