@@ -84,7 +84,7 @@ func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
 
 	c.tryRestore().expect(t, 1, "nothing was changed", "--yes")
 	c.tryRestore("--to", "1", "--yes").expect(t, 1, "nothing was changed", "no checkpoint from before")
-	c.tryRestore("--dry-run").expect(t, 0, "every point, delete and policy that was confirmed")
+	c.tryRestore("--dry-run").expect(t, 0, "That is the end of its archive, which does not account for", orphan.Key)
 	if report := c.restore(); !report.Lossless || len(report.Missing) > 0 {
 		t.Errorf("the report is %+v", report)
 	}
