@@ -12,7 +12,7 @@ The grace is now the time in which an undo was possible, and not the time that h
 |---|---|
 | The command waits for the bucket, with its hold in place | Built, since it works at level 5. Alone it fails the operator who comes back after the outage. |
 | The leader remembers outages, and collects later | A restarted leader forgets them, and `history` on a reader could not show the true time. |
-| Ticks report no elapsed time in an outage | It needs no new level, but also stops the id horizon, so ids would fill the writers' memory. |
+| Ticks report no elapsed time in an outage | It needs no new level, but also stops the id horizon, so ids would fill the writers' memory. Level 5 [does it for up to an hour](bugs/grace-runs-on-at-level-5.md). |
 | A tick says that the bucket is down, and only the countdowns stop | Chosen, at level 6. |
 | Every undo adds a minute as it begins | Undos that come more often than that would stop all deletion. Only one that fails adds it. |
 

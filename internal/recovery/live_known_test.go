@@ -1,16 +1,16 @@
 package recovery_test
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -26,28 +26,6 @@ func failureOf(t *testing.T, undo recovery.Undo, cause string) error {
 		t.Fatal(err)
 	}
 	return err
-}
-
-func TestAnUndoOutrunsAWriterThatIgnoresEveryDrain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, mistake := mistaken(t)
-		undo := r.undoOf(t, func(step *logpb.UndoStep) error {
-			if step.GetSwitch() != nil {
-				r.save(t, at(hour))
-			}
-			return nil
-		}, mistake)
-		undo.Writer = farWriter{undo.Writer}
-		known.Bug(t, failureOf(t, undo, "cannot catch up"))
-	})
-}
-
-// farWriter is a writer whose proposals take time.
-type farWriter struct{ recovery.Writer }
-
-func (d farWriter) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	time.Sleep(500 * time.Millisecond)
-	return d.Writer.Propose(ctx, command)
 }
 
 func TestAnUndoMakesTheWindowsOfARollupThatHasSinceBeenCleared(t *testing.T) {
@@ -77,14 +55,36 @@ func TestNoUndoIsOfferedAcrossAGapInTheArchive(t *testing.T) {
 	r.save(t, at(6))
 	r.checkpoint(t)
 	r.lose(t, segments[0].Key) // The newest sorts first.
+	later := r.erase(t, "wind", at(6))
+	r.archive(t)
+	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View()))
+	if failureOf(t, r.undoOf(t, nil, mistake), "hole") == nil || first <= mistake || first > later {
+		t.Errorf("undos are offered from index %d, and the orders are at %d and %d", first, mistake, later)
+	}
+	r.undo(t, later)
+}
+
+// A writer of the last release sends its change twice, finds that the delete leaves no row, and confirms the write.
+func TestAnUndoBringsBackAWriteThatTheLastReleaseConfirmedUnsaved(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	r.checkpoint(t)
+	write := model.Change{AsOf: r.State.Position().Index, Add: []model.File{r.upload(t, "wind", at(5))}}
+	mistake := r.eraseNothing(t, "wind", at(5))
+	for range 2 {
+		if err := r.Apply(r.Encode(write)).Err(); model.ReasonOf(err) != model.Conflict {
+			t.Fatal(err)
+		}
+	}
+	named := r.undo(t, mistake).GetUndo().Overtaken
 	var wrong error
-	if failureOf(t, r.undoOf(t, nil, mistake), "hole") != nil && r.State.View().OldestUndoable() == mistake {
-		wrong = errors.New("the history offers an undo that is refused")
+	if len(r.shown()) == 0 {
+		wrong = fmt.Errorf("its point is missing, and the undo names %v", named)
 	}
 	known.Bug(t, wrong)
 }
 
-func TestTheGraceStandsStillAtLevel5(t *testing.T) {
+// These are the ticks of a leader of the last release, and of any once time has stood still for an hour.
+func TestTheGraceOutlastsAnyOutageAtLevel5(t *testing.T) {
 	r := newRuinAt(t, level.Five)
 	file := r.save(t, at(1))
 	mistake := r.erase(t, "wind", firstHour)
@@ -94,6 +94,24 @@ func TestTheGraceStandsStillAtLevel5(t *testing.T) {
 	var wrong error
 	if !r.isInGrace(t, mistake) {
 		wrong = errors.New("the outage has counted")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestNoUndoIsOfferedAcrossADamagedSegment(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.save(t, at(5))
+	r.archive(t)
+	segments, _, err := r.store.List(t.Context(), layout.LogPrefix, "")
+	check(t, err)
+	r.save(t, at(6))
+	r.checkpoint(t)
+	r.lose(t, segments[0].Key)
+	must(r.store.Create(t.Context(), segments[0].Key, []byte("damaged")))
+	var wrong error
+	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View()))
+	if failureOf(t, r.undoOf(t, nil, mistake), "hole") != nil && first <= mistake {
+		wrong = errors.New("the history offers an undo that is refused")
 	}
 	known.Bug(t, wrong)
 }

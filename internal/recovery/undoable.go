@@ -2,11 +2,15 @@ package recovery
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -43,6 +47,13 @@ func checkUndoable(view *state.View, indexes []uint64) error {
 		}
 	}
 	return errNoOrder(first)
+}
+
+// FirstRedoable returns an index below which the bucket lacks the log for an undo.
+func FirstRedoable(ctx context.Context, runtime machine.Runtime, store bucket.Store, view *state.View) (uint64, error) {
+	chain := archive.Chain{Runtime: runtime, Store: store, Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch}
+	index, err := chain.WholeAfter(ctx)
+	return index + 1, err
 }
 
 func errNoOrder(index uint64) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 )
 
 // countdownsPerGrace bounds the countdowns. An object outstays its grace by up to that part of it.
@@ -62,6 +63,23 @@ func (s *State) towardGrace(elapsed time.Duration, t *logpb.Tick) time.Duration 
 		return 0
 	}
 	return elapsed
+}
+
+// longestStandstill bounds how far NeedsTimeStopped puts destructive time behind, since no id is forgotten meanwhile.
+const longestStandstill = time.Hour
+
+// NeedsTimeStopped reports whether ticks must show no elapsed time while the bucket is down. Level 5 has no other way
+// to keep the grace of an order from running.
+func (v *View) NeedsTimeStopped() bool {
+	if v.Level() != level.Five || v.clock.Lag() >= longestStandstill || v.jobs.Undo() != nil { // An undo holds all deletion, and its lease must end.
+		return false
+	}
+	for order := range v.jobs.Orders() {
+		if IsUndoable(order) {
+			return v.clock.Now < spans.Plus(order.At, int64(v.Settings().Grace))
+		}
+	}
+	return false
 }
 
 // atLeast lengthens the countdowns that have less than some time left.

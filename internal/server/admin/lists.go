@@ -9,7 +9,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -34,8 +36,13 @@ func (s Maintenance) ListRuns(ctx context.Context, req *connect.Request[api.List
 
 // ListOrders implements api.MaintenanceServiceHandler.
 func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
-	if _, _, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index}); err != nil {
+	present, _, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
+	if err != nil {
 		return nil, err
+	}
+	var first uint64
+	if req.Msg.Index == 0 { // One that is asked for by its index has usually just been given.
+		first = s.firstRedoable(ctx, present)
 	}
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
 		res := &api.ListOrdersResponse{Read: read}
@@ -45,7 +52,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 				askers = append(askers, o)
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {
 				order := orderOf(o)
-				if order.UndoneAt = standing.UndoneAt; standing.Until != 0 {
+				if order.UndoneAt = standing.UndoneAt; standing.Until != 0 && o.Index >= first {
 					order.UndoUntil = api.TimeOf(standing.Until)
 				}
 				res.Orders = append(res.Orders, order)
@@ -56,6 +63,21 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 		}
 		return res
 	})
+}
+
+// firstRedoable returns zero if the bucket does not answer soon, since the history is needed most in an outage.
+func (s Maintenance) firstRedoable(ctx context.Context, view *state.View) uint64 {
+	const patience = 2 * time.Second
+	if s.store == nil || view.OldestUndoable() == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	first, err := recovery.FirstRedoable(ctx, machine.System(), s.store, view)
+	if err != nil {
+		return 0
+	}
+	return first
 }
 
 // concerns reports whether an order is about a table. Every order is about the table with no name.

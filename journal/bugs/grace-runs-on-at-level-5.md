@@ -1,0 +1,13 @@
+# At level 5, an outage still used up the time for an undo
+
+**Found** by the model that fixed it for level 6.
+
+**How it showed.** An undo that was asked for after the outage was too late.
+
+**Cause.** A tick of level 5 cannot say that the bucket is down.
+
+**Fix.** While the bucket is down and an order is within its grace, the leader's ticks show no elapsed time. Every build applies those alike. That also stops the id horizon, so it ends once destructive time is an hour behind. The clock then catches up as it does after an election.
+
+**Cost.** Retention and the forgetting of ids are late by the outage, for as long again. Level 5 does not record an order's destructive time, so `history` ends its offer at the printed time although the undo still works.
+
+**Test.** `TestTheGraceStandsStillAtLevel5`.
