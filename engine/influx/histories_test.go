@@ -33,7 +33,7 @@ type history struct {
 	start   time.Time
 	rollups []*rollup
 	points  []historyPoint
-	// No answer may count a deleted point. The operator has let rollups lose the optional ones, by a widened delete or a reopen.
+	// No answer may count a deleted point. The operator has let rollups lose the optional ones, by a reopen.
 	deleted, optional bits
 	// settle, if set, ends the step that has been begun.
 	settle func()
@@ -134,9 +134,15 @@ func (h *history) expireSome() {
 	edge := h.IntN(allHours + 60)
 	h.retain(table, h.at(edge).Add(5*time.Second))
 	h.took(nil, "expire", table, edge)
+	gone := edge / grain * grain
+	for _, r := range slices.Repeat(h.rollups, len(h.rollups)) { // A cleared rollup's window may expire only as a whole.
+		if !r.active && r.source == table && gone%r.hours != 0 && h.heldBy(r.into) != 0 {
+			gone = gone / r.hours * r.hours / grain * grain
+		}
+	}
 	h.settle = func() {
 		eventually(h.t, func(context.Context) error {
-			if left := h.heldBy(table) & h.within(0, edge/grain*grain); left != 0 {
+			if left := h.heldBy(table) & h.within(0, gone); left != 0 {
 				return fmt.Errorf("%s still has %b after %v", table, left, h.steps)
 			}
 			return nil
@@ -160,9 +166,6 @@ func (h *history) deleteSome() {
 		return
 	}
 	h.deleted |= h.within(from, until, turbine)
-	if cut == "widen" {
-		h.optional |= h.within(from/60*60, (until+59)/60*60, turbine)
-	}
 }
 
 func (h *history) drop() {

@@ -101,8 +101,10 @@ func AreWhole(span model.Span, tiers []Tier) bool {
 	return len(open) == 0
 }
 
-// Dismiss notes that some windows have none of the query's points that the finer tables lack.
-func (t *Tier) Dismiss(windows ...model.Span) { t.Sole = spansOf(t.Sole).minus(windows) }
+// Dismiss notes that some windows have none of the query's points that the finer tables lack, so that those answer there.
+func (t *Tier) Dismiss(windows ...model.Span) {
+	t.Sole, t.Whole = spansOf(t.Sole).minus(windows), spansOf(t.Whole).minus(windows)
+}
 
 // CutWindows returns those that an end of the query's span cuts, where nothing finer is left.
 func CutWindows(q Query, tiers []Tier) (cut []Leg) {

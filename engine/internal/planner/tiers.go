@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -41,21 +42,52 @@ func Tiers(records []Record) []Tier {
 	named := records[0]
 	tiers := []Tier{{Table: named.Table, Grain: max(named.Grain, 1), Whole: named.Whole, Sole: named.Rows}}
 	rollups := slices.SortedStableFunc(slices.Values(records[1:]), func(a, b Record) int { return cmp.Compare(a.Grain, b.Grain) })
-	links, wholeBelow := map[string]link{}, spansOf(named.Whole)
+	links := map[string]link{}
 	for _, r := range rollups {
 		below := links[r.Source]
 		links[r.Table] = link{frozen: below.frozen.union(r.Frozen).widened(r.Grain), cleared: below.cleared || r.Cleared}
 		unrelated := links[r.Table].unrelated(named, r)
-		sole := spansOf(r.Frozen).intersect(r.Rows).minus(unrelated)
-		// A widened delete has taken more points from these than from finer tables. Where those have gone, it has taken them for good.
-		widened := sole.intersect(r.Widened).minus(wholeBelow.narrowed(r.Grain)).minus(spansOf(named.Rows).widened(r.Grain))
-		t := Tier{Table: r.Table, Grain: r.Grain, Whole: spansOf(r.Whole).minus(unrelated).union(widened), Sole: sole}
+		t := Tier{Table: r.Table, Grain: r.Grain, Whole: spansOf(r.Whole).minus(unrelated), Sole: spansOf(r.Frozen).intersect(r.Rows).minus(unrelated)}
 		if named.Source == "" {
 			t.Surplus = r.Surplus
 		}
-		tiers, wholeBelow = append(tiers, t), wholeBelow.union(t.Whole)
+		tiers = append(tiers, t)
+	}
+	missed := map[string]spanSet{}
+	for i, r := range rollups {
+		l, t := links[r.Table], &tiers[1+i]
+		missed[r.Table] = missed[r.Source].union(l.mayHaveMissed(r, tiers)).widened(r.Grain)
+		t.Whole = spansOf(t.Whole).union(thinnedForGood(i, rollups, tiers).minus(l.unrelated(named, r))).minus(missed[r.Table])
 	}
 	return tiers
+}
+
+// thinnedForGood returns the widened windows of one rollup whose missing points no other table can have. A wider rollup has
+// lost them too where it is itself widened.
+func thinnedForGood(place int, rollups []Record, tiers []Tier) spanSet {
+	r := rollups[place]
+	var wholeBelow, held spanSet
+	for i, other := range tiers {
+		if i <= place {
+			wholeBelow, held = wholeBelow.union(other.Whole), held.union(other.Sole)
+		} else {
+			held = held.union(spansOf(other.Sole).minus(rollups[i-1].Widened))
+		}
+	}
+	return spansOf(r.Frozen).intersect(r.Widened).minus(wholeBelow.narrowed(r.Grain)).minus(held.widened(r.Grain))
+}
+
+// mayHaveMissed returns the times at which a rollup may lack what one beside it holds, even if it is called whole. A vouch
+// reaches all rollups, also one that was added after raw points had expired. That has no rows there, and only a part in its first window.
+func (l link) mayHaveMissed(r Record, tiers []Tier) (missed spanSet) {
+	for _, other := range tiers[1:] {
+		missed = missed.union(spansOf(other.Sole).minus(l.frozen).minus(tiers[0].Whole))
+		if len(r.Frozen) > 0 && other.Grain < r.Grain && r.Grain%other.Grain == 0 {
+			first := spanSet{points.Window(r.Frozen[0].Min, r.Grain)}
+			missed = missed.union(first.intersect(other.Whole).narrowed(r.Grain).intersect(other.Sole))
+		}
+	}
+	return missed
 }
 
 // link sums up the rollups from just above the named table up to some rollup.

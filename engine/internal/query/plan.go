@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,6 +29,9 @@ func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation,
 	tiers, err = s.dismissRivals(ctx, selector, q, tiers)
 	if err == nil {
 		err = s.dismissEmpty(ctx, selector, q, tiers)
+	}
+	if err == nil && how.onlyLast() {
+		err = s.dismissOlder(ctx, selector, how, q, tiers)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -72,9 +76,46 @@ func (s *Snapshot) dismissEmpty(ctx context.Context, selector Selector, q planne
 		if err != nil || len(counts) > 0 {
 			return err
 		}
-		tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == windows.Table })].Dismiss(windows.Span)
+		dismiss(tiers, windows)
 	}
 	return nil
+}
+
+// dismissOlder is dismissEmpty for last values. It sets aside windows if each of their lines has a value after all that are in the way.
+func (s *Snapshot) dismissOlder(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) error {
+	obstacles, after := planner.Obstacles(q, tiers), selector
+	for _, windows := range obstacles {
+		if windows.Span.Max >= selector.Span.Max {
+			return nil
+		}
+		after.Span.Min = max(after.Span.Min, windows.Span.Max+1)
+	}
+	if after.Span == selector.Span {
+		return nil
+	}
+	groups, err := s.aggregate(ctx, after, how, slices.Clone(tiers))
+	if err != nil {
+		return err
+	}
+	later := map[points.Series]Fields{}
+	for _, g := range groups {
+		later[g.Tags] = g.Fields
+	}
+	mayEndThere := func(g Group) bool {
+		return slices.ContainsFunc(g.Fields, func(field FieldRows) bool { return later[g.Tags].Of(field.Name) == nil })
+	}
+	for _, windows := range obstacles {
+		older, err := s.Ends(ctx, selector, how.GroupBy, windows)
+		if err != nil || slices.ContainsFunc(older, mayEndThere) {
+			return err
+		}
+		dismiss(tiers, windows)
+	}
+	return nil
+}
+
+func dismiss(tiers []planner.Tier, windows Leg) {
+	tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == windows.Table })].Dismiss(windows.Span)
 }
 
 // dismissRivals returns the tiers without those rival windows that add nothing to the finer tables.

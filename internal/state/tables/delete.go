@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -271,6 +272,7 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
 	s.markThinned(erasure.Table)
+	s.sealApart(erasure, env.Catalog)
 	s.erasures = append(slices.Clip(s.erasures), erasure)
 	s.finishErasures(erasure.Table, env)
 }
@@ -299,6 +301,21 @@ func (s *State) sealWidened(r *Tier, d *logpb.RowDelete) {
 	_, cuts := spans.Split(spans.Of(d), r.Window)
 	for _, cut := range cuts {
 		s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(cut))
+	}
+}
+
+// sealApart is for a delete that names a rollup. One beside it keeps those points, so the two no longer stand in for each other.
+func (s *State) sealApart(erasure *logpb.Erasure, files jobs.Lister) {
+	r := s.Table(erasure.Table).Rollup
+	if r == nil || s.level < level.Six {
+		return
+	}
+	span, reached := r.align(spans.Of(erasure.Delete)), slices.AppendSeq([]*Tier{r}, s.above(r.Into))
+	for other := range s.above(s.Root(r.Into)) {
+		if !slices.Contains(reached, other) && hasFiles(files, other.Into, other.align(span)) {
+			s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(span))
+			return
+		}
 	}
 }
 

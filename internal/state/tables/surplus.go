@@ -106,6 +106,7 @@ func (s *State) RecallDeletes(env jobs.Env) {
 		}
 		s.recallDrop(erasure, env.Catalog)
 		s.markThinned(erasure.Table)
+		s.sealApart(erasure, env.Catalog)
 	}
 	for order := range s.Orders() {
 		if d := order.GetDelete(); d != nil && !recorded[order.Index] {

@@ -1,0 +1,98 @@
+package influx_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// deleteT1 deletes the turbine t1 from the first instant of 1970 up to some time.
+func (c cluster) deleteT1(table string, until time.Duration, cut string) {
+	_, err := c.Maintenance.Delete(c.t.Context(), connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: table, Tags: map[string]string{"turbine": "t1"}, MinTime: api.TimeOf(0), MaxTime: api.TimeOf(int64(until) - 1), CutWindows: cut,
+	}))
+	check(c.t, err)
+}
+
+func (c cluster) vouchForTwoDays() {
+	_, err := c.Maintenance.Vouch(c.t.Context(), connect.NewRequest(&api.VouchRequest{
+		Id: model.NewID().String(), Table: "wind", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(48).UnixNano() - 1),
+	}))
+	check(c.t, err)
+}
+
+// sideBySide returns a cluster in which two days of the table wind are left only in its hours and its days.
+func sideBySide(t *testing.T) cluster {
+	c := rolledUpByDay(t)
+	c.write(fmt.Sprint("wind,turbine=t2 kw=1 ", hour(20).UnixMilli()))
+	c.rollUp("wind", "wind_1h", time.Hour)
+	c.expire("wind", hour(72), hour(48))
+	return c
+}
+
+func TestAWidenedDayHidesNoHours(t *testing.T) {
+	c := sideBySide(t)
+	c.expire("wind_1h", hour(3).Add(time.Minute), hour(3))
+	c.deleteT1("wind", 10*time.Hour, "widen")
+	c.answers("SELECT count(kw) FROM wind", "wind [0 39]")
+	c.answers("SHOW SERIES WHERE time < 1d", "[wind,turbine=t1] [wind,turbine=t2]")
+}
+
+func TestADeleteFromTheDaysLeavesTheHoursToAnswer(t *testing.T) {
+	c := sideBySide(t)
+	c.deleteT1("wind_1d", day, "")
+	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
+	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 25]")
+	c.deleteT1("wind", day, "")
+	c.answers("SELECT count(kw) FROM wind", "wind [0 25]")
+}
+
+func TestADeleteFromTheHoursLeavesTheDaysToAnswer(t *testing.T) {
+	c := sideBySide(t)
+	c.deleteT1("wind_1h", day, "")
+	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
+	c.refuses("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 1d GROUP BY time(12h)", "wind_1d")
+	c.answers("SELECT count(kw) FROM wind WHERE turbine = 't2' AND time >= 0 AND time < 1d GROUP BY time(12h)", "wind [0 0] [43200000 1]")
+}
+
+func TestAVouchLetsNoLaterRollupHideAnEarlierOne(t *testing.T) {
+	for first, second := range map[time.Duration]time.Duration{time.Hour: day, day: time.Hour} {
+		t.Run(first.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.writeHours(48)
+			c.rollUp("wind", "first", first)
+			c.expire("wind", hour(30).Add(time.Minute), hour(30).Truncate(first))
+			c.rollUp("wind", "second", second)
+			c.expire("wind", hour(72), hour(48))
+			c.vouchForTwoDays()
+			c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
+			c.answers("SHOW SERIES WHERE time < 1d", "[wind,turbine=t1]")
+			check(t, c.failsToAnswer("SELECT count(kw) FROM wind WHERE time < 12h", "wind [0 12]"))
+		})
+	}
+}
+
+func TestAKeptWindowRefusesNoLaterValue(t *testing.T) {
+	c := sideBySide(t)
+	c.deleteT1("wind", time.Minute, "keep")
+	c.answers("SELECT last(kw) FROM wind", "wind [171000000 1]")
+	c.refuses("SELECT last(kw) FROM wind WHERE time < 1h", "may also count")
+}
+
+func TestAKeptWindowRefusesNoOtherSeries(t *testing.T) {
+	c := sideBySide(t)
+	c.deleteT1("wind", 20*time.Hour+time.Minute, "keep")
+	var wrong error
+	if got := c.ask("SELECT count(kw) FROM wind WHERE turbine = 't2'"); got.Error != "" {
+		wrong = errors.New(got.Error)
+	}
+	known.Bug(t, wrong)
+}
