@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -212,6 +213,8 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 	if len(unread) == 0 {
 		return nil
 	}
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
 	// Files are opened in order, and each before its row groups are asked about.
 	opened, unsure := 0, make([]map[string]bool, len(unread))
 	request := reading.Request{
@@ -224,6 +227,9 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 				l.keepColumns(unread[opened], columns)
 			}
 			opened++
+			if err := l.account(); err != nil { // One file's names may take megabytes.
+				refuse(err)
+			}
 		},
 		Wants: func(file, _ int) bool { return unsure[file] != nil },
 	}
@@ -237,7 +243,7 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 		}
 		return err
 	})
-	if err != nil {
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
 	for i, columns := range unsure {
