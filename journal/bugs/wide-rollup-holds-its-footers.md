@@ -8,6 +8,9 @@
 
 **Fix.** The size of a row group, and the number of outputs, follow the width, so that a column has about 1,024 cells in each group. The case now peaks under 1.4 GiB.
 
-**Cost.** A rollup of over 256 columns has larger row groups. One that goes by small shares has fewer files, so a late point remakes more stripes. The footers are still charged to no budget, at about half a byte for each cell.
+**Cost.** A rollup of over 256 columns has larger row groups. One that goes by small shares has fewer files, so a late point remakes more stripes.
 
-**Test.** `TestAWideRollupInSharesHasFewRowGroups`.
+**Later.** The footers were still charged to no budget. A writer now encodes each row group's part of the footer at once, which takes under a tenth as much, and counts that in the file's length, for which a rollup in passes pays.
+A rollup decodes each part once more at the end, to place its keys.
+
+**Tests.** `TestAWideRollupInSharesHasFewRowGroups` and `TestAWideFileHoldsLittleForEachColumnUntilItEnds`.

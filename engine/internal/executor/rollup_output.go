@@ -18,7 +18,7 @@ const (
 	// A part of so many cells takes about 4 MB, and is uploaded in about as long as one round trip.
 	cellsPerPart  = 1 << 20
 	cellsPerGroup = 1 << 19
-	// An output holds about 600 bytes for each column of each row group until it ends. So a wide one has fewer
+	// A footer has about 60 bytes for each column of each row group. So a wide output has fewer
 	// parts and larger groups, in which a column has about cellsPerChunk.
 	cellsPerChunk     = 1 << 10
 	mostCellsPerGroup = 1 << 22

@@ -9,8 +9,8 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-func TestOpeningAWideFileTakesLittleMemoryForEachColumn(t *testing.T) {
-	const fields, groups, mostPerChunk = 1000, 20, 400
+// beginWideFile writes so many row groups of so many fields.
+func beginWideFile(t *testing.T, fields, groups int) *Writer {
 	schema := NewSchema()
 	for field := range fields {
 		schema.AddField(fmt.Sprint("f", field), points.Float)
@@ -22,7 +22,27 @@ func TestOpeningAWideFileTakesLittleMemoryForEachColumn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	file, err := w.Finish()
+	return w
+}
+
+func TestAWideFileHoldsLittleForEachColumnUntilItEnds(t *testing.T) {
+	const fields, groups, mostPerChunk = 1000, 100, 200
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second empties the pools.
+	runtime.ReadMemStats(&before)
+	w := beginWideFile(t, fields, groups)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	held := int64(after.HeapAlloc) - int64(before.HeapAlloc)
+	if held > fields*groups*mostPerChunk || held > 3*w.Len() {
+		t.Errorf("it holds %d bytes, and has a length of %d", held, w.Len())
+	}
+}
+
+func TestOpeningAWideFileTakesLittleMemoryForEachColumn(t *testing.T) {
+	const fields, groups, mostPerChunk = 1000, 20, 400
+	file, err := beginWideFile(t, fields, groups).Finish()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package parquetfile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -27,8 +28,11 @@ type Writer struct {
 	elements []format.SchemaElement // by column
 	layout   layout
 	compress compressor
-	footer   format.FileMetaData
-	held     []byte
+	footer   writtenFooter
+	// footerBytes counts those of its row groups, and failure is why one of them could not be encoded.
+	footerBytes int64
+	failure     error
+	held        []byte
 	// keys holds the chunks of times and tags that go just before the footer.
 	keys   []byte
 	sealer sealer
@@ -59,7 +63,7 @@ func newWriter(l layout, schema Schema) (*Writer, error) {
 		w.elements = append(w.elements, tree[top])
 	}
 	text, err := json.Marshal(l)
-	w.layout, w.footer = l, format.FileMetaData{
+	w.layout, w.footer = l, writtenFooter{
 		Version: 2, CreatedBy: "keelson", KeyValueMetadata: []format.KeyValue{{Key: footerKey, Value: string(text)}},
 		Schema: tree, ColumnOrders: slices.Repeat([]format.ColumnOrder{{Value: new(format.TypeDefinedOrder)}}, len(l.Columns)),
 	}
@@ -118,7 +122,9 @@ func (w *Writer) Append(group Encoded) {
 	move(keys, int64(len(w.keys)))
 	move(group.meta.Columns[len(keys):], w.length()-keyBytes)
 	w.keys, group.data, group.meta.FileOffset = append(w.keys, group.data[:keyBytes]...), group.data[keyBytes:], w.length()
-	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, group.meta), w.footer.NumRows+group.meta.NumRows
+	written, err := writeGroup(&group.meta)
+	w.footerBytes, w.failure = w.footerBytes+int64(len(written.data)), cmp.Or(w.failure, err)
+	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, written), w.footer.NumRows+group.meta.NumRows
 	w.held, w.span = append(w.held, group.data...), model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
 }
 
@@ -156,7 +162,7 @@ func (w *Writer) pageRows() int {
 func (w *Writer) Grow(bytes int) { w.held = slices.Grow(w.held, bytes) }
 
 // Len returns the size of the file so far.
-func (w *Writer) Len() int64 { return w.length() + int64(len(w.keys)) }
+func (w *Writer) Len() int64 { return w.length() + int64(len(w.keys)) + w.footerBytes }
 
 // Held returns the number of bytes that Take would.
 func (w *Writer) Held() int { return len(w.held) }
@@ -171,11 +177,15 @@ func (w *Writer) Take() []byte {
 
 // Finish ends the file, and returns the bytes that were not taken. A file with no rows has none.
 func (w *Writer) Finish() (model.Output, error) {
-	if w.footer.NumRows == 0 {
-		return model.Output{}, nil
+	if w.footer.NumRows == 0 || w.failure != nil {
+		return model.Output{}, w.failure
 	}
-	for _, group := range w.footer.RowGroups {
-		move(group.Columns[:w.keyColumns()], w.length())
+	for i, group := range w.footer.RowGroups {
+		moved, err := group.moved(w.keyColumns(), w.length())
+		if err != nil {
+			return model.Output{}, err
+		}
+		w.footer.RowGroups[i] = moved
 	}
 	w.held = append(w.held, w.keys...)
 	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &w.footer)
