@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// copyWidth is the files that are copied at once. Each is in memory meanwhile.
+// copyWidth is the files that are copied at once. A part of each is in memory meanwhile.
 const copyWidth = 4
+
+// mostCopyParts keeps the copies of one call within one change.
+const mostCopyParts = 64
 
 // Copier copies files of a backup into another table, by the rewrite that a delete would use.
 type Copier struct {
@@ -27,6 +31,8 @@ type Copier struct {
 	Store    bucket.Store
 	// Now is the cluster's time, for new ids.
 	Now func() time.Time
+	// PartBytes, if set, is about the size of the parts in which a larger file is copied.
+	PartBytes uint64
 }
 
 // Copy uploads the rows that some files show within a span, and returns the new files for the caller to commit. Each
@@ -42,7 +48,7 @@ func (c Copier) Copy(ctx context.Context, files []model.File, span model.Span, i
 	return slices.Concat(copies...), err
 }
 
-func (c Copier) copy(ctx context.Context, file model.File, span model.Span, into string) (copies []model.File, _ error) {
+func (c Copier) copy(ctx context.Context, file model.File, span model.Span, into string) ([]model.File, error) {
 	if c.Executor == nil || !c.Executor.Owns(file) {
 		return nil, model.Refuse(model.Precondition, "this node cannot read the file %q, so it cannot copy it", file.Key)
 	}
@@ -53,8 +59,11 @@ func (c Copier) copy(ctx context.Context, file model.File, span model.Span, into
 	if file.Span.Max > span.Max {
 		file.Expired = append(slices.Clip(file.Expired), model.Span{Min: span.Max + 1, Max: math.MaxInt64})
 	}
-	var sink model.Outputs
-	task := model.RewriteTask{Inputs: []model.File{file}}
+	sink := copySink{upload: func(output model.Output) (model.File, error) { return c.upload(ctx, output, into, file.Shard) }}
+	task := model.RewriteTask{Inputs: []model.File{file}, Consecutive: true}
+	if c.PartBytes > 0 {
+		task.Budget.Files = int(min(file.Bytes/c.PartBytes+1, mostCopyParts))
+	}
 	err := guard.Call(func() error {
 		account, err := model.StreamerOf(c.Executor).StreamRewrite(ctx, c.Objects, task, &sink)
 		if err == nil && account.Unchanged {
@@ -63,19 +72,20 @@ func (c Copier) copy(ctx context.Context, file model.File, span model.Span, into
 		if err != nil {
 			return err
 		}
-		return account.Check(task.Inputs, sink.All())
+		return account.Check(task.Inputs, sink.outputs)
 	})
-	if err != nil {
+	if err := cmp.Or(sink.failure, err); err != nil {
 		return nil, fmt.Errorf("copy %q: %w", file.Key, err)
 	}
-	for _, output := range sink.All() {
-		id := ulid.MustNew(ulid.Timestamp(c.Now()), c.Runtime)
-		added := output.File(id, c.Executor.Key(into, file.Shard, id), into)
-		added.Shard = file.Shard
-		if _, err := c.Store.Create(ctx, added.Key, output.Body); err != nil {
-			return nil, fmt.Errorf("write %q: %w", added.Key, err)
-		}
-		copies = append(copies, added)
+	return sink.copies, nil
+}
+
+func (c Copier) upload(ctx context.Context, output model.Output, table, shard string) (model.File, error) {
+	id := ulid.MustNew(ulid.Timestamp(c.Now()), c.Runtime)
+	added := output.File(id, c.Executor.Key(table, shard, id), table)
+	added.Shard = shard
+	if _, err := c.Store.Create(ctx, added.Key, output.Body); err != nil {
+		return added, fmt.Errorf("write %q: %w", added.Key, err)
 	}
-	return copies, nil
+	return added, nil
 }

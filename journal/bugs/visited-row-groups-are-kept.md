@@ -8,4 +8,8 @@
 
 **Fix.** Each group is made when its turn comes. A lone writer's peak fell from 1,071 MiB to 356.
 
-**Test.** `TestARowGroupThatWasVisitedIsNotKeptUntilItsFileEnds`.
+**A twin.** `backups copy` of the same file still peaked at 561 MiB. It gathered the whole copy in a buffer that doubled, and uploaded it after the executor had given its memory back. It now copies in parts that follow the node's memory, uploads each as it ends, and peaks at 374.
+
+**Cost.** A large file's copy is several files. The parts of a copy that fails are left to the sweep.
+
+**Tests.** `TestARowGroupThatWasVisitedIsNotKeptUntilItsFileEnds` and `TestALargeFileIsCopiedInPartsThatAreUploadedInTurn`.

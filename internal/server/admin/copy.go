@@ -18,6 +18,9 @@ import (
 // maxCopiedFiles bounds one call, whose copies must be committed within the id horizon.
 const maxCopiedFiles = 256
 
+// partsPerRewrite of a copy fit in the memory for one rewrite. Each is held twice, and may outgrow its share of the original.
+const partsPerRewrite = 4
+
 // CopyFiles implements api.RecoveryServiceHandler.
 func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFilesRequest]) (*connect.Response[api.CopyFilesResponse], error) {
 	id, files, span, err := parseCopy(req.Msg)
@@ -47,6 +50,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	}
 	executor, objects := r.node.Format()
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
+	copier.PartBytes = uint64(r.node.Budget().Memory(model.RewriteMemory).Size() / partsPerRewrite)
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
 	if err == nil && len(copies) > 0 {
 		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(view.Level(), req.Msg.First))
