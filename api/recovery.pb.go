@@ -1122,9 +1122,12 @@ type AuditBucketResponse struct {
 	// Adopted files whose key holds an object of their size that is not known to have the adopted bytes. They are among the missing.
 	Unrecognized []string `protobuf:"bytes,18,rep,name=unrecognized,proto3" json:"unrecognized,omitempty"`
 	// Adopted originals that the store refuses to read, such as archived ones.
-	Locked        []string `protobuf:"bytes,19,rep,name=locked,proto3" json:"locked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Locked []string `protobuf:"bytes,19,rep,name=locked,proto3" json:"locked,omitempty"`
+	// The keys of absent objects that no live file has, and that a held backup needs.
+	MissingHeldCount uint64   `protobuf:"varint,300,opt,name=missing_held_count,json=missingHeldCount,proto3" json:"missing_held_count,omitempty"`
+	MissingHeld      []string `protobuf:"bytes,301,rep,name=missing_held,json=missingHeld,proto3" json:"missing_held,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditBucketResponse) Reset() {
@@ -1286,6 +1289,20 @@ func (x *AuditBucketResponse) GetUnrecognized() []string {
 func (x *AuditBucketResponse) GetLocked() []string {
 	if x != nil {
 		return x.Locked
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetMissingHeldCount() uint64 {
+	if x != nil {
+		return x.MissingHeldCount
+	}
+	return 0
+}
+
+func (x *AuditBucketResponse) GetMissingHeld() []string {
+	if x != nil {
+		return x.MissingHeld
 	}
 	return nil
 }
@@ -1493,7 +1510,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
 	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
-	"\x12AuditBucketRequest\"\x8e\x05\n" +
+	"\x12AuditBucketRequest\"\xe1\x05\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x18\n" +
@@ -1520,7 +1537,9 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"recognized\x18\x11 \x03(\tR\n" +
 	"recognized\x12\"\n" +
 	"\funrecognized\x18\x12 \x03(\tR\funrecognized\x12\x16\n" +
-	"\x06locked\x18\x13 \x03(\tR\x06locked\"\xfd\x01\n" +
+	"\x06locked\x18\x13 \x03(\tR\x06locked\x12-\n" +
+	"\x12missing_held_count\x18\xac\x02 \x01(\x04R\x10missingHeldCount\x12\"\n" +
+	"\fmissing_held\x18\xad\x02 \x03(\tR\vmissingHeld\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +

@@ -89,6 +89,9 @@ func verdictOf(audit *api.Audit) error {
 	if n := audit.Bucket.MissingCount + audit.Bucket.WrongSizeCount; n > 0 {
 		findings = append(findings, "the bucket lacks "+count(n, "live file")+" as listed")
 	}
+	if n := audit.Bucket.MissingHeldCount; n > 0 {
+		findings = append(findings, "the bucket lacks "+count(n, "object")+" of held backups")
+	}
 	if len(audit.Bucket.Locked) > 0 {
 		findings = append(findings, "the store refuses to read some adopted originals")
 	}
@@ -142,6 +145,10 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	}
 	if n := uint64(len(b.Locked)); n > 0 {
 		printFindings(out, "Adopted originals that are archived, or that the node may not read", n, b.Locked, printable)
+	}
+	if b.MissingHeldCount > 0 {
+		printFindings(out, "Absent objects that held backups need", b.MissingHeldCount, b.MissingHeld, printable)
+		fmt.Fprintln(out, "Put those back if you can. Otherwise take a new backup, and release the older ones.")
 	}
 	printDrops(out, b)
 }

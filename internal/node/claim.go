@@ -70,8 +70,7 @@ func (n *Node) endedBy(restored discovery.Cluster) error {
 func (n *Node) checkNotRemoved(ctx context.Context) error {
 	id, unknown := n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
 	members, unread := n.restoredMembers(ctx)
-	retired, left := members.Retirement(id.ID)
-	if unknown == nil && unread == nil && left && !retired.Replaced {
+	if unknown == nil && unread == nil && members.Removed(n.cfg.Name, id.ID, FormerIDs(n.cfg.Disk, n.cfg.Dir)) {
 		return errors.New("an operator removed this writer before the restore; to join again, start it with an empty directory")
 	}
 	return nil

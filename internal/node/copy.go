@@ -46,7 +46,7 @@ func (w *writer) recordWitnessed() {
 
 // recordMove records a new place, with a witness that the old one lacks, so that the next start refuses that. It
 // waits until most writers are shown to use it: one that is alone on a copy must be free to go back. And
-// it ends the process if the place lacks an object.
+// it ends the process if the store is unfit, or lacks an object.
 func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 	var users discovery.Users
 	arrived := false
@@ -68,13 +68,16 @@ func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 		mark := w.witnessed.Load()
 		inUse := mark != nil && mark.Index > found.Index && mostAreShown() && w.node.confirmed() && w.node.led()
 		if inUse && !arrived {
-			err := w.checkArrived(ctx)
-			if errors.Is(err, errPartialCopy) {
+			err := w.node.checkFit(ctx)
+			if err == nil {
+				err = w.checkArrived(ctx)
+			}
+			if errors.Is(err, bucket.ErrUnfit) || errors.Is(err, errPartialCopy) {
 				return err
 			}
 			arrived = err == nil
 			if !arrived && ctx.Err() == nil {
-				w.cfg.Logger.Warn("cannot yet tell whether the bucket has every file", "error", err)
+				w.cfg.Logger.Warn("cannot yet tell whether the bucket is fit and has every file", "error", err)
 				wait = timers.Witness
 			}
 		}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -171,4 +173,30 @@ func replacedByAnOlderCopy(t *testing.T) (c, early *cluster) {
 func (c *cluster) serves(n *member) bool {
 	c.await("it stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
 	return len(n.ended) == 0
+}
+
+// careless is a store that overwrites an object which is to be created.
+type careless struct{ bucket.Store }
+
+func (s careless) Create(ctx context.Context, key string, body []byte) (string, error) {
+	if strings.Contains(key, "/probe/") { // The verdict comes after the election.
+		time.Sleep(3 * time.Second)
+	}
+	_, etag, _ := s.Get(ctx, key) // An absent object has none.
+	return bucket.Replace(ctx, s.Store, key, body, etag)
+}
+
+func TestWritersCanGoBackFromAStoreThatTheyRefuse(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.uploadSaved()
+	c.stopAll()
+	unfit := c.copyBucket()
+	unfit.sockets, unfit.bucket.Store = c.sockets, careless{unfit.bucket.Store}
+	unfit.startWriters(threeWriters...)
+	unfit.awaitMostToRefuse(bucket.ErrUnfit.Error())
+	unfit.stopAll()
+	c.startWriters(threeWriters...)
+	c.save("w1")
+	c.checkSaved()
 }

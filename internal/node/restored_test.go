@@ -24,11 +24,37 @@ func TestAWriterThatWasRemovedStaysOutOfTheRestoredCluster(t *testing.T) {
 	if removed == "w1" { // The backup is that writer's.
 		removed = "w2"
 	}
+	c.staysOutOnceRemoved(removed)
+}
+
+func TestARemovedWritersFirstHostStaysOutOfTheRestoredCluster(t *testing.T) {
+	for _, startsOver := range []bool{false, true} {
+		t.Run(fmt.Sprint("it has started over: ", startsOver), func(t *testing.T) {
+			c := newSettledCluster(t)
+			c.stop("w3")
+			second, err := c.open("w3", model.Writer, t.TempDir())
+			c.must(err)
+			c.nodes["w3"] = second
+			c.awaitReady()
+			if startsOver {
+				first, err := c.open("w3", model.Writer, filepath.Join(c.dir, "w3"))
+				c.must(err)
+				c.await("the first host gives way", func() bool { return len(first.ended) > 0 })
+				first.stop()
+			}
+			c.staysOutOnceRemoved("w3")
+		})
+	}
+}
+
+// staysOutOnceRemoved removes a writer, restores the cluster, and starts that writer on its first directory.
+func (c *cluster) staysOutOnceRemoved(removed string) {
 	c.stop(removed)
 	c.await("it is removed", func() bool {
-		_, _ = c.nodes["w1"].Remove(t.Context(), removed) // The roster tells.
+		_, _ = c.nodes["w1"].Remove(c.Context(), removed) // The roster tells.
 		members := c.nodes["w1"].replica.Roster()
-		return len(members.Retired) > 0
+		_, named := members.Named(removed)
+		return !named
 	})
 	c.await("the removal is archived, as the order of a real one is", func() bool { return c.order("w1") == nil })
 	backup := c.backUp()
@@ -37,7 +63,7 @@ func TestAWriterThatWasRemovedStaysOutOfTheRestoredCluster(t *testing.T) {
 	returned := c.start(removed, model.Writer)
 	c.await("it stops or is ready", func() bool { return len(returned.ended) > 0 || returned.Status().Waiting == "" })
 	if len(returned.ended) == 0 || !strings.Contains(fmt.Sprint(<-returned.ended), "removed") {
-		t.Error("it was not kept out")
+		c.Error("it was not kept out")
 	}
 }
 

@@ -40,12 +40,26 @@ type Copier struct {
 func (c Copier) Copy(ctx context.Context, files []model.File, span model.Span, into string) ([]model.File, error) {
 	copies := make([][]model.File, len(files))
 	err := each(c.Runtime, files, copyWidth, func(i int, file model.File) (err error) {
-		if copies[i], err = c.copy(ctx, file, span, into); errors.Is(err, model.ErrNoObject) {
-			return model.Refuse(model.NotFound, "the object %q is gone: a backup keeps its objects only while `keelson backups` lists it", file.Key)
+		copies[i], err = c.copy(ctx, file, span, into)
+		if errors.Is(err, model.ErrNoObject) {
+			copies[i], err = c.copyMoved(ctx, file, span, into)
 		}
 		return err
 	})
 	return slices.Concat(copies...), err
+}
+
+// copyMoved is copy for a file whose key leads nowhere. It may be an original to which a move has given another ETag.
+func (c Copier) copyMoved(ctx context.Context, file model.File, span model.Span, into string) ([]model.File, error) {
+	key, err := bucket.FindCopy(ctx, c.Store, file)
+	if err != nil {
+		return nil, err
+	}
+	if key == "" {
+		return nil, model.Refuse(model.NotFound, "the object %q is gone: a backup keeps its objects only while `keelson backups` lists it", file.Key)
+	}
+	file.Key = key
+	return c.copy(ctx, file, span, into)
 }
 
 func (c Copier) copy(ctx context.Context, file model.File, span model.Span, into string) ([]model.File, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -169,5 +170,16 @@ func TestPointsAheadOfTheClockThatAreGivenUpAreDoubted(t *testing.T) {
 		if r.isWhole("hours", span) != whole || printed == whole {
 			t.Errorf("at %v the rollup is whole: %v, and the ranges to vouch for are %v", span, r.isWhole("hours", span), plan.InDoubt())
 		}
+	}
+}
+
+func TestTheObjectsThatTheThirdReleaseMayNotHaveTakenBackAreCounted(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	r = r.restore(t, toTheEnd)
+	r.lose(t, layout.ReportKey(2))
+	must(r.store.Create(t.Context(), layout.ReportKey(2), []byte(`{"start": {"epoch": 2}, "unlisted": [{"key": "rows"}]}`)))
+	if got := must(recovery.Untaken(t.Context(), r.store, r.State.View())); got != 1 {
+		t.Errorf("%d objects stand in the way of the sweep", got)
 	}
 }

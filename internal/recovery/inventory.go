@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -136,12 +137,33 @@ func (v *Inventory) confirm(ctx context.Context, store bucket.Store, absent []mo
 
 // askFor divides files by whether the bucket has their objects.
 func askFor(ctx context.Context, runtime machine.Runtime, store bucket.Store, files []model.File) (there, gone []model.File, err error) {
-	found := make([]bool, len(files))
-	err = each(runtime, files, askWidth, func(i int, file model.File) error {
+	return divide(runtime, files, askWidth, func(file model.File) (bool, error) {
 		_, err := store.GetRange(ctx, file.Key, 0, 1)
-		if found[i] = err == nil; errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
-			return nil
+		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
+			return false, nil
 		}
+		return true, err
+	})
+}
+
+// askForCopies is askFor in a bucket that may have given adopted originals other ETags, of which there is no note yet.
+func askForCopies(ctx context.Context, runtime machine.Runtime, store bucket.Store, files []model.File) (there, gone []model.File, err error) {
+	there, gone, err = askFor(ctx, runtime, store, files)
+	if err != nil {
+		return nil, nil, err
+	}
+	copied, gone, err := divide(runtime, gone, recognizeWidth, func(file model.File) (bool, error) {
+		key, err := bucket.FindCopy(ctx, store, file)
+		return key != "", err
+	})
+	return append(there, copied...), gone, err
+}
+
+// divide tests so many files at once.
+func divide(runtime machine.Runtime, files []model.File, width int, isThere func(model.File) (bool, error)) (there, gone []model.File, err error) {
+	found := make([]bool, len(files))
+	err = each(runtime, files, width, func(i int, file model.File) (err error) {
+		found[i], err = isThere(file)
 		return err
 	})
 	if err != nil {
@@ -155,6 +177,23 @@ func askFor(ctx context.Context, runtime machine.Runtime, store bucket.Store, fi
 		}
 	}
 	return there, gone, nil
+}
+
+// AbsentHeld returns the keys that backups need and whose objects are absent. It takes a later view than the inventory's,
+// since a hold may have ended during the listing.
+func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *state.View) (keys []string, _ error) {
+	var doubted []model.File
+	for key := range later.Jobs().Needed(jobs.Clock(later.Clock())) {
+		listed := v.find(key)
+		if listed != nil && listed.size == Absent {
+			doubted = append(doubted, model.File{Key: key})
+		}
+	}
+	_, gone, err := askForCopies(ctx, v.runtime, store, doubted)
+	for _, file := range gone {
+		keys = append(keys, model.ObjectKey(file.Key))
+	}
+	return keys, err
 }
 
 // sizeOf returns that of the object of a live file, or Absent.

@@ -151,7 +151,7 @@ func (r *Restore) refuseAbsent(ctx context.Context, view, latest *state.View, la
 				replaced = append(replaced, file)
 			}
 		}
-		there, gone, err := askFor(ctx, r.cfg.Runtime, r.cfg.Store, replaced)
+		there, gone, err := askForCopies(ctx, r.cfg.Runtime, r.cfg.Store, replaced)
 		if err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 		returning = append(returning, file)
 	}
 	r.cfg.say("Checking the objects of %d files that return.", len(returning))
-	_, gone, err := askFor(ctx, r.cfg.Runtime, r.cfg.Store, returning)
+	_, gone, err := askForCopies(ctx, r.cfg.Runtime, r.cfg.Store, returning)
 	if len(gone) > 0 {
 		return tooLate(gone[0])
 	}
@@ -200,7 +200,7 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64,
 
 // untakenIn is Untaken for a state of the report's epoch. The report may be nil.
 func (r *Report) untakenIn(view *state.View) uint64 {
-	if r == nil || !view.Jobs().Sweep().Held || r.Format < reportFormat && !view.Jobs().AwaitsTakeBack() {
+	if r == nil || !view.Jobs().Sweep().Held || r.Format == marksTakeBack && !view.Jobs().AwaitsTakeBack() {
 		return 0
 	}
 	return r.UnlistedCount

@@ -18,6 +18,9 @@ import (
 // the other's, so no field may change its type.
 const reportFormat = 3
 
+// marksTakeBack is the format of the only release whose state shows that its take-back has run. The one before had such a command too.
+const marksTakeBack = 2
+
 // Report says what a restore keeps and what it gives up. It also holds all that the restore does to its source, so
 // that a later undo can do the same to another state.
 type Report struct {

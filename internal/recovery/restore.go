@@ -101,6 +101,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if err := r.checkObjects(ctx, request); err != nil {
 		return nil, err
 	}
+	r.checkTables()
 	if err := r.checkConsent(request); err != nil {
 		return nil, err
 	}
@@ -127,6 +128,18 @@ func (r *Restore) chooseLevel(keep bool) {
 		r.Level = level.Newest
 	default:
 		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
+	}
+}
+
+// checkTables names a contradiction in the source. It refuses nothing, since the old cluster had the same, and may have no other state.
+func (r *Restore) checkTables() {
+	source := r.past.source
+	if source.Level().NeedsConversion() { // Its records follow other rules.
+		return
+	}
+	err := source.CheckAllTables()
+	if err != nil {
+		r.addCaveat("THE STATE CONTRADICTS ITSELF, as it did in the old cluster: %v.", err)
 	}
 }
 

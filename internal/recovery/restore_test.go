@@ -159,3 +159,15 @@ func TestRestoreReplacesForeignObjectsAtItsKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreNamesAStateThatContradictsItself(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	r.save(t, at(1))
+	broken := r.backUp(t)
+	broken.BeginEpoch(state.Epoch{Number: 1, Position: model.Position{Index: 1, Term: 1}, Began: r.Now, Lossless: true}, nil) // Its files are now from its future.
+	plan := must(r.plan(t, from(broken)))
+	if !strings.Contains(strings.Join(plan.Caveats, " "), "CONTRADICTS") {
+		t.Errorf("its caveats are %q", plan.Caveats)
+	}
+}

@@ -22,6 +22,8 @@ const progressInterval = 5 * time.Second
 // ErrAlive refuses to restore over a cluster that works.
 var ErrAlive = errors.New("the cluster is still saving changes; stop every writer before a restore")
 
+var errOtherRestore = errors.New("another restore of this bucket has run meanwhile")
+
 var errWoke = fmt.Errorf("a writer has started during the restore, so %w", ErrAlive)
 
 // Watch is how a restore makes sure that the cluster has stopped. A bucket that stands still does not show that, since
@@ -121,6 +123,9 @@ func (w *watcher) checkStill(ctx context.Context) error {
 	now, err := readRecords(ctx, w.Config)
 	if err != nil {
 		return err
+	}
+	if now.claim.Epoch > w.traces.epoch {
+		return errOtherRestore
 	}
 	grown, err := w.traces.chain(w.Config, w.traces.epoch).HasGrown(ctx, w.traces.end)
 	if err != nil {

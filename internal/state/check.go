@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,6 +31,16 @@ func (v *View) CheckTables(names []string) error {
 		}
 	}
 	return nil
+}
+
+// CheckAllTables is CheckTables for every table that has a file or a record.
+func (v *View) CheckAllTables() error {
+	names := slices.Collect(v.Tables())
+	for t := range v.Jobs().Tables() {
+		names = append(names, t.Name)
+	}
+	slices.Sort(names)
+	return v.CheckTables(slices.Compact(names))
 }
 
 // isCondemned reads every tombstone. Two objects may share an id, so only the key can tell.

@@ -213,19 +213,9 @@ func (c *Core) objectionTo(p *peer) peerpb.Objection {
 	return peerpb.Objection_OBJECTION_NONE
 }
 
-// removedBefore reports whether a stranger is a removed writer whose directory has started over. The newest of its
-// ids that the roster knows decides.
+// removedBefore reports whether a stranger is a removed writer whose directory has started over.
 func (c *Core) removedBefore(p *peer) bool {
-	for _, id := range append([]uint64{p.ID}, p.pulse.GetFormerIds()...) {
-		if _, member := c.roster.Member(id); member {
-			return false
-		}
-		if retired, gone := c.roster.Retirement(id); gone {
-			_, named := c.roster.Named(p.Name)
-			return !retired.Replaced || !named
-		}
-	}
-	return false
+	return c.roster.Removed(p.Name, p.ID, p.pulse.GetFormerIds())
 }
 
 // Receiving reports that part of a long message from a peer has arrived.

@@ -81,6 +81,11 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	if err != nil {
 		return nil, err
 	}
+	absentHeld, err := inventory.AbsentHeld(ctx, r.store, after)
+	if err != nil {
+		return nil, err
+	}
+	res.MissingHeldCount, res.MissingHeld = uint64(len(absentHeld)), absentHeld[:min(len(absentHeld), maxFindings)]
 	res.Objects, res.RecognizedCount = inventory.Objects, uint64(len(inventory.Recognized))
 	res.Recognized = inventory.Recognized[:min(len(inventory.Recognized), maxFindings)]
 	res.Locked = inventory.Locked[:min(len(inventory.Locked), maxFindings)]

@@ -68,6 +68,18 @@ func (v *Bin) HoldsBefore(index uint64, clock jobs.Clock) (holds []*logpb.Hold) 
 	return holds
 }
 
+// Needed yields the dead keys without which a backup that is still called whole would not be.
+func (v *Bin) Needed(clock jobs.Clock) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for t := range v.marked(clock) {
+			needs := func(h hold) bool { return !h.Late && Stands(h.Hold, clock.Now+1) && fallsUnder(t.Burial, h.Hold) }
+			if slices.ContainsFunc(v.holds, needs) && !yield(t.Key) {
+				return
+			}
+		}
+	}
+}
+
 // Hold returns the hold with an id, or nil.
 func (v *Bin) Hold(id []byte) *logpb.Hold {
 	if i := v.findHold(id); i >= 0 {

@@ -191,6 +191,21 @@ func (r Roster) Writers() []Member {
 	return writers
 }
 
+// Removed reports whether an operator has removed the writer of a directory, which has had some former ids, newest first.
+// The newest id that the roster knows decides. One that was only replaced is removed once its name has gone too.
+func (r Roster) Removed(name string, id uint64, former []uint64) bool {
+	for _, id := range append([]uint64{id}, former...) {
+		if _, member := r.Member(id); member {
+			return false
+		}
+		if retired, gone := r.Retirement(id); gone {
+			_, named := r.Named(name)
+			return !retired.Replaced || !named
+		}
+	}
+	return false
+}
+
 // Retirement reports whether id has left the cluster for good.
 func (r Roster) Retirement(id uint64) (Retired, bool) {
 	if i := slices.IndexFunc(r.Retired, func(x Retired) bool { return x.ID == id }); i >= 0 {

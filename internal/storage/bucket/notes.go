@@ -138,7 +138,11 @@ func Recognize(ctx context.Context, store Store, alias model.Alias, size int64) 
 	case err != nil:
 		return Readable, err
 	case lost:
-		return noted.compare(ctx, store, alias, size)
+		outcome, err := noted.compare(ctx, store, alias, size)
+		if outcome != Recognized {
+			return outcome, err
+		}
+		return Recognized, noted.write(ctx, store, alias.ID)
 	case noted.Copy == found:
 		return Readable, nil
 	}
@@ -146,8 +150,26 @@ func Recognize(ctx context.Context, store Store, alias model.Alias, size int64) 
 	return Recognized, noted.write(ctx, store, alias.ID)
 }
 
-// compare reads what the file's key holds now.
-func (n note) compare(ctx context.Context, store Store, alias model.Alias, size int64) (Recognition, error) {
+// FindCopy returns a key that reads the bytes of an adopted file whose own no longer does, or "". It leaves no note, which
+// would lead the file's delete to an object that a later adoption may be using.
+func FindCopy(ctx context.Context, store Store, file model.File) (string, error) {
+	alias, adopted := model.ParseAlias(file.Key)
+	if !adopted {
+		return "", nil
+	}
+	noted, err := readNote(ctx, ClientOf(store).Do, alias.ID)
+	if err != nil {
+		return "", err
+	}
+	outcome, err := noted.compare(ctx, store, alias, int64(file.Bytes))
+	if outcome != Recognized {
+		return "", err
+	}
+	return noted.keyFor(alias), nil
+}
+
+// compare reads what the file's key holds now. If that is Recognized, it changes n to lead there.
+func (n *note) compare(ctx context.Context, store Store, alias model.Alias, size int64) (Recognition, error) {
 	page, _, err := store.List(ctx, alias.Object, "")
 	i := slices.IndexFunc(page, hasKey(alias.Object))
 	switch {
@@ -166,5 +188,5 @@ func (n note) compare(ctx context.Context, store Store, alias model.Alias, size 
 		return Unrecognized, err
 	}
 	n.Copy, n.SHA256 = Copy{page[i].ETag, reply.VersionID}, found.sha256
-	return Recognized, n.write(ctx, store, alias.ID)
+	return Recognized, nil
 }

@@ -1,0 +1,52 @@
+package recovery_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAnInventoryNamesTheAbsentObjectsOfHeldBackups(t *testing.T) {
+	r := newRuin(t)
+	held, there := r.save(t, at(1)), r.save(t, at(2))
+	r.hold(t, "backup")
+	unheld := r.save(t, at(3))
+	r.Commit(nil, []model.File{held, there, unheld})
+	r.lose(t, held.Key, unheld.Key)
+	view := r.State.View()
+	inventory := must(recovery.TakeInventory(t.Context(), machine.System(), r.store, view, func(bucket.Object) error { return nil }))
+	absent := must(inventory.AbsentHeld(t.Context(), r.store, view))
+	if !slices.Equal(absent, []string{held.Key}) {
+		t.Errorf("it names %q, want %q", absent, held.Key)
+	}
+}
+
+// adoptsAndMoves adopts an original whose object now has another ETag, and some body.
+func (r ruin) adoptsAndMoves(t *testing.T, body string) model.File {
+	alias := model.Alias{Object: "old/f.parquet", ID: r.ID(), ETag: "before-the-move"}
+	check(t, bucket.NoteDigest(t.Context(), r.store, alias.Key(), fmt.Sprintf("%x", sha256.Sum256([]byte("rows")))))
+	must(r.store.Create(t.Context(), alias.Object, []byte(body)))
+	return r.adopts(t, alias)[0]
+}
+
+func TestAnUndoFindsTheCopyOfAnOriginalAndNothingElse(t *testing.T) {
+	for body, same := range map[string]bool{"rows": true, "more": false} {
+		r := newRuin(t)
+		original := r.adoptsAndMoves(t, body)
+		r.checkpoint(t)
+		mistake := r.erase(t, "wind", firstHour)
+		r.purge(t, mistake, original)
+		plan, err := r.plan(t, undoing(mistake))
+		if !same {
+			expectRefusal(t, err, "too late")
+		} else if err != nil || !plan.EveryPoint {
+			t.Errorf("got %+v, %v", plan, err)
+		}
+	}
+}

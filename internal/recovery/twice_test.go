@@ -1,0 +1,36 @@
+package recovery_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+type beforeTheClaim struct {
+	bucket.Store
+	do func()
+}
+
+func (b beforeTheClaim) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	if key == layout.ClaimKey {
+		b.do()
+	}
+	return b.Store.Swap(ctx, key, body, etag)
+}
+
+func TestARestoreThatBeganDuringAnotherLeavesItsClusterAlone(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	var second *recovery.Restore
+	store := beforeTheClaim{r.store, func() { second = must(r.plan(t, toTheEnd)) }}
+	first := must(recovery.Plan(t.Context(), on(store), toTheEnd))
+	check(t, first.Apply(t.Context(), recovery.Options{}))
+	expectRefusal(t, second.Apply(t.Context(), recovery.Options{}), "another restore")
+	head, _, err := layout.ReadHead(t.Context(), r.store)
+	if err != nil || head.Nonce != first.Nonce {
+		t.Errorf("the head is %+v, %v", head, err)
+	}
+}
