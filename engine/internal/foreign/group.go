@@ -38,8 +38,9 @@ type Group struct {
 
 // Chunk is a column of a Group. That of a folder's tag has no bytes.
 type Chunk struct {
-	// Start and End are offsets in the object.
+	// Start and End are offsets in the object. In a very large row group, rest more bytes follow, which are fetched as they are read.
 	Start, End int64
+	rest       int64
 	// Unpacked and Values are estimates: its size once it is not compressed, and the rows in which it is not null.
 	Unpacked int64
 	Values   int
@@ -169,6 +170,7 @@ func (g *Group) divided() (groups []Group) {
 	for _, c := range g.Chunks {
 		bytes += max(c.Unpacked, cellBytes*int64(g.Rows))
 	}
+	g.limitFetch()
 	count := min(bytes/groupBytes+1, int64(g.Rows))
 	for i := range g.Chunks {
 		c := &g.Chunks[i]

@@ -60,16 +60,16 @@ type vector[T any] struct {
 // read decodes a column. It converts an entry of a dictionary once, and only if a row has it.
 func (v *vector[T]) read(source Source, g *Group, c *Column, convert func(value) T) (err error) {
 	defer recoverDamage(&err)
-	stored, err := source(g.Chunks[c.place])
-	if err != nil {
-		return err
-	}
+	stored := openWindow(source, g.Chunks[c.place])
 	pages := g.chunk(c).PagesFrom(stored)
 	defer pages.Close()
 	v.values, v.present = append(v.values[:0], make([]T, g.Rows)...), append(v.present[:0], make([]bool, g.Rows)...)
 	var dictionary vector[T]
 	for row := -int(g.first); row < g.Rows; { // The rows below zero are an earlier Group's.
 		page, err := pages.ReadPage()
+		if stored.failure != nil {
+			return stored.failure
+		}
 		if errors.Is(err, io.EOF) {
 			err = errors.New("the file is damaged: the pages end before their row group")
 		}

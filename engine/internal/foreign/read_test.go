@@ -16,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,7 +33,12 @@ func readAll(key string, body []byte, mapping model.Mapping) (all map[point]any,
 	if err != nil {
 		return nil, 0, err
 	}
-	source := func(Chunk) (io.ReaderAt, error) { return bytes.NewReader(body), nil }
+	source := func(c Chunk) (io.ReaderAt, error) {
+		if c.End-c.Start > 2*groupBytes {
+			return nil, fmt.Errorf("%d bytes are fetched at once", c.End-c.Start)
+		}
+		return bytes.NewReader(body[:c.End]), nil
+	}
 	if err := surveyAll(f, source); err != nil {
 		return nil, 0, err
 	}
@@ -196,11 +200,24 @@ func TestFoldersAreReadAsHiveWritesThem(t *testing.T) {
 func TestAPartOfALargeRowGroupNeedsOnlyItsOwnBytes(t *testing.T) {
 	const size = 4 << 30
 	whole := Group{Rows: 1 << 20, Chunks: []Chunk{{End: size, Unpacked: size}}}
-	var wrong error
 	if part := whole.divided()[0].Chunks[0]; part.End-part.Start > 2*groupBytes {
-		wrong = fmt.Errorf("it fetches %d MiB", (part.End-part.Start)>>20)
+		t.Errorf("it fetches %d MiB", (part.End-part.Start)>>20)
 	}
-	known.Bug(t, wrong)
+
+	defer func(bytes int64) { groupBytes = bytes }(groupBytes)
+	groupBytes = 10_000
+	rows := make([]reading, 10_000)
+	for i := range rows {
+		rows[i] = reading{Time: int64(i), KW: new(math.Sqrt(float64(i)))}
+	}
+	var body bytes.Buffer
+	if err := parquet.Write(&body, rows, parquet.PageBufferSize(1000)); err != nil {
+		t.Fatal(err)
+	}
+	all, _, err := readAll("f", body.Bytes(), model.Mapping{Time: "time", Tags: []string{"unit"}})
+	if err != nil || len(all) != len(rows) {
+		t.Fatalf("got %d points and %v", len(all), err)
+	}
 }
 
 // BenchmarkRead reads one field of 32 row groups.
