@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -134,6 +135,11 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: streamer, Fenced: n.service.CountFencedWrite, Warmth: n.service.RecordWarmth})
 	})
 	go n.arrivals.Watch(member)
+	if n.config.Role == model.Writer {
+		go recovery.ReadWatch{
+			Runtime: machine.System(), Store: n.transfers.As(transfer.Archive), Logger: n.config.Logger, View: n.replica.View, Report: n.consensus.NoteUnreadable,
+		}.Run(member)
+	}
 	go n.budget.Follow(member, n.countFiles)
 	if n.config.Role == model.Writer {
 		for _, chore := range n.chores {

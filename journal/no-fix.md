@@ -16,6 +16,11 @@ B and C now hold exactly what they would after a plain power cut before the chan
 
 So the choice is between P4 under two faults and P1 with P6 under two. Time gives way to data. `TestABareMajorityThatLosesTheBucketAnswersInTime` holds what is promised in its place.
 
+## A file that cannot be read holds its window
+
+A rollup fails to read a file. In one history the damage is final, and retention should go on. In the other it was on the way, or the operator puts the object back tomorrow, and its points must be counted.
+The leader sees the same in both. To expire the window would lose saved points in the second, so it waits until `keelson drop-file` says which it is.
+
 ## A change that was sent just as the majority went gets "unknown"
 
 The leader has sent the entry, and hears nothing. In one history the others never got it. In the other they synced it, and will elect a leader that commits it.

@@ -106,10 +106,10 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 // extend lengthens an empty batch over the tombstones that are due, and reports whether the limit on its
 // deletes ended it. Those that pass to a hold cost the bucket nothing, and each replica some time.
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
-	reading, passes := readingSince(view), jobs.MaxFiles
+	neededSince, passes := min(readingSince(view), view.PromisedSince()), jobs.MaxFiles
 	keepsCheckpoints := view.UndoNeedsOldCheckpoints()
 	for tombstone, held := range view.Jobs().Queued(batch) {
-		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading ||
+		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= neededSince ||
 			len(batch.Hold) == 0 && awaitsCheckpoint(view, tombstone) {
 			break
 		}

@@ -1,9 +1,11 @@
 package maintenance
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -18,4 +20,44 @@ func TestADeleteIsErasedOnceEveryClockHasBeenSetBack(t *testing.T) {
 		c.awaitErased(at.Index, 10*settings.Horizon, file.Key)
 		c.equal("rows that only elapsed time calls expired", c.values("kept"), []int{1})
 	})
+}
+
+func TestADeadlineThatFastClocksHaveGivenIsKept(t *testing.T) {
+	for ahead, kept := range map[time.Duration]time.Duration{30 * time.Minute: 29 * time.Minute, 1000 * time.Hour: 59 * time.Minute} {
+		t.Run(ahead.String(), func(t *testing.T) { deleteUnderFastClocks(t, ahead, kept) })
+	}
+}
+
+func deleteUnderFastClocks(t *testing.T, ahead, kept time.Duration) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		file := c.write("raw", point(0, "a", 1))
+		at := c.deleteWithClocksAhead(ahead)
+		time.Sleep(settings.Grace + kept)
+		c.equal("the oldest order that can be undone", c.view().OldestUndoable(), at.Index)
+		c.equal("its object is there", c.size(file.Key) > 0, true)
+		c.until("its object goes", 10*time.Minute, func() bool { return c.size(file.Key) <= 0 })
+		c.equal("the oldest order that can be undone", c.view().OldestUndoable(), uint64(0))
+	})
+}
+
+func TestADeadlineOfClocksThatAreDaysFastIsKept(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		file := c.write("raw", point(0, "a", 1))
+		c.deleteWithClocksAhead(48 * time.Hour)
+		time.Sleep(settings.Grace + 2*time.Hour)
+		var wrong error
+		if c.size(file.Key) <= 0 {
+			wrong = errors.New("its object is gone")
+		}
+		known.Bug(c.t, wrong)
+	})
+}
+
+func (c *cluster) deleteWithClocksAhead(ahead time.Duration) model.Position {
+	c.locked(func() { c.skew = ahead })
+	defer c.locked(func() { c.skew = 0 })
+	time.Sleep(3 * time.Second)
+	return c.delete("raw", model.AllTime(), "a")
 }

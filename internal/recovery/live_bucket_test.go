@@ -2,13 +2,16 @@ package recovery_test
 
 import (
 	"context"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -111,4 +114,35 @@ func TestAnUndoOutwaitsAnOutageOfTheBucket(t *testing.T) {
 		check(t, err)
 		r.shows(t, 1, 2, 3)
 	})
+}
+
+// failingOp fails one kind of request until some time.
+type failingOp struct {
+	bucket.Client
+	op    bucket.Op
+	until time.Time
+}
+
+func (f failingOp) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	if r.Op == f.op && time.Now().Before(f.until) {
+		return bucket.Reply{}, bucket.ErrThrottled
+	}
+	return f.Client.Do(ctx, r)
+}
+
+func TestAnOutageOfReadsOrListingsAloneIsNoticed(t *testing.T) {
+	for _, op := range []bucket.Op{bucket.Get, bucket.List} {
+		synctest.Test(t, func(t *testing.T) {
+			r, _ := mistaken(t)
+			var unreadable atomic.Bool
+			store := bucket.Methods{Client: failingOp{bucket.ClientOf(r.store), op, time.Now().Add(time.Minute)}}
+			go recovery.ReadWatch{Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View, Report: unreadable.Store}.Run(t.Context())
+			time.Sleep(5 * time.Second)
+			during := unreadable.Load()
+			time.Sleep(time.Minute)
+			if !during || unreadable.Load() {
+				t.Errorf("request %d: it reports %t during the outage, and %t after it", op, during, unreadable.Load())
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -46,12 +47,31 @@ func IsUndoable(order *logpb.Order) bool {
 	return false
 }
 
+// An order's deadline goes by the writers' clocks. If those were over leastLead ahead of destructive time, they may have been
+// fast, and the deadline lies beyond the grace. It is kept all the same, for up to longestLead more.
+const leastLead, longestLead = 3 * time.Second, time.Hour
+
+// PromisedSince returns a stamp from which tombstones must wait for such a deadline, or the end of time.
+func (v *View) PromisedSince() int64 {
+	since := int64(math.MaxInt64)
+	for order, standing := range v.Standings() {
+		if v.clock.Now >= spans.Plus(order.Stamp, int64(v.Settings().Grace+longestLead)) {
+			break
+		}
+		if standing.Until != 0 && order.At > spans.Plus(order.Stamp, int64(leastLead)) {
+			since = order.Stamp
+		}
+	}
+	return since
+}
+
 // graceEnd returns a time until which no object is due that was buried after an order. It is zero once that has passed.
 func (v *View) graceEnd(order *logpb.Order) int64 {
 	// A longer grace brings back nothing that the earlier one let go.
 	grace := min(time.Duration(order.Grace), v.Settings().Grace)
 	promised := spans.Plus(order.At, int64(grace))
-	if v.clock.Wall < promised {
+	lapsed := order.Stamp != 0 && v.clock.Now >= spans.Plus(order.Stamp, int64(grace+longestLead))
+	if v.clock.Wall < promised && !lapsed {
 		return promised
 	}
 	left := min(grace, v.graces.leftTo(order.Stamp, v.clock)) // The grace may have stood still.

@@ -2,7 +2,7 @@
 
 **Found** by a tester (a model).
 
-**How it shows.** With writers of release `13e2537` in the cluster, points of a confirmed write are missing after the undo of the delete that overtook it. The undo names the write.
+**How it shows.** With writers of release `13e2537` in the cluster, points of a confirmed write are missing after the undo of the delete that overtook it. The undo names the write. With slow uploads on an old writer, one run lost 6 points, none of them sent to the new writer. With them on the new writer, five runs lost none.
 
 **Cause.** That is [the release's own bug](undo-leaves-out-a-confirmed-write.md), in its writer: it confirms the write with no entry that names the refused change.
 

@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+const (
+	readWatchInterval = 2 * time.Second
+	// longestReadOutage keeps a store that never lists from stopping all deletion for good.
+	longestReadOutage = 24 * time.Hour
+)
+
+// ReadWatch notices a bucket that takes writes, and fails the reads or listings of an undo. Nothing else on a writer need
+// make those while an order's grace runs.
+type ReadWatch struct {
+	Runtime machine.Runtime
+	Store   bucket.Store
+	Logger  *slog.Logger
+	// View may return nil.
+	View func() *state.View
+	// Report is told again and again whether the grace must stand still.
+	Report func(unreadable bool)
+}
+
+// Run returns once ctx has ended.
+func (w ReadWatch) Run(ctx context.Context) {
+	worked, failing := w.Runtime.Now(), false
+	for w.Runtime.Sleep(ctx, readWatchInterval) == nil {
+		err := w.try(ctx)
+		if err == nil {
+			worked = w.Runtime.Now()
+		} else if !failing && ctx.Err() == nil {
+			w.Logger.Warn("an undo could not read the bucket, so the delete grace stands still while this writer leads", "error", err)
+		}
+		failing = err != nil
+		w.Report(failing && w.Runtime.Now().Sub(worked) < longestReadOutage)
+	}
+}
+
+// try takes neither a slow listing nor a denied one for an outage, since neither ends by itself.
+func (w ReadWatch) try(ctx context.Context) error {
+	view := w.View()
+	if view == nil || view.OldestUndoable() == 0 {
+		return nil
+	}
+	ctx, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)
+	defer cancel()
+	_, _, err := w.Store.Get(ctx, layout.HeadKey)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	_, _, err = w.Store.List(ctx, layout.HeadKey, "")
+	if ctx.Err() != nil || errors.Is(err, bucket.ErrDenied) {
+		return nil
+	}
+	return err
+}
