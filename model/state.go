@@ -49,6 +49,8 @@ type Coverage struct {
 	// Surplus holds the windows that may count points which were deleted or overwritten in the raw table. None of them is whole.
 	// Dropped holds those that count no point which was written since that table was last dropped.
 	Surplus, Dropped []Span
+	// SurplusOf, unless it is empty, confines the surplus to the series that carry one of these sets of tags.
+	SurplusOf []map[string]string
 	// Expired holds the times that the table's retention has ever passed.
 	Expired []Span
 	// WholeUntil is as in a Read.

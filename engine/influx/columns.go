@@ -82,7 +82,18 @@ func (s *selection) addColumns(l *level, fields influxql.Fields, allTagsGrouped 
 			return err
 		}
 	}
+	l.picksOne = len(l.calls) > 0 && influxql.IsSelector(l.calls[0].Call) &&
+		!slices.ContainsFunc(l.calls, func(other call) bool { return l.meaningOf(other) != l.meaningOf(l.calls[0]) })
 	return nil
+}
+
+// meaningOf spells a call without the type that its field has anyway.
+func (l *level) meaningOf(c call) string {
+	plain := influxql.CloneExpr(c.Call)
+	if field := innermost(plain).(*influxql.VarRef); field.Type == influxql.AnyField || field.Type == widest(l.names[field.Val]) {
+		field.Type = influxql.Unknown
+	}
+	return plain.String()
 }
 
 // expand returns the columns for which one with a wildcard stands. It pays for them before they are made.
@@ -150,8 +161,6 @@ func (c *columns) number() {
 			return positions[id]
 		}))
 	}
-	c.picksOne = len(c.calls) > 0 && influxql.IsSelector(c.calls[0].Call) &&
-		!slices.ContainsFunc(c.calls, func(other call) bool { return other.String() != c.calls[0].String() })
 	for i, use := range uses {
 		use.Val = strconv.Itoa(len(c.calls) + i)
 	}

@@ -43,7 +43,7 @@ func (p *plan) sureSteps(ascending bool) model.Span {
 		return sure
 	}
 	cutsStart, cutsEnd := sure.Min > math.MinInt64, sure.Max < math.MaxInt64
-	fills := p.step.Every > 0 && p.fill != influxql.NoFill && len(p.calls) > 0
+	fills := p.step.Every > 0 && p.fill != influxql.NoFill && len(p.calls) > 0 && p.own.span.Min > math.MinInt64 // With no start, the first point sets the first step.
 	shiftsPage := p.rows != (page{}) && (ascending && cutsStart || !ascending && cutsEnd) && (!fills || p.hasShape(comparing, listing))
 	carriesRates := p.fill == influxql.PreviousFill && (len(p.calls) == 0 || len(p.calls) > 1 && p.hasShape(comparing))
 	spansAll := p.hasShape(integrating, forecasting) || p.step.Every == 0 && p.hasShape(summarizing, listing)

@@ -83,3 +83,16 @@ func TestEachRowOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 		t.Error("that is too few")
 	}
 }
+
+func TestStepsWithNoStartDoNotBeginAtACutWindow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=1 0", "m v=1 3000000", "m v=3 7200000", "m v=4 10800000", "m,k=early v=1 0", "m,k=early v=4 10800000")
+	c.rollUp("m", "m_1h", time.Hour)
+	c.expire("m", hour(72), hour(48))
+	const graph = "SELECT sum(v) FROM (SELECT max(v) AS v FROM m WHERE time >= 25m AND time < 4h GROUP BY time(1h), k) WHERE time < 4h GROUP BY time(1h), k fill(0)"
+	c.refuses(graph+" LIMIT 2", "cuts the window")
+	if got := spell(c.ask(graph)); !strings.HasSuffix(got, "[7200000 3] [10800000 4]; m map[k:early] [10800000 4]") {
+		t.Error(got)
+	}
+}

@@ -236,10 +236,14 @@ func (h *history) verify(outcomes map[string]int) {
 	for _, r := range h.rollups {
 		held |= h.heldBy(r.into)
 	}
-	for range 25 {
+	for question := range 25 {
 		from, until := h.drawRange()
 		step := []int{0, 0, 1, 10, 30, 60, 60, 120}[h.IntN(8)]
 		statement := fmt.Sprintf("SELECT sum(v) FROM %s WHERE time >= %[2]ds + %dh AND time < %[2]ds + %[4]dh", h.table, h.start.Unix(), from, until)
+		asked := held
+		if turbine := question % 5; turbine < 2 {
+			statement, asked = fmt.Sprintf("%s AND turbine = '%d'", statement, turbine), held&h.within(0, allHours, turbine)
+		}
 		if step > 0 {
 			statement += fmt.Sprintf(" GROUP BY time(%dh) fill(none)", step)
 		}
@@ -249,7 +253,7 @@ func (h *history) verify(outcomes map[string]int) {
 			continue
 		}
 		outcomes[[]string{"answered", "answered but for a cut step"}[min(1, len(got.Messages))]]++
-		if wrong := h.recount(got, held, from, until, step); wrong != "" {
+		if wrong := h.recount(got, asked, from, until, step); wrong != "" {
 			h.t.Fatalf("the answer differs: %s\n%s\ngave %s after\n%v", wrong, statement, spell(got), h.steps)
 		}
 	}

@@ -1,15 +1,16 @@
 package influx_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -43,6 +44,22 @@ func TestAWidenedDayHidesNoHours(t *testing.T) {
 	c.deleteT1("wind", 10*time.Hour, "widen")
 	c.answers("SELECT count(kw) FROM wind", "wind [0 39]")
 	c.answers("SHOW SERIES WHERE time < 1d", "[wind,turbine=t1] [wind,turbine=t2]")
+}
+
+func TestANameStaysWhileTheHoursBesideAWidenedDayHaveIt(t *testing.T) {
+	c := rolledUpByDay(t)
+	c.write("wind,turbine=t1 brief=1,gust=1 0", fmt.Sprint("wind,turbine=t1 gust=1 ", hour(5).UnixMilli()), fmt.Sprint("wind,turbine=t2 kw=1 ", hour(20).UnixMilli()))
+	c.rollUp("wind", "wind_1h", time.Hour)
+	c.expire("wind", hour(72), hour(48))
+	c.expire("wind_1h", hour(1).Add(time.Minute), hour(1))
+	c.deleteT1("wind", time.Minute, "widen")
+	eventually(t, func(context.Context) error {
+		if names := spell(c.ask("SHOW FIELD KEYS FROM wind")); strings.Contains(names, "brief") {
+			return errors.New(names)
+		}
+		return nil
+	})
+	c.answers("SELECT count(gust) FROM wind_1h", "wind_1h [0 1]")
 }
 
 func TestADeleteFromTheDaysLeavesTheHoursToAnswer(t *testing.T) {
@@ -89,10 +106,10 @@ func TestAKeptWindowRefusesNoLaterValue(t *testing.T) {
 
 func TestAKeptWindowRefusesNoOtherSeries(t *testing.T) {
 	c := sideBySide(t)
-	c.deleteT1("wind", 20*time.Hour+time.Minute, "keep")
-	var wrong error
-	if got := c.ask("SELECT count(kw) FROM wind WHERE turbine = 't2'"); got.Error != "" {
-		wrong = errors.New(got.Error)
-	}
-	known.Bug(t, wrong)
+	c.deleteT1("wind", 20*time.Hour+45*time.Minute, "keep")
+	c.rollUp("wind_1h", "wind_2h", 2*time.Hour)
+	c.expire("wind_1h", hour(72), hour(48))
+	c.answers("SELECT count(kw) FROM wind WHERE turbine = 't2'", "wind [0 1]")
+	c.answers("SELECT count(kw) FROM wind WHERE turbine !~ /1/", "wind [0 1]")
+	c.refuses("SELECT count(kw) FROM wind", "may also count")
 }

@@ -65,3 +65,10 @@ func TestTiesAreBrokenAsInfluxDBDoesWhereItHasOneAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSelectorHasItsTimeHoweverItsFieldIsSpelled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m x=1.5 5", "m x=3.5 6")
+	c.answers("SELECT max(x::float), max(x), max(x::field) FROM m", "m [6 3.5 3.5 3.5]")
+}

@@ -2,7 +2,7 @@
 
 **Found** by a tester (a model): `total-misses-points-that-the-hours-hold-after-a-widened-delete`.
 
-**How it showed.** With hours and days side by side, one range counted 444 points by the hour, and 288 in all.
+**How it showed.** With hours and days side by side, one range counted 444 points by the hour, and 288 in all. The leader also removed the name of a field that only those hours had (`field-that-a-rollup-holds-is-forgotten-after-a-widened-delete`).
 
 **Cause.** A widened day stood in unless the finer tables were whole in all of it. The test of histories let answers lack any point near a widened delete, so it saw nothing.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Where neither has all points, the query is refused.
 
-**Tests.** `TestAWidenedDayHidesNoHours`.
+**Tests.** `TestAWidenedDayHidesNoHours`, `TestANameStaysWhileTheHoursBesideAWidenedDayHaveIt`.

@@ -32,6 +32,8 @@ type Tier struct {
 	Sole []model.Span
 	// Surplus holds the windows that may count deleted points, and so are never read.
 	Surplus []model.Span
+	// SurplusOf is as in a model.Coverage.
+	SurplusOf []map[string]string
 	// Endless holds windows that are known to lack a first or last value that the query needs.
 	Endless []model.Span
 }
@@ -49,7 +51,7 @@ func Tiers(records []Record) []Tier {
 		unrelated := links[r.Table].unrelated(named, r)
 		t := Tier{Table: r.Table, Grain: r.Grain, Whole: spansOf(r.Whole).minus(unrelated), Sole: spansOf(r.Frozen).intersect(r.Rows).minus(unrelated)}
 		if named.Source == "" {
-			t.Surplus = r.Surplus
+			t.Surplus, t.SurplusOf = r.Surplus, r.SurplusOf
 		}
 		tiers = append(tiers, t)
 	}

@@ -45,3 +45,13 @@ func (s Series) Tag(name string) string {
 	}
 	return ""
 }
+
+// Carries reports whether the series has all of some tags. An empty value asks that the tag be absent.
+func (s Series) Carries(tags map[string]string) bool {
+	for name, value := range tags {
+		if s.Tag(name) != value {
+			return false
+		}
+	}
+	return true
+}

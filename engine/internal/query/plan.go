@@ -26,14 +26,8 @@ func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation,
 	if err == nil {
 		return legs, nil, nil
 	}
-	tiers, err = s.dismissRivals(ctx, selector, q, tiers)
-	if err == nil {
-		err = s.dismissEmpty(ctx, selector, q, tiers)
-	}
-	if err == nil && how.onlyLast() {
-		err = s.dismissOlder(ctx, selector, how, q, tiers)
-	}
-	if err != nil {
+	tiers = slices.Clone(tiers)
+	if err := s.consultFiles(ctx, selector, how, q, tiers); err != nil {
 		return nil, nil, err
 	}
 	asked := q.Span
@@ -64,6 +58,50 @@ func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation,
 	}
 	legs, err = planner.Plan(q, tiers)
 	return legs, clipped, err
+}
+
+// consultFiles takes from the tiers what stands in a query's way, as far as their files show that it does not bear on the query.
+func (s *Snapshot) consultFiles(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) error {
+	if err := s.clearSurplus(ctx, selector, tiers); err != nil {
+		return err
+	}
+	if err := s.dismissRivals(ctx, selector, q, tiers); err != nil {
+		return err
+	}
+	if err := s.dismissEmpty(ctx, selector, q, tiers); err != nil || !how.onlyLast() {
+		return err
+	}
+	return s.dismissOlder(ctx, selector, how, q, tiers)
+}
+
+// clearSurplus lets a query read the windows whose surplus is only of series that it does not select.
+func (s *Snapshot) clearSurplus(ctx context.Context, selector Selector, tiers []planner.Tier) error {
+	for i, t := range tiers {
+		if len(t.SurplusOf) == 0 {
+			continue
+		}
+		tiers[i].Surplus = nil
+		for _, span := range t.Surplus {
+			counts, err := s.sumUp(ctx, selector.carrying(t.SurplusOf), Totals, Leg{Table: t.Table, Grain: t.Grain, Span: span})
+			if err != nil {
+				return err
+			}
+			if len(counts) > 0 {
+				tiers[i].Surplus = append(tiers[i].Surplus, span)
+			}
+		}
+	}
+	return nil
+}
+
+// carrying returns a selector of only those series that have one of some sets of tags.
+func (s *Selector) carrying(sets []map[string]string) Selector {
+	narrow := *s
+	narrow.MatchKey = ""
+	narrow.Match = func(ctx context.Context, series points.Series) bool {
+		return slices.ContainsFunc(sets, series.Carries) && (s.Match == nil || s.Match(ctx, series))
+	}
+	return narrow
 }
 
 // dismissEmpty sets aside the windows that are in a query's way, up to the first that has one of its points.
@@ -118,20 +156,19 @@ func dismiss(tiers []planner.Tier, windows Leg) {
 	tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == windows.Table })].Dismiss(windows.Span)
 }
 
-// dismissRivals returns the tiers without those rival windows that add nothing to the finer tables.
-func (s *Snapshot) dismissRivals(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) ([]planner.Tier, error) {
-	tiers = slices.Clone(tiers)
+// dismissRivals sets aside those rival windows that add nothing to the finer tables.
+func (s *Snapshot) dismissRivals(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) error {
 	for _, rival := range planner.Rivals(q, tiers) {
 		i := slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == rival.Table })
 		redundant, err := s.isRedundant(ctx, selector, rival, tiers[:i])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if redundant {
 			tiers[i].Dismiss(rival.Span)
 		}
 	}
-	return tiers, nil
+	return nil
 }
 
 // isRedundant reports whether some windows have selected points only where the finer tables lack none, or sum up to the same as those do.

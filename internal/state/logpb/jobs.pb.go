@@ -3234,8 +3234,10 @@ type RollupRecord struct {
 	Sealed   []*Stretch `protobuf:"bytes,52,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	Untagged bool       `protobuf:"varint,53,opt,name=untagged,proto3" json:"untagged,omitempty"`
 	// From level 6.
-	Surplus       []*Stretch `protobuf:"bytes,230,rep,name=surplus,proto3" json:"surplus,omitempty"`
-	Dropped       []*Stretch `protobuf:"bytes,231,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Surplus []*Stretch `protobuf:"bytes,230,rep,name=surplus,proto3" json:"surplus,omitempty"`
+	Dropped []*Stretch `protobuf:"bytes,231,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// If there are any, only the series that carry the tags of one of these have a surplus. Their other fields are unset.
+	SurplusOf     []*RowDelete `protobuf:"bytes,340,rep,name=surplus_of,json=surplusOf,proto3" json:"surplus_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3357,6 +3359,13 @@ func (x *RollupRecord) GetSurplus() []*Stretch {
 func (x *RollupRecord) GetDropped() []*Stretch {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetSurplusOf() []*RowDelete {
+	if x != nil {
+		return x.SurplusOf
 	}
 	return nil
 }
@@ -5438,7 +5447,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
-	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xc3\x04\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xfe\x04\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -5452,7 +5461,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06sealed\x184 \x03(\v2\x17.keelson.log.v1.StretchR\x06sealed\x12\x1a\n" +
 	"\buntagged\x185 \x01(\bR\buntagged\x122\n" +
 	"\asurplus\x18\xe6\x01 \x03(\v2\x17.keelson.log.v1.StretchR\asurplus\x122\n" +
-	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\"\xb5\x01\n" +
+	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\x129\n" +
+	"\n" +
+	"surplus_of\x18\xd4\x02 \x03(\v2\x19.keelson.log.v1.RowDeleteR\tsurplusOf\"\xb5\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -5703,36 +5714,37 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	26,  // 78: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
 	26,  // 79: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
 	26,  // 80: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	6,   // 81: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 82: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 83: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 84: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 85: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 86: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 87: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	43,  // 88: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	44,  // 89: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	45,  // 90: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	2,   // 91: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	46,  // 92: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	48,  // 93: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	56,  // 94: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 95: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 96: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 97: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 98: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 99: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 100: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	47,  // 101: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	47,  // 102: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	47,  // 103: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	47,  // 104: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 105: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	8,   // 81: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 82: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 83: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 84: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 85: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	26,  // 86: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 87: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 88: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	43,  // 89: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	44,  // 90: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	45,  // 91: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	2,   // 92: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	46,  // 93: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	48,  // 94: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	56,  // 95: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	12,  // 96: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	6,   // 97: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	21,  // 98: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 99: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	23,  // 100: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 101: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	47,  // 102: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	47,  // 103: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	47,  // 104: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	47,  // 105: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 106: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

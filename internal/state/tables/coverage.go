@@ -57,6 +57,9 @@ func (v *View) Coverage(table string, span model.Span, wall int64) (coverage mod
 		}
 	}
 	coverage.Surplus, coverage.Dropped = slices.Collect(r.surplus.Spans(span)), slices.Collect(r.dropped.Spans(span))
+	if !slices.ContainsFunc(slices.Collect(v.chain(table)), func(below *Tier) bool { return below.untagged }) {
+		coverage.SurplusOf = r.surplusOf.tags()
+	}
 	coverage.Frozen, coverage.WholeUntil = slices.Collect(r.frozenWithin(span)), time.Unix(0, until)
 	return coverage
 }

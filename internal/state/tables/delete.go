@@ -267,7 +267,7 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 			s.remake(s.Table(reach.Table).Rollup, span, env)
 		}
 		for _, span := range reach.Kept {
-			s.markSurplus(s.Table(reach.Table).Rollup, span)
+			s.markSurplus(s.Table(reach.Table).Rollup, span, seriesOf(d))
 		}
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}

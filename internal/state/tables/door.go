@@ -214,7 +214,7 @@ func (s *State) thaw(r *Tier, span model.Span, env jobs.Env) {
 	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
 		if _, held := s.protected(r, frozen, earlier{env.Catalog, env.At.Index}); held {
 			s.markShort(r, frozen)
-			s.markSurplus(r, frozen) // The file may overwrite a point that they count.
+			s.markSurplus(r, frozen, nil) // The file may overwrite a point that they count.
 		} else {
 			s.edit(r.Into).Rollup.unfreeze(frozen)
 		}

@@ -40,7 +40,7 @@ func (t *Table) proto() *logpb.TableRecord {
 		stored.Rollup = &logpb.RollupRecord{
 			Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Untagged: r.untagged, Dirty: r.dirty.Proto(), Frozen: r.frozen.Proto(),
 			Sealed: r.sealed.Proto(), Whole: r.whole.Proto(), Taken: r.taken.Proto(), Short: r.short.Proto(), Lapsed: r.lapsed.Proto(),
-			Surplus: r.surplus.Proto(), Dropped: r.dropped.Proto(),
+			Surplus: r.surplus.Proto(), Dropped: r.dropped.Proto(), SurplusOf: r.surplusOf,
 		}
 	}
 	return stored
@@ -107,6 +107,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 		t.Rollup.whole.Load(r.Whole)
 		t.Rollup.taken.Load(r.Taken)
 		t.Rollup.surplus.Load(r.Surplus)
+		t.Rollup.surplusOf = r.SurplusOf
 		t.Rollup.dropped.Load(r.Dropped)
 		t.Rollup.short.Load(r.Short)
 		t.Rollup.lapsed.Load(r.Lapsed)

@@ -3,6 +3,8 @@ package tables
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -14,15 +16,59 @@ import (
 // raw table. It counts overwritten ones where it has missed a correction for good.
 // From level 6 it records those windows, so that no query of the raw table shows such points again.
 
+// seriesSet holds the series that carry the tags of one of some deletes. If it is empty, it holds all. It is never changed in place.
+type seriesSet []*logpb.RowDelete
+
+// A seriesSet that would pass maxSurplusDeletes comes to hold all series.
+const maxSurplusDeletes = 32
+
+func seriesOf(d *logpb.RowDelete) seriesSet {
+	if len(d.Tags) == 0 || d.Opaque {
+		return nil
+	}
+	return seriesSet{{Tags: d.Tags}}
+}
+
+func (s seriesSet) union(other seriesSet) seriesSet {
+	all := slices.Clip(s)
+	for _, d := range other {
+		if !slices.ContainsFunc(s, func(known *logpb.RowDelete) bool { return proto.Equal(known, d) }) {
+			all = append(all, d)
+		}
+	}
+	if len(s) == 0 || len(other) == 0 || len(all) > maxSurplusDeletes {
+		return nil
+	}
+	return all
+}
+
+func (s seriesSet) tags() (all []map[string]string) {
+	for _, d := range s {
+		tags := map[string]string{}
+		for _, tag := range d.Tags {
+			tags[tag.Name] = tag.Value
+		}
+		all = append(all, tags)
+	}
+	return all
+}
+
+func (r *Tier) addSurplus(span model.Span, of seriesSet) {
+	if r.surplus.Len() > 0 {
+		of = r.surplusOf.union(of)
+	}
+	r.surplusOf = of
+	r.surplus.Add(r.align(span))
+}
+
 // markSurplus records that some windows of a rollup may count deleted points, and so may those that are made from them.
-func (s *State) markSurplus(r *Tier, span model.Span) {
+func (s *State) markSurplus(r *Tier, span model.Span, of seriesSet) {
 	if s.level < level.Six {
 		return
 	}
-	span = r.align(span)
-	s.edit(r.Into).Rollup.surplus.Add(span)
+	s.edit(r.Into).Rollup.addSurplus(span, of)
 	for above := range s.RollupsOf(r.Into) {
-		s.markSurplus(above, span)
+		s.markSurplus(above, r.align(span), of)
 	}
 }
 
@@ -34,7 +80,7 @@ func (s *State) markDropped(r *Tier, files jobs.Lister) {
 	tiers, all := slices.AppendSeq([]*Tier{r}, s.above(r.Into)), spans.Nowhere
 	for _, tier := range tiers {
 		if rows := s.shown(files, tier.Into, model.AllTime()); rows != spans.Nowhere {
-			s.markSurplus(tier, rows)
+			s.markSurplus(tier, rows, nil)
 			all = spans.Hull(all, rows)
 		}
 	}
@@ -61,7 +107,7 @@ func (s *State) inherit(r *Tier, span model.Span) {
 		return
 	}
 	for surplus := range below.surplus.Spans(span) {
-		r.surplus.Add(r.align(surplus))
+		r.addSurplus(surplus, below.surplusOf)
 	}
 	if below.dropped.Overlaps(span) {
 		others := spans.TimelineOf(below.dropped.Gaps(span, 1))
@@ -122,7 +168,7 @@ func (s *State) recallKept(r *Tier, d *logpb.RowDelete) {
 		_, kept = spans.Split(spans.Of(d), r.Window)
 	}
 	for _, span := range kept {
-		s.markUnmade(r, span)
+		s.markUnmade(r, span, seriesOf(d))
 	}
 }
 
@@ -136,10 +182,10 @@ func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
 		case r.Index < erasure.Delete.Index:
 			s.markDropped(r, files)
 		case s.Table(erasure.Table).dropped: // It has been set again since, and has kept its old windows.
-			s.markUnmade(r, model.AllTime())
+			s.markUnmade(r, model.AllTime(), nil)
 		default: // Only the age of its files still tells those from the windows that have frozen since.
 			for file := range (earlier{files, erasure.Delete.Index}).Files(model.Selection{Table: r.Into, Span: model.AllTime()}) {
-				s.markUnmade(r, file.Span)
+				s.markUnmade(r, file.Span, nil)
 			}
 		}
 	}
@@ -149,14 +195,14 @@ func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
 func (s *State) recallUnreached(table string, span model.Span) {
 	for _, r := range slices.Collect(s.above(table)) {
 		for _, doubtful := range slices.AppendSeq(slices.Collect(s.shortWithin(r, span)), r.dirty.Spans(span)) {
-			s.markUnmade(r, doubtful)
+			s.markUnmade(r, doubtful, nil)
 		}
 	}
 }
 
 // markUnmade marks as surplus the windows of a span that may not have been made again since a delete.
-func (s *State) markUnmade(r *Tier, span model.Span) {
+func (s *State) markUnmade(r *Tier, span model.Span, of seriesSet) {
 	for _, windows := range slices.AppendSeq(slices.Collect(r.frozenWithin(span)), r.dirty.Spans(r.align(span))) {
-		s.markSurplus(r, windows)
+		s.markSurplus(r, windows, of)
 	}
 }

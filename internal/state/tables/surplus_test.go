@@ -96,3 +96,17 @@ func TestAKeptWindowIsSurplusAtLevel5(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestTheRaiseRecallsADropThoughItsRollupWasSetAgainAndRowsHaveExpired(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.clearRollup("raw")
+		p.must(p.drop("raw"))
+		p.purge("raw")
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.add("raw", minute(hour, 90))
+		p.land("minutes", "hours")
+		p.expire("raw", day)
+		p.raiseToSix()
+		p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 0)})
+	})
+}

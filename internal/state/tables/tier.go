@@ -37,6 +37,8 @@ type Tier struct {
 	taken spans.Timeline
 	// surplus holds the windows that may count deleted points, and dropped those that count none from after the raw table's drop.
 	surplus, dropped spans.Timeline
+	// surplusOf holds the series that any surplus window may count wrongly.
+	surplusOf seriesSet
 	// untagged is set once rows have landed that may lack the tags of those which they count.
 	untagged bool
 
@@ -172,7 +174,7 @@ func (s *State) freeze(r *Tier, span model.Span, env jobs.Env) {
 	}
 	s.forfeit(r, span)
 	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.dirty.Spans(span)) { // They may have waited for a delete or a correction.
-		s.markSurplus(r, waiting)
+		s.markSurplus(r, waiting, nil)
 	}
 	r = s.edit(r.Into).Rollup
 	r.frozen.Add(span)
