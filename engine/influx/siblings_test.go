@@ -64,9 +64,9 @@ func TestANameStaysWhileTheHoursBesideAWidenedDayHaveIt(t *testing.T) {
 
 func TestADeleteFromTheDaysLeavesTheHoursToAnswer(t *testing.T) {
 	c := sideBySide(t)
-	c.deleteT1("wind_1d", day, "")
+	c.deleteT1("wind_1d", 2*day, "")
 	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
-	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 25]")
+	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 1]")
 	c.deleteT1("wind", day, "")
 	c.answers("SELECT count(kw) FROM wind", "wind [0 25]")
 }
