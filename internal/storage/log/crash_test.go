@@ -75,6 +75,9 @@ func (h *history) reopen() (opened bool) {
 		h.saved = with
 	}
 	h.store, h.inDoubt = store, nil
+	if rapid.Bool().Draw(h.t, "shares seals") {
+		store.ShareSeals()
+	}
 	if want := sum(h.saved...); !holds(got, want, h.trimmed) {
 		h.t.Fatalf("got %s, want %s trimmed through %d", describe(got), describe(want), h.trimmed)
 	}

@@ -20,6 +20,11 @@ func paged(files disk.FS) Dir {
 // At each sync, the power fails and spoils one of the pages that were being written, with zeros, with
 // noise, or with what the disk held for another segment. The log must open, and go on working.
 func TestAPowerCutThatSpoilsAPageLosesNothingSynced(t *testing.T) {
+	t.Run("a seal has its own sync", func(t *testing.T) { spoilEachPage(t, false) })
+	t.Run("it shares one", func(t *testing.T) { spoilEachPage(t, true) })
+}
+
+func spoilEachPage(t *testing.T, sharesSeals bool) {
 	files, noise := disk.NewMemory(), make([]byte, defaultPageBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	first := write(1, 1, 1, 60)
@@ -53,6 +58,10 @@ func TestAPowerCutThatSpoilsAPageLosesNothingSynced(t *testing.T) {
 		return nil
 	}
 	for index := uint64(2); index < 20; index++ {
+		if sharesSeals {
+			s.ShareSeals()
+			must(t, s.Prepare())
+		}
 		writing = write(1, index, index, []int{60, 600, 5000}[index%3])
 		must(t, s.Append(writing))
 		saved = append(saved, writing)

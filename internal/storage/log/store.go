@@ -117,6 +117,9 @@ func (s *Store) Surplus() uint64 {
 	return s.segments.Surplus(keptSegments)
 }
 
+// ShareSeals spares the sync that ends each segment. No build below level 6 may open the log afterward.
+func (s *Store) ShareSeals() { s.segments.ShareSeals() }
+
 // Prepare does work ahead that a later Append would wait for. It is called by the goroutine that trims.
 func (s *Store) Prepare() error {
 	return s.unlessFailed(s.segments.Prepare)

@@ -97,19 +97,19 @@ func (l *Log) replay(n number, play func(record.Record) error) error {
 	if p.end > headerSize {
 		l.newest = n
 	}
-	if p.mark.sealed {
+	if p.sealed() {
 		l.sealed = append(l.sealed, l.highest)
 	}
 	// A segment takes no batch until the one before it is durably sealed. So if the next has grown,
 	// this one must be sealed; and if it has not, this one's seal may not be durable yet.
 	if next.Size > headerSize {
-		if !p.mark.sealed {
+		if !p.sealed() {
 			return record.Damaged("it has lost its seal")
 		}
 		return nil
 	}
 	t, err := l.dir.reopenTail(n, segment, p)
-	if err == nil && p.mark.sealed {
+	if err == nil && p.sealed() {
 		return t.file.Close()
 	}
 	l.tail = t

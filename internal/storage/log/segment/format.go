@@ -93,12 +93,21 @@ type mark struct {
 	end int
 	// sealed says that the log goes on in the next segment.
 	sealed bool
+	// closing says that it does so after one more batch. That is true whether or not the batch has reached the disk,
+	// so the two can share a sync.
+	closing bool
 }
+
+// A mark's flags are stored in the low bits of its end, which is a multiple of the sector's size.
+const sealedBit, closingBit = 1, 2
 
 // rank is the stored form of a mark. A later mark never has a lower one.
 func (m mark) rank() uint64 {
-	if m.sealed {
-		return uint64(m.end) + 1
+	switch {
+	case m.sealed:
+		return uint64(m.end) | sealedBit
+	case m.closing:
+		return uint64(m.end) | closingBit
 	}
 	return uint64(m.end)
 }
@@ -121,6 +130,9 @@ type parsed struct {
 	end int
 }
 
+// sealed reports whether the log goes on in the next segment.
+func (p parsed) sealed() bool { return p.mark.sealed || p.mark.closing && p.end > p.mark.end }
+
 // readMarks allows one mark to be unreadable, since they are written in place. But a mark is
 // written only after a batch that the other does not cover was synced, so that batch must be there.
 // For the same reason, if their whole page is lost then the first batch must be there.
@@ -137,14 +149,15 @@ func (n number) readMarks(segment []byte) (p parsed, err error) {
 	if torn == 2 {
 		return parsed{unmarked: true, synced: headerSize + sectorSize}, nil
 	}
-	end := best &^ 1
+	end := best &^ (sealedBit | closingBit)
 	if end < headerSize || end%sectorSize != 0 {
 		return p, record.Damaged("its header is unreadable")
 	}
 	if end > uint64(len(segment)) {
 		return p, record.Damaged("it has %d bytes, but %d were synced", len(segment), end)
 	}
-	p.mark, p.synced = mark{end: int(end), sealed: best != end}, int(end)+torn*sectorSize
+	p.mark = mark{end: int(end), sealed: best&sealedBit != 0, closing: best&closingBit != 0}
+	p.synced = int(end) + torn*sectorSize
 	return p, nil
 }
 

@@ -28,20 +28,27 @@ type Log struct {
 	// next is the empty segment that follows the tail, if it has been made. preparing is set meanwhile.
 	next      *tail
 	preparing bool
+	// sharesSeals is set by ShareSeals.
+	sharesSeals bool
+}
+
+// ShareSeals lets each segment's seal share the sync of its last batch. No build below level 6 may open the log afterward.
+func (l *Log) ShareSeals() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sharesSeals = true
 }
 
 // Publish makes a draft the directory's log, in one durable step.
 func (l *Log) Publish() error { return l.dir.writeFirst(1) }
 
-// Append makes the records durable, all or none, with one sync unless the segment is full.
+// Append makes the records durable, all or none, with one sync unless a seal needs its own.
 func (l *Log) Append(records ...record.Record) (err error) {
 	if len(records) == 0 {
 		return nil
 	}
-	if l.full(records) {
-		if err := l.nextSegment(); err != nil {
-			return err
-		}
+	if err := l.endIfFull(records); err != nil {
+		return err
 	}
 	if l.batch, err = appendBatch(l.batch[:0], records); err != nil {
 		return err
@@ -53,19 +60,32 @@ func (l *Log) Append(records ...record.Record) (err error) {
 		l.note(r)
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.newest = l.tail.number
+	l.mu.Unlock()
+	if l.tail.closing {
+		return l.leaveTail()
+	}
 	return nil
 }
 
-// full reports whether the records belong in the next segment. Its seal costs a sync, which a cluster with no
-// leader should not wait for. So a vote and a term's first entries may fill a segment to twice its size.
-func (l *Log) full(records []record.Record) bool {
-	size := l.dir.SegmentBytes
-	if records[len(records)-1].HardState.GetTerm() > l.term {
-		size *= 2
+// endIfFull makes the records the last of a full segment, or the first of the next. The latter costs a sync, which a
+// cluster with no leader should not wait for. So a segment may grow to twice its size with a vote and a term's first
+// entries, or while it waits for the chance of a shared seal.
+func (l *Log) endIfFull(records []record.Record) error {
+	l.mu.Lock()
+	shares, prepared := l.sharesSeals, l.next != nil
+	l.mu.Unlock()
+	reaches := func(size int) bool { return l.tail.end > headerSize && l.tail.end >= size }
+	electing := records[len(records)-1].HardState.GetTerm() > l.term
+	switch {
+	case !reaches(l.dir.SegmentBytes):
+		return nil
+	case shares && prepared:
+		return l.tail.announceLast()
+	case (shares || electing) && !reaches(2*l.dir.SegmentBytes):
+		return nil
 	}
-	return l.tail.end > max(headerSize, size-1)
+	return l.sealTail()
 }
 
 func (l *Log) note(r record.Record) {
@@ -91,22 +111,28 @@ func (l *Log) Prepare() error {
 	return err
 }
 
-func (l *Log) nextSegment() error {
+func (l *Log) sealTail() error {
 	err := l.Prepare()
 	l.mu.Lock()
-	full, next := l.tail, l.next
+	next := l.next
 	l.mu.Unlock()
 	if next == nil { // If the other goroutine is still making it, the full segment takes one more batch.
 		return err
 	}
-	l.tail = next
-	if err := errors.Join(full.seal(), full.file.Close()); err != nil {
+	if err := l.tail.seal(); err != nil {
 		return err
 	}
+	return l.leaveTail()
+}
+
+// leaveTail goes on to the next segment, once the tail is durably sealed.
+func (l *Log) leaveTail() error {
+	full := l.tail
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.sealed, l.next = append(l.sealed, l.highest), nil
-	return nil
+	l.tail, l.next = l.next, nil
+	l.sealed = append(l.sealed, l.highest)
+	l.mu.Unlock()
+	return full.file.Close()
 }
 
 // Trim removes the oldest segments that hold no entry after index. The newest record always stays,
@@ -140,7 +166,7 @@ func (l *Log) Surplus(few int) uint64 {
 
 // Close releases the log.
 func (l *Log) Close() (err error) {
-	if l.next != nil && l.next != l.tail {
+	if l.next != nil {
 		err = l.next.file.Close()
 	}
 	return errors.Join(err, l.tail.file.Close())

@@ -13,7 +13,9 @@ type tail struct {
 	// Batches reach to end, and zeros from there to size.
 	end, size int
 	// slot holds the newest mark. The slots take turns, so a power cut can tear only one of them.
-	slot    int
+	slot int
+	// closing is set once a mark has named the last batch.
+	closing bool
 	sectors []byte
 }
 
@@ -47,7 +49,8 @@ func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot}
+	t := &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot, closing: p.sealed()}
+	p.mark.closing = p.mark.closing && t.closing // If its batch was torn, the segment goes on.
 	if err = errors.Join(t.rewriteMarks(p), file.Truncate(int64(p.end))); err == nil {
 		err = t.writeAndSync(segment[p.mark.end:p.end], p.mark.end)
 	}
@@ -89,9 +92,20 @@ func (t *tail) append(batch []byte, page, ahead int) error {
 // advanceMark records a sync that has just returned. The mark becomes durable with the next one, or
 // when the kernel writes it back. Sent along with its batch, it could reach the disk first, and a
 // torn write would look like damage.
+//
+// No sync follows a segment's last batch. A power cut could then spoil the page of the marks, and lose the seal.
 func (t *tail) advanceMark() error {
+	if t.closing {
+		return nil
+	}
 	t.slot ^= 1
 	return t.writeMark(mark{end: t.end})
+}
+
+// announceLast makes the next batch seal the segment, with no sync but its own.
+func (t *tail) announceLast() error {
+	t.closing = true
+	return t.writeMark(mark{end: t.end, closing: true})
 }
 
 // seal says durably that the next segment exists, so that its loss will be noticed.
