@@ -58,6 +58,8 @@ type failing struct {
 	better  func(results, candidate) bool
 	confirm time.Duration
 	ownTrip bool
+	// inPauses is set if the wait runs on while the leader is paused, as far as countedPause allows.
+	inPauses bool
 	// byCalls is set if that must also outlast the candidate's luck, which is long where calls are slow.
 	byCalls bool
 }
@@ -75,7 +77,7 @@ var failings = [...]failing{
 		fails:  func(r results) bool { return r.stuck },
 		better: func(r results, c candidate) bool { return c.ID != 0 || r.unheard },
 		// Its own links may be full and the others' merely idle, which only their padding can tell.
-		ownTrip: true,
+		ownTrip: true, inPauses: true,
 	},
 	{
 		name: "links", harm: noSaves, leaderOnly: true, confirm: timers.ConfirmLinks,
@@ -241,13 +243,20 @@ func (t *office) judge(o *Observation, elapsed time.Duration, ranked []candidate
 		if t.failed = o.Now; f.harm == noSaves && f.leaderOnly {
 			candidates = append(slices.Clip(ranked), anElection(o))
 		}
+		gain := elapsed
+		if f.inPauses {
+			gain += t.paused
+		}
 		for _, c := range candidates {
 			ahead := &t.rival(c.ID).ahead[i]
 			// No successor may deliver less than the leader does.
 			unfit := c.barred > f.harm || f.harm == slowService && (c.young(o) || c.GetBucketInDoubt() && !r.noBucket)
 			if unfit || !f.better(r, c) {
 				*ahead = max(0, *ahead-elapsed/leak)
-			} else if *ahead += elapsed; *ahead > f.wait(o, c) && why == nil && (!f.mild || !coolingDown) {
+				continue
+			}
+			*ahead += gain
+			if *ahead > f.wait(o, c) && why == nil && (!f.mild || !coolingDown) {
 				to, why = c, f
 			}
 		}

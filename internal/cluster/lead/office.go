@@ -29,6 +29,10 @@ const (
 // ForHealth reports whether a term began because the last leader had no results.
 func ForHealth(reason string) bool { return strings.HasPrefix(reason, reasonSick) }
 
+// countedPause is how much of each pause counts against a leader that saves nothing. Its clients wait meanwhile, and
+// its peers may answer. No more counts, so that one freeze is not taken for a failing of the links.
+const countedPause = 2 * timers.ShortPause
+
 // office is what a leader keeps for one term.
 type office struct {
 	// began is when the term did, and failed is when the leader last failed at anything.
@@ -44,6 +48,8 @@ type office struct {
 	rivals map[uint64]*rival
 	// outdoneAt is when it last failed to match a pass.
 	outdoneAt time.Duration
+	// paused is what counts of its pauses since the last decision.
+	paused time.Duration
 
 	handover *handover
 }
@@ -56,6 +62,8 @@ type handover struct {
 	last            uint64
 	// final is set if the leader steps down even if the successor does not take over.
 	final bool
+	// hopeless is set if the successor is unlikely to get the rest of the log.
+	hopeless bool
 }
 
 // Begin reports that this writer has won a term.
@@ -103,9 +111,10 @@ func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason st
 
 func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
 	t, deadline := p.office, o.Now+timers.Handover+2*to.trip()
-	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, deadline, deadline, to.GetLast().GetIndex(), final}
+	h := &handover{Action: Action{Verb: Announce, To: to.ID, Reason: reason}, deadline: deadline, limit: deadline, last: to.GetLast().GetIndex(), final: final}
 	// On long links a leader looks stuck whenever its entries are on the wire, so only a confirmed failing counts.
-	if reason == reasonSick+"links" && t.results.stuck && h.last != o.Self.GetLast().GetIndex() { // It will not get the rest.
+	h.hopeless = reason == reasonSick+"links" && t.results.stuck && h.last != o.Self.GetLast().GetIndex()
+	if h.hopeless {
 		h.deadline, h.limit = o.Now+timers.Handover, o.Now+timers.Handover
 	} else if !final || reason != reasonSick+"links" { // Otherwise the way to it is the trouble.
 		h.limit += timers.Backlog + timers.Handover
@@ -155,6 +164,10 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	t.linksInDoubt = slices.ContainsFunc(o.Peers, func(w Writer) bool { return w.Present && r.batchWait >= timers.SlowLinks+min(p.trip, w.trip()) })
 	p.challenge(ranked)
 	to, why := t.judge(o, elapsed, ranked, o.Now < max(t.began, p.memory.at)+coolDown(o))
+	if h := t.handover; h != nil && h.hopeless {
+		h.deadline, h.limit = h.deadline-t.paused, h.limit-t.paused
+	}
+	t.paused = 0
 	switch {
 	case t.handover != nil:
 		return p.steer(o)

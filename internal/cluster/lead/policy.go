@@ -145,6 +145,9 @@ func (p *Policy) Tick(s Sample) {
 		p.silences.busyUntil = p.now + busyMemory
 		p.silences.busy.learn(p.now, s.Elapsed, timers.MaxSilence)
 	}
+	if p.office != nil {
+		p.office.paused += min(s.Elapsed-s.Awake, countedPause)
+	}
 	if p.opens != 0 && p.now >= p.opens {
 		p.slept += s.Elapsed - s.Awake
 	}
