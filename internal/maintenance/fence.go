@@ -162,7 +162,7 @@ func (f *fence) call(ctx context.Context) (err error) {
 // check would remove the fence.
 func (f *fence) read(ctx context.Context) error {
 	var err error
-	head, etag, peeked := f.peek.result(ctx, f.Runtime)
+	head, etag, peeked := f.peek.result(ctx)
 	if f.peek = nil; !peeked {
 		head, etag, err = layout.ReadHead(ctx, f.head)
 	}

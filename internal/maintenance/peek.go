@@ -30,9 +30,16 @@ func (w *Runner) Peek(ctx context.Context) {
 	p.head, p.etag, p.err = layout.ReadHead(ctx, w.deps.Bucket.As(transfer.Control))
 }
 
-// result finds nothing in a peek that is nil, has failed, or is of an earlier election.
-func (p *peek) result(ctx context.Context, runtime machine.Runtime) (head layout.Head, etag string, found bool) {
-	if p == nil || runtime.Now().Sub(p.began) > minPatience || p.done.Wait(ctx) != nil || p.err != nil {
+// DropOldPeek must be called when this node wins a term. It reports whether a long election has left the peek out of
+// date. A new one can then go beside the term's first commit.
+func (w *Runner) DropOldPeek() bool {
+	p := w.peeked.Load()
+	return p != nil && w.deps.Runtime.Now().Sub(p.began) > minPatience && w.peeked.CompareAndSwap(p, nil)
+}
+
+// result finds nothing in a peek that is nil, or has failed.
+func (p *peek) result(ctx context.Context) (head layout.Head, etag string, found bool) {
+	if p == nil || p.done.Wait(ctx) != nil || p.err != nil {
 		return layout.Head{}, "", false
 	}
 	return p.head, p.etag, true

@@ -73,3 +73,20 @@ func TestALostRequestCostsOneHedge(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeekOutlastsASlowFirstCommitAndNoSlowElection(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		old := c.elect()
+		c.awaitHead(old.term)
+		old.stop()
+		next := c.newNode("next", atRealisticSpeed)
+		next.runner.Peek(c.ctx)
+		time.Sleep(time.Second)
+		c.equal("an old peek is dropped", next.runner.DropOldPeek(), true)
+		next.runner.Peek(c.ctx)
+		c.equal("a new peek is dropped", next.runner.DropOldPeek(), false)
+		time.Sleep(time.Second)
+		c.awaitHead(next.lead().term)
+		c.equal("reads", len(next.answers("get "+layout.HeadKey)), 2)
+	})
+}

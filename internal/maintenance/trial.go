@@ -182,6 +182,9 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	r := w.newRehearsal()
 	r.gated = pass.Work != "" // The gate has a trial of its own.
 	r.gateTime = min(r.gateTime, pass.Took)
+	if pass.Took >= slowRound && len(work[i].job.GetOutputs()) > 0 { // A denial then shows beyond luck in the first round.
+		r.offers = wide
+	}
 	leading := w.leading.Load()
 	if leading != nil { // A successor would have the same backlog, so a run that waits behind it has not stalled.
 		r.progress = leading.behind()

@@ -88,10 +88,11 @@ func (n *Node) checkHead(ctx context.Context, id identity) error {
 func (w *writer) seekEpoch(ctx context.Context) error {
 	var answered epoch.Instant
 	for pause := timers.Retry / 2; ctx.Err() == nil; {
-		look := w.node.epoch.Load().Look
+		status := w.node.epoch.Load()
+		look := status.Look
 		if look.IsZero() || look == answered {
 			_ = w.looks.Wait(ctx) // The loop ends with ctx.
-		} else if _, err := w.runErrand(ctx, errand{Look: true, Epoch: true}); err == nil {
+		} else if _, err := w.runErrand(ctx, errand{Look: true, Epoch: true, Archives: status.archives}); err == nil {
 			w.tell(func(c *voter.Core) { c.Epoch.Saw(look) })
 			answered, pause = look, timers.Retry/2
 			_ = w.cfg.Runtime.Sleep(ctx, 2*timers.Tick) // The Machine's next word is published by then.

@@ -32,6 +32,12 @@ func (w *writer) LookAtLedger(term uint64) {
 
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context, last model.Position) error {
+	// The log names the writers, whose witnesses can then be read beside the listing and not after it.
+	patience, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Retry)
+	for w.replaying.Load() && w.cfg.Runtime.Sleep(patience, timers.Tick) == nil {
+		continue
+	}
+	cancel()
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
 	for pause := timers.Retry / 8; ; pause = min(pause*5/4, timers.Witness/2) {
 		result, err := w.runErrand(ctx, errand{Epoch: !w.node.confirmed()})

@@ -33,6 +33,7 @@ type Schedule struct {
 	// standsIn is set while the last segment is this writer's own. A follower then goes on without waiting, so a
 	// leader that cannot write the archive costs one delay, and not one for each answer.
 	standsIn bool
+	term     uint64
 
 	busy  bool
 	began time.Duration
@@ -40,6 +41,14 @@ type Schedule struct {
 	took time.Duration
 	// backoff is the pause after the attempt that failed last, which ended at failed.
 	backoff, failed time.Duration
+}
+
+// Enter takes the writer's term. A new leader goes first again: a follower that raced it could win the key
+// with fewer entries, and those that wait for the rest would need a second segment.
+func (s *Schedule) Enter(term uint64) {
+	if term != s.term {
+		s.term, s.standsIn = term, false
+	}
 }
 
 // Due reports whether a writer that has something to add should make an attempt now.

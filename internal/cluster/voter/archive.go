@@ -43,6 +43,8 @@ type Found struct {
 	Own, Fence bool
 	// Created is set if this very call has put it there. Another writer may have offered the same bytes long before.
 	Created bool
+	// Dropped is set, with nothing else, if World.DropArchiveCall has ended the call.
+	Dropped bool
 	Err     error
 }
 
@@ -121,6 +123,7 @@ func (c *Core) NeedsCheckpoint() bool { return c.archive.needsCheckpoint }
 // keepArchive starts a call to the archive if one is due.
 func (c *Core) keepArchive() {
 	a := &c.archive
+	a.schedule.Enter(c.term())
 	end := a.End()
 	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
 		return
@@ -148,8 +151,12 @@ func (c *Core) keepArchive() {
 	}
 }
 
+// archiveTurn does not leave to the leader what that will not do: a chain that waits for a checkpoint
+// proves the epoch only to the writer that adds an empty segment.
 func (c *Core) archiveTurn() archiving.Turn {
-	if c.leading != nil {
+	end := c.archive.End()
+	needsOwn := end.Number > 0 && end.Last.Index+1 < c.log.First() && !c.Epoch.Unproven().IsZero()
+	if c.leading != nil || needsOwn {
 		return 0
 	}
 	if i := slices.Index(c.quorums.New, c.Self.ID); i >= 0 {
@@ -243,12 +250,14 @@ func (c *Core) noteSaved(batch []state.Entry) {
 // FoundInArchive answers World.FindArchive and World.ExtendArchive.
 func (c *Core) FoundInArchive(found Found) {
 	a := &c.archive
-	if found.Err == nil {
+	proves := a.proves
+	a.proves = epoch.Instant{}
+	if found.Err == nil && !found.Dropped {
 		if found.Fence {
 			c.Fenced()
 		}
 		if found.Created {
-			c.Epoch.Extended(a.proves)
+			c.Epoch.Extended(proves)
 		}
 		a.shown, a.empty = found.End.Last, found.End.Number == 0
 		if c.advanceArchive(found.End, found.Own) && found.Own {
@@ -281,7 +290,10 @@ func (c *Core) advanceArchive(to archiving.Cursor, own bool) bool {
 }
 
 func (c *Core) hearOfArchive(pulse *peerpb.Pulse) {
-	c.advanceArchive(pulse.GetArchived().Model(), false)
+	grew := c.advanceArchive(pulse.GetArchived().Model(), false)
+	if grew && !c.archive.proves.IsZero() { // Its empty segment has lost the key, and saves wait for one at the next.
+		c.World.DropArchiveCall()
+	}
 	if awaited := pulse.GetAwaited(); awaited <= c.last.Index { // A higher one may be of a history that was lost.
 		c.archive.Hurry(awaited)
 	}

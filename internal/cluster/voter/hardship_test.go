@@ -28,15 +28,16 @@ func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
 	}
 }
 
-// Slower disks are a known issue, with a test of its own.
+// A change waits for two syncs, even at the end of a segment. Each draws up to half as long again as its mean.
 func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(20) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			for _, r := range commitOnSlowDisks(t, seed, 2*time.Second) {
-				r.Succeeds(promised)
-			}
+	for sync, seeds := range map[time.Duration]uint64{2400 * ms: 20, 3 * time.Second: 50} {
+		t.Run(sync.String(), func(t *testing.T) {
+			sim.InSeeds(t, seeds, func(t *testing.T, seed uint64) {
+				for _, r := range commitOnSlowDisks(t, seed, sync) {
+					r.Succeeds(promised)
+				}
+			})
 		})
 	}
 }

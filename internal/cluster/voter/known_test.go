@@ -2,12 +2,9 @@ package voter_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
@@ -59,44 +56,6 @@ func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 	known.Bug(t, late)
 }
 
-// The first save waits for the records, two writes of the ledger, a segment, and a listing which shows that its key was never freed.
-func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	var late error
-	for seed := range uint64(32) {
-		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
-		leader, f := s.Writers()
-		all(s, func(n *sim.Node) { n.BucketLatency = 1500 * ms })
-		leader.Crash()
-		f[0].Crash()
-		s.Run(timers.Standstill + 4*time.Second)
-		leader.Start()
-		took := outage(s, 100*ms, time.Minute, leader, f[1])
-		atMost(t, "time with no change saved, against ten calls", took, 10*leader.BucketLatency)
-		if took > promised {
-			late = fmt.Errorf("no change was saved for %v", took)
-		}
-	}
-	known.Bug(t, late)
-}
-
-// The chain can go on only from a new checkpoint, so each writer ends its doubt by an empty segment, one after another.
-func TestWritersThatRestartAfterAnOutageThatTheLogDoesNotOutlastSaveInTime(t *testing.T) {
-	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
-	setBucket(false, s.Nodes...)
-	confirmFor(s, leader, 5*time.Second)
-	all(s, func(n *sim.Node) { n.Crash(); n.BucketDown, n.BucketLatency = false, 1500*ms })
-	all(s, (*sim.Node).Start)
-	took := outage(s, 100*ms, time.Minute, s.Nodes...)
-	atMost(t, "time with no change saved, against twelve calls", took, 12*leader.BucketLatency)
-	var late error
-	if took > promised {
-		late = fmt.Errorf("no change was saved for %v", took)
-	}
-	known.Bug(t, late)
-}
-
 // The witnesses and the ledger name the ticks of the halted history, whose term is the higher.
 func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
 	need.Long(t)
@@ -127,30 +86,4 @@ func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
 		stuck = fmt.Errorf("no change was saved: %s", holder.Status().Waiting)
 	}
 	known.Bug(t, stuck)
-}
-
-// A change waits for two syncs, and the seal of a segment is a third. Each draws up to half as long again as its mean.
-// At 3 s that is late in about one seed of six, and at 2.4 s in one of thirty.
-func TestEveryChangeIsConfirmedOnDisksThatTakeThreeSeconds(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	var late error
-	for _, c := range []struct {
-		sync            time.Duration
-		seeds, mostLate int
-	}{{2400 * ms, 20, 4}, {3 * time.Second, 50, 20}} {
-		lateSeeds := 0
-		for seed := range uint64(c.seeds) {
-			t.Run(fmt.Sprint(c.sync, " ", seed), func(t *testing.T) {
-				replies := commitOnSlowDisks(t, seed, c.sync)
-				i := slices.IndexFunc(replies, func(r *sim.Reply) bool { return r.Wait().Err != nil || r.Took > promised })
-				if i >= 0 {
-					lateSeeds++
-					late = fmt.Errorf("%d seeds are late at %v, the last after %v: %w", lateSeeds, c.sync, replies[i].Took, replies[i].Err)
-				}
-			})
-		}
-		atMost(t, "seeds with a late change", lateSeeds, c.mostLate)
-	}
-	known.Bug(t, late)
 }

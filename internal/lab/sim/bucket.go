@@ -17,6 +17,9 @@ import (
 // bucketTimeout ends a request whose caller has set no limit of its own.
 const bucketTimeout = 10 * time.Second
 
+// tracedLatency is the latency from which the trace shows each request, since those in series then explain a stall.
+const tracedLatency = 200 * time.Millisecond
+
 // bucketConnections is what a process with 1,024 open files has.
 const bucketConnections = 204
 
@@ -60,13 +63,17 @@ var (
 type serving func(reply func(error))
 
 // do makes a request that the bucket serves at once.
-func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) error {
-	return b.request(ctx, func(reply func(error)) { reply(apply(b.p.c.store)) })
+func (b bucketClient) do(ctx context.Context, what string, apply func(*bucket.Memory) error) error {
+	return b.request(ctx, what, func(reply func(error)) { reply(apply(b.p.c.store)) })
 }
 
-func (b bucketClient) request(ctx context.Context, serve serving) error {
+func (b bucketClient) request(ctx context.Context, what string, serve serving) (err error) {
 	p, c, n := b.p, b.p.c, b.p.node
 	p.step()
+	if c.Trace != nil && n.BucketLatency >= tracedLatency {
+		began := c.now
+		defer func() { c.tracef(n.Name, "%s, since %.3f: %v", what, began.Seconds(), err) }()
+	}
 	return p.answer(ctx, func(done func(error)) {
 		n.Requests++
 		var m mishap
@@ -123,12 +130,12 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 	if detain, arrive := n.detain, serve; detain != nil && strings.HasPrefix(key, ledgerPrefix) {
 		serve = func(reply func(error)) { detain(func() { arrive(reply) }) }
 	}
-	err = b.request(ctx, serve)
+	err = b.request(ctx, "PUT "+key, serve)
 	return unlessFailed(etag, err), err
 }
 
 func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
-	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+	err = b.do(ctx, "GET "+key, func(m *bucket.Memory) (err error) {
 		body, etag, err = m.Get(context.Background(), key)
 		if n := b.p.node; err == nil && n.Role != model.Writer && strings.HasPrefix(key, jobs.CheckpointPrefix+"packs/") {
 			n.c.note(n.Name, "a learner loads a checkpoint")
@@ -139,7 +146,7 @@ func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag st
 }
 
 func (b bucketClient) GetRange(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
-	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+	err = b.do(ctx, "GET "+key, func(m *bucket.Memory) (err error) {
 		data, err = m.GetRange(context.Background(), key, offset, length)
 		return err
 	})
@@ -147,7 +154,7 @@ func (b bucketClient) GetRange(ctx context.Context, key string, offset, length i
 }
 
 func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
-	err = b.request(ctx, b.p.c.serveSlowly(b.p.c.Manners.Listing, func() (err error) {
+	err = b.request(ctx, "LIST "+prefix, b.p.c.serveSlowly(b.p.c.Manners.Listing, func() (err error) {
 		page, more, err = b.p.c.store.List(context.Background(), prefix, after)
 		return err
 	}))
@@ -172,7 +179,7 @@ func (b bucketClient) Delete(ctx context.Context, keys []string) error {
 		ctx = context.WithoutCancel(ctx)
 		_ = b.p.Sleep(ctx, delay) // Nothing can call it back.
 	}
-	return b.do(ctx, func(m *bucket.Memory) error {
+	return b.do(ctx, "DELETE", func(m *bucket.Memory) error {
 		b.p.c.checkDelete(b.p.node, keys)
 		return m.Delete(context.Background(), keys)
 	})

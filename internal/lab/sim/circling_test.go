@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,14 +11,10 @@ import (
 
 // inSeeds plays a script on five writers that have a rollup. Only the first seed is among the quick tests.
 func inSeeds(t *testing.T, seeds uint64, play func(s *Script, chores *scenario)) {
-	t.Parallel()
-	for seed := range need.Seeds(seeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := Start(t, Config{Writers: 5, Seed: seed})
-			play(s, s.withPolicies())
-		})
-	}
+	InSeeds(t, seeds, func(t *testing.T, seed uint64) {
+		s := Start(t, Config{Writers: 5, Seed: seed})
+		play(s, s.withPolicies())
+	})
 }
 
 // demandTerms fails if more than so many terms have begun after the given one.

@@ -80,18 +80,3 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	known.Bug(t, overdue("on a slow bucket, a rollup was due", slow...))
 	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
 }
-
-// A writer's waits run only while its process does, so here each takes several times as long.
-func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
-	need.Long(t)
-	s := Start(t, Config{Writers: 3})
-	chores := s.withPolicies()
-	chores.onAll(func(n *Node) { chores.alternate(300*time.Millisecond, 15*time.Millisecond, n.Pause, n.Resume) })
-	s.Run(5 * time.Second)
-	s.Await("a writer leads", leadWithin, func() bool { return s.Leader() != nil })
-	leader := s.Leader()
-	leader.dropsData = true
-	gap := chores.keepBusy([]*Node{leader}, 30*time.Second).saveGap
-	s.demandWithin("nothing was saved", gap, 2*leadWithin)
-	known.Bug(t, overdue("nothing was saved", gap))
-}

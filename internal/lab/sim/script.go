@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -44,6 +46,17 @@ func Start(t testing.TB, cfg Config) *Script {
 	s.AwaitReady(s.Nodes...)
 	s.Run(time.Second)
 	return s
+}
+
+// InSeeds plays a test in so many seeds, side by side. A quick run plays only the first.
+func InSeeds(t *testing.T, seeds uint64, play func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range need.Seeds(seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, seed)
+		})
+	}
 }
 
 // Await returns how long a condition took to come true, to the millisecond.

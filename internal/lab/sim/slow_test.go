@@ -369,3 +369,17 @@ func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {
 		}
 	}
 }
+
+// A writer's clock stops while it is paused, and its clients' do not.
+func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
+	InSeeds(t, 20, func(t *testing.T, seed uint64) {
+		s := Start(t, Config{Writers: 3, Seed: seed})
+		chores := s.withPolicies()
+		chores.onAll(func(n *Node) { chores.alternate(300*time.Millisecond, 15*time.Millisecond, n.Pause, n.Resume) })
+		s.Run(5 * time.Second)
+		s.Await("a writer leads", leadWithin, func() bool { return s.Leader() != nil })
+		leader := s.Leader()
+		leader.dropsData = true
+		s.demandWithin("nothing was saved", chores.keepBusy([]*Node{leader}, 30*time.Second).saveGap, leadWithin)
+	})
+}

@@ -179,6 +179,46 @@ func TestACreateOnAFreedKeyDoesNotCount(t *testing.T) {
 	}
 }
 
+// pausedCreate holds a create up until a listing has been answered, and pause has returned.
+type pausedCreate struct {
+	bucket.Store
+	listed chan struct{}
+	pause  func()
+}
+
+func (s pausedCreate) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	defer func() { s.listed <- struct{}{} }()
+	return s.Store.List(ctx, prefix, after)
+}
+
+func (s pausedCreate) Create(ctx context.Context, key string, body []byte) (string, error) {
+	<-s.listed
+	s.pause()
+	return s.Store.Create(ctx, key, body)
+}
+
+func TestAListingVouchesForNoCreateOnAKeyThatIsFreedAfterIt(t *testing.T) {
+	for name, segments := range map[string]int{"it shows the key unused": 1, "it shows an old segment there": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, segments)
+			r.now = r.now.Add(minAge)
+			late := r.Chain
+			late.Store = pausedCreate{r.Store, make(chan struct{}, 2), func() {
+				r.add(following(r.end(), 10))
+				r.add(following(r.end(), 10))
+				if segments == 1 {
+					r.now = r.now.Add(minAge)
+				}
+				r.replace(2, nil)
+			}}
+			got, err := late.Extend(t.Context(), following(r.cursors[1], 100))
+			if err != nil || got.Cursor != r.end() {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
+}
+
 func TestFromYieldsWhatFollowsAnIndex(t *testing.T) {
 	r := newRig(t, 3*readAhead)
 	for after, first := range map[uint64]uint64{0: 1, 19: 1, 20: 2, 1005: 100, r.end().Last.Index: r.end().Number + 1} {
