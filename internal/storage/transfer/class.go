@@ -102,8 +102,13 @@ func policyOf(class Class, r bucket.Request) policy {
 	const many = 1 << 10
 	p := policy{delay: timers.Hedge, maxDelay: timers.SlowestBucket, pause: firstPause, tries: 4, throttledTries: 12}
 	p.bytesTime = time.Duration(min(r.Length+int64(len(r.Body)), 1<<32)) * time.Second / byteRate
-	if p.patience, p.throttledPatience = patience, 2*patience; class == Maintenance || class == Trial {
+	switch class {
+	case Maintenance, Trial:
 		p.patience, p.throttledPatience = jobPatience, jobPatience
+	case Query: // Its client can ask another node, and loses no upload by that.
+		p.patience, p.throttledPatience = patience, patience
+	default:
+		p.patience, p.throttledPatience = patience, 2*patience
 	}
 	if r.Op.Writes() && class != Control {
 		p.timeout = writeTimeout + timeoutSlack*p.bytesTime

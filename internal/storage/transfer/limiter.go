@@ -201,6 +201,10 @@ func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	}
 	if sent < l.rate/2 { // A limit that is hardly used has not been tested.
 		raise = 0
+		// Cuts would take seconds to reach what is sent. Until then the few calls that get through would fill the store.
+		if s.refused >= minRate {
+			l.rate = sent
+		}
 	}
 	cut := float64(s.refused) / float64(s.answers+damping)
 	l.rate = max(l.rate*(1-cut)+raise, taken, minRate)

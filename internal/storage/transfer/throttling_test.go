@@ -87,10 +87,10 @@ func TestNodesSlowDownToWhatTheStoreTakesAndShareIt(t *testing.T) {
 
 func TestTheArchiveGoesFirstAndTheOtherClassesAndTablesTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limited := limitedTo(rate.NewLimiter(100, 100))
-		queue := (&fake{serve: func(ctx context.Context, n int64, r bucket.Request) error {
-			if !strings.HasPrefix(r.Key, "_keelson/") {
-				return limited.serve(ctx, n, r)
+		limit := rate.NewLimiter(100, 100)
+		queue := (&fake{serve: func(ctx context.Context, _ int64, r bucket.Request) error {
+			if !strings.HasPrefix(r.Key, "_keelson/") && !limit.Allow() {
+				return bucket.ErrThrottled
 			}
 			return after(ctx, 30*time.Millisecond, nil)
 		}}).behind(plenty)
@@ -189,7 +189,7 @@ func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := answering(func(int64) (time.Duration, error) { return time.Millisecond, failure })
 				store := s.behind(plenty).As(transfer.Query)
-				all(t, reads, 5*time.Second, func(ctx context.Context, _ int) error {
+				all(t, reads, 3*time.Second, func(ctx context.Context, _ int) error {
 					if err := read(ctx, store, "key"); !errors.Is(err, failure) || errors.Is(err, bucket.ErrThrottled) != errors.Is(failure, bucket.ErrThrottled) {
 						t.Errorf("got %v, want %v", err, failure)
 					}
