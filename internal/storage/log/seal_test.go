@@ -41,7 +41,12 @@ func TestTheEndOfASegmentCostsNoSync(t *testing.T) {
 }
 
 func TestASharedSealLetsNoLossPassSilently(t *testing.T) {
-	files, records, _ := withSharedSeals(t, 7)
+	t.Run("the last batch has sealed a segment", func(t *testing.T) { loseEachBlock(t, 6) })
+	t.Run("it has begun one", func(t *testing.T) { loseEachBlock(t, 7) })
+}
+
+func loseEachBlock(t *testing.T, batches uint64) {
+	files, records, _ := withSharedSeals(t, batches)
 	files = files.Clone()
 	for file, data := range filesOf(t, files) {
 		for loss, left := range losses(data, disk.SectorSize) {

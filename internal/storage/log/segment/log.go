@@ -132,6 +132,9 @@ func (l *Log) leaveTail() error {
 	l.tail, l.next = l.next, nil
 	l.sealed = append(l.sealed, l.highest)
 	l.mu.Unlock()
+	if full.closing {
+		return errors.Join(l.tail.vouch(), full.file.Close())
+	}
 	return full.file.Close()
 }
 

@@ -57,6 +57,9 @@ func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
 	if err == nil && p.end > p.mark.end {
 		err = t.advanceMark()
 	}
+	if err == nil && p.end == headerSize && len(segment) > headerSize {
+		err = t.vouch()
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -106,6 +109,13 @@ func (t *tail) advanceMark() error {
 func (t *tail) announceLast() error {
 	t.closing = true
 	return t.writeMark(mark{end: t.end, closing: true})
+}
+
+// vouch makes an empty segment grow, which says that the last batch of the one before it was synced. It stands
+// in for that batch's mark, and like a mark it becomes durable later.
+func (t *tail) vouch() error {
+	_, err := t.file.WriteAt(make([]byte, sectorSize), headerSize)
+	return err
 }
 
 // seal says durably that the next segment exists, so that its loss will be noticed.
