@@ -13,19 +13,50 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestAWriterOutlastsAFullDisk(t *testing.T) {
-	c, files := newCluster(t, 1), disk.NewMemory()
-	var full atomic.Bool
+// shortage fails one kind of call on a writer's log, while it is on.
+type shortage struct {
+	on       atomic.Bool
+	failures atomic.Int64
+}
+
+func (s *shortage) startWriter(c *cluster, failing disk.Op, errno syscall.Errno) *member {
+	files := disk.NewMemory()
 	files.Before = func(op disk.Op, name string) error {
-		if full.Load() && op == disk.OpWrite && strings.Contains(name, "/log/") {
-			return syscall.ENOSPC
+		if s.on.Load() && op == failing && strings.Contains(name, "/log/") {
+			s.failures.Add(1)
+			return errno
 		}
 		return nil
 	}
 	c.disk = files
 	writer := c.start("w2", model.Writer)
 	c.awaitReady()
-	full.Store(true)
+	return writer
+}
+
+// Of two writers, both must have a change for it to be saved.
+func TestAWriterOutlastsAFullDisk(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			c, full := newCluster(t, 1), new(shortage)
+			writer := full.startWriter(c, disk.OpWrite, errno)
+			full.on.Store(true)
+			c.await("it tries again, or ends", func() bool { return full.failures.Load() > 3 || len(writer.ended) > 0 })
+			if len(writer.ended) > 0 {
+				t.Fatalf("it ended with %v", <-writer.ended)
+			}
+			full.on.Store(false)
+			c.save("w2")
+			c.checkSaved()
+		})
+	}
+}
+
+// NFS and thin volumes take the write, and say only then that it did not fit.
+func TestAWriterOutlastsADiskThatIsFoundFullAtASync(t *testing.T) {
+	c, full := newCluster(t, 1), new(shortage)
+	writer := full.startWriter(c, disk.OpSync, syscall.ENOSPC)
+	full.on.Store(true)
 	var ended error
 	select {
 	case ended = <-writer.ended:

@@ -63,7 +63,7 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	if err != nil || last == nil {
 		return nil, err
 	}
-	storage, stored, err := n.openStorage()
+	storage, stored, err := n.openStorage(ctx)
 	if err != nil {
 		return nil, err
 	}
