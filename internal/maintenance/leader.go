@@ -67,6 +67,7 @@ func (l *leader) run(ctx context.Context) error {
 	}
 	// The windows that are due are opened first. A chore that began the first swap would make them wait for a second.
 	s := l.newScheduler()
+	s.planner.TakeOver(l.term.Term())
 	s.round(ctx)
 	l.tasks.Go(func() { l.ensureGate(ctx) })
 	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.checkOriginals} {

@@ -30,9 +30,10 @@ type rehearsal struct {
 	gateWrites atomic.Pointer[[]object]
 	// gateTime is the extra time for each of the gate's calls, which may be slow for every writer.
 	gateTime time.Duration
-	// repeats counts the requests of its runs that have failed, and throttled is set once the store has turned one away.
-	repeats   atomic.Int64
-	throttled atomic.Bool
+	// repeats counts the requests of its runs that have failed.
+	repeats atomic.Int64
+	// answers counts all of its requests that have ended, and refusals those that the store has turned away.
+	answers, refusals atomic.Int64
 	// width is how many runs the next round has. Offers stand in for those that do not fit in memory: each only
 	// tries the job's keys.
 	width, offers int
@@ -50,13 +51,21 @@ func (w *Runner) newRehearsal() *rehearsal {
 // otherwise look spotless. A denial is not, and fails its run.
 func (r *rehearsal) counting(failed *atomic.Int64) transfer.Store {
 	return r.Bucket.As(transfer.Trial).Watch(func(err error) {
+		r.answers.Add(1)
 		if errors.Is(err, bucket.ErrThrottled) {
-			r.throttled.Store(true)
+			r.refusals.Add(1)
 		}
 		if err != nil && !bucket.IsRefusal(err) {
 			failed.Add(1)
 		}
 	})
+}
+
+// mostlyRefused reports whether the store has turned away more than luck explains of a writer that could do the work.
+func (r *rehearsal) mostlyRefused() bool {
+	const least, share = 10, 0.55
+	refusals := r.refusals.Load()
+	return refusals >= least && float64(refusals) > share*float64(r.answers.Load())
 }
 
 // A round's runs go side by side, so that a slow bucket costs its time once. The first round is narrow. If all

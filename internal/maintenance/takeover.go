@@ -36,8 +36,8 @@ func (l *leader) takeOver(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// awaitClosed gives the old jobs a moment to close, so that their windows share the first swap. If the log is slower
-// than that, the other windows do not wait for it.
+// awaitClosed gives the old jobs a moment to close, so that their work shares the first swap. If the log is slower
+// than that, their ends are at least ahead of the first intent.
 func (l *leader) awaitClosed(ctx context.Context, old []*logpb.Job) {
 	if len(old) == 0 {
 		return

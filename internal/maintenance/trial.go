@@ -149,7 +149,7 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	return lead.Pass{}, nil
 }
 
-// try fails once a run is silent or denied, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
+// try fails once a run is silent or denied, most requests are refused, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
 func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Duration) {
 	r := w.newRehearsal()
 	if u.job == nil {
@@ -163,6 +163,10 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 		r.width = min(r.width, max(narrow, passingRuns-got.succeeded))
 		r.offers = min(r.offers, max(0, passingRuns-got.succeeded-r.width))
 		got, took = got.plus(r.round(ctx, u.job)), r.Runtime.Now().Sub(began)
+		if r.mostlyRefused() { // Its runs may get through by their repeats, at a cost of hundreds of requests.
+			got.err = cmp.Or(got.err, bucket.ErrThrottled)
+			return got, took
+		}
 		if got.runs >= 2*got.succeeded+narrow || !r.gated && rounds == gateTries || got.denied > 0 || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
 			return got, took
 		}
@@ -202,7 +206,7 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		}
 		rights = rights.plus(tally{succeeded: got.succeeded, failed: got.denied})
 		// A store that throttles fails and delays runs by chance, so from here on each has its time and counts once.
-		if !byChance && r.throttled.Load() {
+		if !byChance && r.refusals.Load() > 0 {
 			byChance, own, got, end = true, tally{}, tally{err: got.err}, end.Add(2*matchTime)
 		}
 		switch own = own.plus(got); {

@@ -27,12 +27,13 @@ func newObstacles() obstacles {
 }
 
 // update returns the lanes that have lost one: a job was closed, a back-off has passed, or an operator asked
-// for a retry.
-func (o *obstacles) update(view *state.View, kind jobs.Kind) (freed []string) {
+// for a retry. Open rollups of the terms before since count as closed.
+func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (freed []string) {
 	o.updates++
 	clock := jobs.Clock(view.Clock())
 	for _, job := range view.Jobs().Open() {
-		if job.Kind == kind {
+		closing := job.Kind == jobs.Rollup && job.Term < since
+		if job.Kind == kind && !closing {
 			o.see(job)
 		}
 	}

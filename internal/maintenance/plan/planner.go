@@ -51,6 +51,8 @@ type Planner struct {
 	// tickSeen is when its clock was first seen, and sinceTick how far that has moved on since, unseen.
 	tickSeen, sinceTick time.Duration
 	folds               *Folds
+	// tookOver is the term that TakeOver was given, until the next plan.
+	tookOver uint64
 }
 
 // kind is the lanes of one kind of work.
@@ -105,6 +107,10 @@ func New(executor model.Streamer, folds *Folds) *Planner {
 	return p
 }
 
+// TakeOver says that the ends of all jobs from before a term are on their way into the log. The next plan then has
+// their windows too, so that its intent can share a commit with those ends.
+func (p *Planner) TakeOver(term uint64) { p.tookOver = term }
+
 // Next returns jobs to open, each of which must be passed to End in time. If again is set, there may be
 // more at once. Now is any monotonic time.
 func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next []*Job, again bool) {
@@ -115,7 +121,7 @@ func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next [
 	p.sinceTick = min(now-p.tickSeen, timers.Clock)
 	p.follow(view)
 	for _, k := range p.kinds {
-		for _, table := range k.obstacles.update(view, k.Kind) {
+		for _, table := range k.obstacles.update(view, k.Kind, p.tookOver) {
 			k.queue.wake(table)
 		}
 		k.queue.advance(now, k.clock(view.Clock()))
@@ -132,6 +138,7 @@ func (p *Planner) Next(view *state.View, now time.Duration, memory Pool) (next [
 			next, cost, count = append(next, t.offered...), cost+1+t.read, count+len(t.offered)
 		}
 	}
+	p.tookOver = 0
 	return next, again
 }
 
