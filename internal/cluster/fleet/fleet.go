@@ -31,6 +31,8 @@ type Fleet struct {
 	changed bool
 	// nextAttendance is when the full report is due.
 	nextAttendance time.Duration
+	// Until outdatedUntil, a report may be from before a long pause of this writer.
+	outdatedUntil time.Duration
 	// reports and census are replaced, never changed, since Status hands them out.
 	reports map[uint64]roster.Report
 	census  map[model.Role]roster.Census
@@ -55,6 +57,14 @@ type learner struct {
 
 // New returns an empty Fleet, which times the reports by the clock that now points to.
 func New(now *time.Duration) *Fleet { return &Fleet{now: now, byID: map[uint64]*learner{}} }
+
+// Paused takes the length of a pause, which the clock has left out. A long one empties the census until every report
+// is newer. Otherwise learners that have all lost the bucket meanwhile would each give way to the others.
+func (f *Fleet) Paused(length time.Duration) {
+	if length >= attendanceInterval {
+		f.outdatedUntil, f.census = *f.now+learnerLiveWindow+attendanceInterval, nil
+	}
+}
 
 // Reports returns what is known of each learner, as of the last Attendance. The map must not be changed.
 func (f *Fleet) Reports() map[uint64]roster.Report { return f.reports }
@@ -125,7 +135,7 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 		l := f.byID[id]
 		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition, Zone: l.zone}
 		m, member := members.Member(id)
-		if member && f.attending(l) {
+		if member && f.attending(l) && now >= f.outdatedUntil {
 			f.census[m.Role] = f.census[m.Role].With(l.condition.Bucket)
 		}
 		switch {
