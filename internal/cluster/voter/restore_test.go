@@ -218,7 +218,9 @@ func TestWritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds(t
 	all(s, (*sim.Node).Crash)
 	setBucket(true, s.Nodes...)
 	all(s, (*sim.Node).Start)
+	began := s.Now()
 	mustSave(t, s)
+	s.Await("it resumes", began+promised-s.Now(), func() bool { return s.Reached["the archive resumes from a checkpoint"] > 0 })
 	equal(t, "it has resumed", s.Reached["the archive resumes from a checkpoint"], 1)
 }
 

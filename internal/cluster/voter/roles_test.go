@@ -42,10 +42,10 @@ func TestALearnerCountsTowardNoMajority(t *testing.T) {
 	addLearner(s)
 	followers[0].PowerOff()
 
-	read, change := s.Confirm(leader), s.Commit(leader)
+	lost, read, change := s.Now(), s.Confirm(leader), s.Commit(leader)
 	read.IsRefused(model.NoMajority)
 	change.IsInDoubt()
-	equal(t, "leading", leader.Status().Leading, false)
+	s.Await("it steps down within the 2 s of a refusal", lost+2*time.Second-s.Now(), func() bool { return !leader.Status().Leading })
 }
 
 func TestAPromotedWriterVotesBeforeItKnows(t *testing.T) {
