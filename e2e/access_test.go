@@ -60,10 +60,21 @@ func (c cluster) addRogue(role model.Role) (rogue *local.Node, own string) {
 	return rogue, own
 }
 
+// A busy machine costs a term now and then. An election that the rogues cause would come each time.
 func TestALearnersCredentialChangesNothing(t *testing.T) {
 	c := start(t, local.Config{Writers: 3, TLS: true})
+	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1"))
+	for range 3 {
+		if keepsItsLeaderAmongRogues(t, c) {
+			return
+		}
+	}
+	t.Error("the lead has moved each time")
+}
+
+// keepsItsLeaderAmongRogues fails the test if anything but the leader changes, or that does by an order.
+func keepsItsLeaderAmongRogues(t *testing.T, c cluster) bool {
 	leader := c.leader()
-	c.check(c.postLines(c.ctx(), leader, "wind power=1"))
 	for _, role := range []model.Role{model.Reader, model.Compactor} {
 		rogue, own := c.addRogue(role)
 		admin, err := identity.Load(filepath.Join(own, identity.AdminDir))
@@ -99,11 +110,11 @@ func TestALearnersCredentialChangesNothing(t *testing.T) {
 	status, err := leader.Status(c.ctx())
 	c.check(err)
 	files := c.files("wind", leader)
-	// A busy machine may cost a term too, so the reason tells whether the rogue moved the lead.
 	transferred := slices.ContainsFunc(status.Terms, func(term *api.Term) bool { return term.Reason == "transfer" })
 	if transferred || len(local.Voters(status)) != 3 || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
 		t.Errorf("something changed: %v, files %v", status, files)
 	}
+	return status.Leader == leader.Name
 }
 
 func TestChangesSentToAReaderReachAWriter(t *testing.T) {
