@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 // takeOver returns once this term may go into the head: the store is fit, the head has been
@@ -124,8 +125,12 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 }
 
 // sealOrFind is seal, and also succeeds if the bucket denies the seal, and has an object at the key.
+//
+// All maintenance waits for these seals, so their repeats must not be rationed like those of a table that fails.
 func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
-	taken, err = l.seal(ctx, key)
+	urgent := l.worker
+	urgent.Bucket = l.Bucket.As(transfer.Archive)
+	taken, err = urgent.seal(ctx, key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
 			return true, nil

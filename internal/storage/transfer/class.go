@@ -18,7 +18,7 @@ const (
 	// Its requests get copies, but are not repeated after a failure. Of the copies of a write at most one lands, since all have the
 	// same condition. So a write may get bucket.ErrPrecondition from its own copy, and its caller must read the object.
 	Control Class = iota
-	// Archive is for the archive, for what a restore reads and leaves, and for loading a checkpoint.
+	// Archive is for the archive, for what a restore reads and leaves, for loading a checkpoint, and for a takeover's seals.
 	Archive
 	// Ingest is for the database's uploads, and Query for its reads.
 	Ingest
