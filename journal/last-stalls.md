@@ -3,7 +3,8 @@
 Nine known issues were about leaders, slow buckets and handovers, and five scripts passed only by their seeds. The simulator's trace was made to show each call to a slow bucket,
 with its start and its end. That showed that several waits which had been put down to safety were not needed. All times here are simulated.
 
-**None of the fixes below is in the product.** They are on the branch `quorum-stalls`, in the commit "Shorten the stalls of a starved leader and of a slow bucket".
+**The fixes below did not land when this was written.** Those for [the starved leader](bugs/starved-leader-waits-on-a-stopped-clock.md) and [the slow bucket](bugs/first-save-on-a-slow-bucket.md) have since been written again,
+without the segment that a peer adds. The archive's gap is still 250 ms. They were on the branch `quorum-stalls`, in the commit "Shorten the stalls of a starved leader and of a slow bucket".
 That for the starved leader passed its tests too late. The others shift the timing of every simulated run, and two fault tests then failed. There was no time left to fix either cause, and neither seems to lie in those changes:
 
 - In `TestAStarvedHostSoonCostsNoTerm`, pauses cost four terms at their onset, where P4 allows three. Leaders were deposed in quick succession, by pauses of up to 0.24 s.

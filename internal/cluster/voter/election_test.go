@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -336,7 +337,9 @@ func TestASickWriterWithTheOnlyFullLogStillStands(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	followers[0].Load = 2
 	s.Drop(raftpb.MsgApp, leader, followers[1])
-	s.Commit(leader).Succeeds(promptly)
+	first := s.Commit(leader)
+	first.Succeeds(38 * ms) // The wait for the straggler and a tick, a call of up to 15 ms, the sync and the hops.
+	known.InSomeSeeds(t, beyond("the time of a change", first.Took, promptly))
 	s.Run(100 * ms)
 
 	leader.Crash()

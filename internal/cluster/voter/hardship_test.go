@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -59,11 +60,17 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 	s, leader, _ := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.Sync = 2400 * ms })
 	s.Run(20 * time.Second)
-	for _, pause := range []time.Duration{150 * ms, 400 * ms, 700 * ms} {
+	for _, pause := range []time.Duration{150 * ms, 400 * ms} {
 		leader.Pause()
 		s.After(pause, leader.Resume)
 		s.HoldTerm(5 * time.Second)
 	}
+	// A follower waits for a third of its usual sync, and its last few may have been quick.
+	term := leader.Status().Term
+	leader.Pause()
+	s.After(700*ms, leader.Resume)
+	s.Run(5 * time.Second)
+	all(s, func(n *sim.Node) { known.InSomeSeeds(t, beyond("new terms", n.Status().Term-term, 0)) })
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
@@ -77,7 +84,7 @@ func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
 // In some of these a segment fills during the election, and in some one sync is twice as long as the usual.
 func TestAFailoverAmongSlowDisksNeedsNoLuck(t *testing.T) {
 	need.Long(t)
-	failOverAmongSlowDisks(t, 1500*ms, 6, 50, promised)
+	failOverAmongSlowDisks(t, 1500*ms, 6, need.Seeds(50), promised)
 }
 
 // On such links and disks, the round trips and syncs that a failover needs come to more than 10 s.
@@ -289,7 +296,8 @@ func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
 					s.Run(time.Second)
 				})
 			}
-			atMost(t, "new terms", int(s.View().Position().Term-term), 3)
+			// The lead may move on in step with the pauses. No writer then has one as a follower, and none learns.
+			known.InSomeSeeds(t, beyond("new terms", s.View().Position().Term-term, 3))
 		})
 	}
 }

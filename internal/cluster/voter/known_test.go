@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,14 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
+
+// beyond returns an error if a value is over its limit.
+func beyond[T cmp.Ordered](what string, got, limit T) error {
+	if got > limit {
+		return fmt.Errorf("%s: got %v, want at most %v", what, got, limit)
+	}
+	return nil
+}
 
 // Nothing measures a link before it is used, so one change is always admitted.
 func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
@@ -86,4 +95,27 @@ func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
 		stuck = fmt.Errorf("no change was saved: %s", holder.Status().Waiting)
 	}
 	known.Bug(t, stuck)
+}
+
+// No disk, witness, ledger or segment names the change any more, so all that exists is a state from before it.
+func TestTheLossOfAChangeThatOnlyRolledBackDisksHeldHaltsTheCluster(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	older := backUpAll(s.Nodes)
+	setBucket(false, s.Nodes...)
+	change := s.NewChange()
+	saved := s.Send(leader, change).Succeeds(promptly)
+
+	s.ExceedPromises()
+	for i, n := range s.Nodes {
+		n.RollBack(older[i])
+	}
+	setBucket(true, s.Nodes...)
+	all(s, (*sim.Node).Start)
+	s.Run(5 * time.Second)
+	var unnoticed error
+	again := s.Send(leader, change).Wait()
+	if again.Err == nil && again.At != saved {
+		unnoticed = fmt.Errorf("a change that was saved at %v is taken as new at %v", saved, again.At)
+	}
+	known.Bug(t, unnoticed)
 }

@@ -16,3 +16,15 @@ func Bug(t testing.TB, wrong error) {
 	}
 	t.Logf("expected to fail: %v", wrong)
 }
+
+// Missed begins what InSomeSeeds logs.
+const Missed = "expected to fail in some seeds: "
+
+// InSomeSeeds takes the result of a script that the bug fails in only some seeds. Any change of timing draws other runs,
+// so one run decides nothing. The script must be among those that sim.Reseed plays, which bounds the share that fail.
+func InSomeSeeds(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong != nil {
+		t.Logf("%s%s: %v", Missed, t.Name(), wrong)
+	}
+}

@@ -25,9 +25,9 @@ func Long(t testing.TB) {
 	}
 }
 
-// Seeds returns how many of a test's seeds to play: all where Long would let a test run, and otherwise the first.
+// Seeds returns how many of a test's seeds to play: all where Long would let a test run, and otherwise, or with -short, the first.
 func Seeds(all uint64) uint64 {
-	if quick() {
+	if quick() || testing.Short() {
 		return 1
 	}
 	return all

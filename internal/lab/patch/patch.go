@@ -5,7 +5,6 @@ package patch
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,11 +37,29 @@ func (p *Patch) Replace(file, old, replacement string) {
 
 // Test runs `go test` over the patch, and returns what it printed.
 func (p *Patch) Test(args ...string) string {
-	overlay, err := json.Marshal(map[string]any{"Replace": p.replace})
-	p.check(err)
-	argv := append([]string{"test", fmt.Sprint("-overlay=", p.write("overlay.json", overlay)), "-vet=off", "-count=1", "-timeout=0"}, args...)
+	argv := append([]string{"test", p.overlay(), "-vet=off", "-count=1", "-timeout=0"}, args...)
 	output, _ := exec.CommandContext(p.t.Context(), "go", argv...).CombinedOutput() // It is meant to fail.
 	return string(output)
+}
+
+// Compile fails the test unless the patched packages build. That is far cheaper than a run.
+func (p *Patch) Compile() {
+	p.t.Helper()
+	argv := []string{"build", p.overlay(), "-o", os.DevNull}
+	for file := range p.replace {
+		argv = append(argv, filepath.Dir(file))
+	}
+	output, err := exec.CommandContext(p.t.Context(), "go", argv...).CombinedOutput()
+	if err != nil {
+		p.t.Fatalf("the plant does not compile; fit it to the code: %v\n%s", err, output)
+	}
+}
+
+// overlay returns the flag that makes the go command see the patch.
+func (p *Patch) overlay() string {
+	overlay, err := json.Marshal(map[string]any{"Replace": p.replace})
+	p.check(err)
+	return "-overlay=" + p.write("overlay.json", overlay)
 }
 
 func (p *Patch) write(name string, data []byte) string {

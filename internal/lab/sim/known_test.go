@@ -46,7 +46,7 @@ func (s *Script) failTwoLeaders(chores *scenario, sync time.Duration) time.Durat
 
 func TestASecondFaultyLeaderAddsOneHandover(t *testing.T) {
 	need.Long(t)
-	inSeeds(t, 18, func(s *Script, chores *scenario) { s.failTwoLeaders(chores, 400*time.Millisecond) })
+	inSeeds(t, 20, func(s *Script, chores *scenario) { s.failTwoLeaders(chores, 400*time.Millisecond) })
 }
 
 // With syncs of 400 ms only about one seed in twenty is late, so these are a little slower.
@@ -54,7 +54,7 @@ func TestARollupIsNotLateBehindTwoFaultyLeaders(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	var gaps []time.Duration
-	for seed := range uint64(4) {
+	for seed := range uint64(20) {
 		s := Start(t, Config{Writers: 5, Seed: seed})
 		gaps = append(gaps, s.failTwoLeaders(s.withPolicies(), 550*time.Millisecond))
 	}
@@ -64,9 +64,10 @@ func TestARollupIsNotLateBehindTwoFaultyLeaders(t *testing.T) {
 // Each commit of a bare majority is a call to the bucket. With the trials and the takeover, twenty are in series.
 func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	need.Long(t)
+	t.Parallel()
 	const call = 500 * time.Millisecond
 	var slow, throttled []time.Duration
-	for seed := range uint64(5) {
+	for seed := range uint64(21) {
 		slow = append(slow, rollupGapBehind(t, seed, func(n *Node) { n.BucketLatency = call }, denySums))
 		throttled = append(throttled, rollupGapBehind(t, seed, throttleAndSlow, denySums))
 	}

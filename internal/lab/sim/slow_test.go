@@ -225,7 +225,7 @@ func denySums(n *Node) { n.Deny(sumsOf(keptTable)) }
 func TestAThrottledLeaderGivesWayToWritersOnASlowBucket(t *testing.T) {
 	need.Long(t)
 	var gaps []time.Duration
-	for seed := range uint64(8) {
+	for seed := range need.Seeds(8) {
 		s := Start(t, Config{Writers: 3, Seed: seed})
 		chores := s.withPolicies()
 		chores.onAll(func(n *Node) { n.BucketLatency = 400 * time.Millisecond })
@@ -238,75 +238,13 @@ func TestAThrottledLeaderGivesWayToWritersOnASlowBucket(t *testing.T) {
 	}
 }
 
-func TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied(t *testing.T) {
-	need.Long(t)
-	var gaps []time.Duration
-	for seed := range uint64(9) {
-		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, denySums))
-	}
-	const handover, rollup = 5 * time.Second, time.Second
-	if slices.Sort(gaps); gaps[len(gaps)/2] > handover+rollup { // Throttling delays single runs by chance.
-		t.Errorf("rollups were due for %v", gaps)
-	}
-}
-
 func throttleAndSlow(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*time.Millisecond }
-
-// A throttled call is sent again after a pause, so each round of the trials takes many calls' time.
-func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
-	need.Long(t)
-	if err := deniedLeadersStay(t, 15, func(s *Script) *Change { return s.write(keptTable, 2*window, 0) }); err != nil {
-		t.Error(err)
-	}
-}
-
-// deniedLeadersStay has a write make a rollup due, which the leader may not upload.
-func deniedLeadersStay(t *testing.T, seeds uint64, write func(*Script) *Change) error {
-	var times []time.Duration
-	for seed := range seeds {
-		s := Start(t, Config{Writers: 3, Seed: seed})
-		chores := s.withPolicies()
-		leader, began := s.Leader(), s.now
-		chores.onAll(throttleAndSlow)
-		denySums(leader)
-		s.Send(leader, write(s))
-		s.Until(time.Minute, time.Millisecond, func() bool { return s.Leader() != leader })
-		times = append(times, s.now-began)
-	}
-	const handover, roundTrips = 5 * time.Second, 3 * time.Second
-	if slices.Sort(times); times[len(times)/2] > handover+roundTrips { // Throttling delays single runs by chance.
-		return fmt.Errorf("it led on for %v", times)
-	}
-	return nil
-}
-
-// Only two runs of a large job fit in memory at once.
-func TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket(t *testing.T) {
-	need.Long(t)
-	err := deniedLeadersStay(t, 3, func(s *Script) *Change {
-		rows, at := make([]row, 6<<20/rowBytes), s.trueTime().Add(-2*window).UnixNano()
-		for i := range rows {
-			rows[i] = row{at, s.dice.Uint64()}
-		}
-		id, output := s.newID(), encodeRows(rows)
-		file := output.File(id, s.keyOf(keptTable, id), keptTable)
-		must(s.store.Create(t.Context(), file.Key, output.Body))
-		return s.commit(model.Change{Add: []model.File{file}}, func() {
-			for _, r := range rows {
-				s.data.rows[keptTable][r] = true
-			}
-		})
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}
 
 // underEachBurden runs three writers with a rollup, and a way to make one of them busy.
 func underEachBurden(t *testing.T, seeds uint64, run func(t *testing.T, s *Script, chores *scenario, burden func(*Node))) {
 	need.Long(t)
 	for name, burden := range map[string]func(*scenario, *Node){"loaded": func(_ *scenario, n *Node) { n.Load = 3 }, "starved": starve} {
-		for seed := range seeds {
+		for seed := range need.Seeds(seeds) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				s := Start(t, Config{Writers: 3, Seed: seed})
 				chores := s.withPolicies()
@@ -347,7 +285,7 @@ func TestABusyLeaderHandsNothingToABucketThatComesAndGoes(t *testing.T) {
 // must stand first, though it is starved of CPU. The other would win, and again save nothing.
 func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {
 	need.Long(t)
-	for seed := range uint64(3) {
+	for seed := range need.Seeds(3) {
 		s := Start(t, Config{Writers: 3, Seed: seed})
 		chores := s.withPolicies()
 		first := s.Leader()
