@@ -28,6 +28,8 @@ Each cell has the median and the worst of 16 seeds, and each row adds to the las
 | The match's first round has twelve offers, and the peek at the head outlasts a slow first commit | 11.7; 12.8 s | 11.0; 18.3 s | 10.9; 12.9 s |
 | An old term's windows are opened behind the ends of its jobs, without waiting for those | 10.5; 12.8 s | 10.6; 14.9 s | 10.5; 12.7 s |
 
+With the last, the old windows finished together with the others, and one landing then waited for another's commit. So two entries of ends may now be on their way. That was not measured by itself.
+
 All three still miss the 10 s, and keep their rows. Two more steps were seen and not built: the leader could rehearse beside the follower, and its pulse could name the failing job. Each would gain about a second on the slow bucket.
 
 A leader whose uploads alone are not stored would be helped by a bare deadline, [and a shared fault would then move the lead](bugs/trial-misses-a-fault-of-storing.md). It keeps its row too.

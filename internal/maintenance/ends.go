@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +16,10 @@ import (
 // long behind it.
 const sharedEndBytes = 64 << 10
 
-// ends lets the jobs that finish while one entry is being saved share the next.
+// endsInFlight is how many entries may be on their way. With one, of two jobs that finish a moment apart the second would wait for two commits.
+const endsInFlight = 2
+
+// ends lets the jobs that finish while earlier entries are being saved share the next.
 type ends struct {
 	*leader
 	waiting *machine.Queue[*waitingEnd]
@@ -48,17 +52,27 @@ func (e *ends) submit(ctx context.Context, job *logpb.Job, end *logpb.JobEnd) er
 	return e.commitEnd(ctx, end)
 }
 
-// run commits what is waiting, one entry at a time, until ctx ends.
+// run commits what is waiting, until ctx ends.
 func (e *ends) run(ctx context.Context) {
-	for e.waiting.Wait(ctx) == nil {
-		for rest := e.waiting.Take(); len(rest) > 0; {
-			n := 0
-			for size := 0; n < len(rest) && size < sharedEndBytes; n++ {
-				size += proto.Size(rest[n].end)
+	room := e.Runtime.NewSemaphore(endsInFlight)
+	var rest []*waitingEnd
+	for room.Acquire(ctx) == nil {
+		for len(rest) == 0 {
+			if e.waiting.Wait(ctx) != nil {
+				return
 			}
-			e.commitAll(ctx, rest[:n])
-			rest = rest[n:]
+			rest = slices.Clone(e.waiting.Take()) // The queue uses its slice again.
 		}
+		n := 0
+		for size := 0; n < len(rest) && size < sharedEndBytes; n++ {
+			size += proto.Size(rest[n].end)
+		}
+		batch := rest[:n]
+		rest = rest[n:]
+		e.tasks.Go(func() {
+			defer room.Release()
+			e.commitAll(ctx, batch)
+		})
 	}
 }
 

@@ -20,10 +20,9 @@ func TestATakeoverPlansWhileOldJobsClose(t *testing.T) {
 			c.sleep(commit)
 			return call()
 		}))
-		took := c.await("totals", 5)
+		took := c.await("totals", 5) + c.await("sums", 3)
 		if took >= 3*commit {
 			t.Errorf("an intent and a landing took %v", took)
 		}
-		c.await("sums", 3)
 	})
 }
