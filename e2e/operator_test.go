@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -105,4 +106,31 @@ func TestStatusNamesDeniedUploadsInAnIdleClusterThatHasFiles(t *testing.T) {
 		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
 	}})
 	known.Bug(t, c.soon(func(context.Context) error { return c.try("status").is(3, "403") }))
+}
+
+func TestADeleteDoesNotWaitOutADeadCompactorsLease(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c, proxy := startBehindProxy(t, local.Config{Writers: 1})
+	for range 10 {
+		c.write("wind", readings(hoursAgo(2), 90))
+	}
+	upload := proxy.Inject(fault.BucketFault{Node: "compactor-1", Effect: fault.Hold, Match: func(r fault.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.Key, ".parquet")
+	}})
+	defer upload.Lift()
+	claimedAfter := time.Now()
+	compactor := c.add(model.Compactor)
+	<-upload.Hit
+	compactor.Kill()
+	index := c.erase("t1")
+
+	ctx, cancel := context.WithDeadline(t.Context(), claimedAfter.Add(jobs.Lease-time.Second))
+	defer cancel()
+	c.check(local.Poll(ctx, func(context.Context) error {
+		if report := c.keelson("job", "deletes", fmt.Sprint(index)); strings.Contains(report, "pending") {
+			return errors.New(report)
+		}
+		return nil
+	}))
 }

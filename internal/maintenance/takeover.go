@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -162,7 +163,7 @@ func (l *leader) settleStrays(ctx context.Context) {
 		return // the news has not reached ctx yet, and the open jobs may be a successor's
 	}
 	for _, job := range view.Jobs().Open() {
-		if job.LeaseEnd <= view.Clock().Now {
+		if job.LeaseEnd <= view.Clock().Now || isForfeit(view, job) {
 			l.settle(ctx, l.tasks, view, job)
 		}
 	}
@@ -182,4 +183,15 @@ func setbackOf(view *state.View, job *logpb.Job) *logpb.Setback {
 		}
 	}
 	return nil
+}
+
+// shortestLease is what any claim gets, since a new compactor may not be a member yet.
+const shortestLease = 30 * time.Second
+
+// isForfeit reports whether a claim ends before its lease, since its compactor has been dropped from the members.
+// If that one is only cut off, the seals fence it as they would at the lease's end.
+func isForfeit(view *state.View, claim *logpb.Job) bool {
+	_, present := view.Roster().Member(claim.Member)
+	held := jobs.Lease - time.Duration(claim.LeaseEnd-view.Clock().Now)
+	return claim.Member != 0 && !present && held >= shortestLease
 }

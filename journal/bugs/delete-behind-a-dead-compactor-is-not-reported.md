@@ -8,8 +8,8 @@
 
 **Fix.** It is idle from when it was saved if a claim or a pause holds it, and otherwise as idle as the rollup that it waits for. It names the compactor and the end of its lease.
 
-**What was not done.** The claim still runs its 2 minutes. A silent compactor may be alive, and uploading.
+**A second fix.** The claim was first left to run its 2 minutes, since a silent compactor may be alive, and uploading. But the seals fence it either way. So the leader now ends the claim once its compactor has been dropped from the members. A first try did so only while a delete was pending in that table, and failed: the delete had rewritten its files, and only the erasure waited.
 
-**Cost.** None.
+**Cost.** A compactor that is cut off for 30 s may lose one merge.
 
-**Tests.** `TestADeleteBehindACompactorsClaimIsLate`, `TestADeleteBehindAPausedRollupIsLate`.
+**Tests.** `TestADeleteDoesNotWaitOutADeadCompactorsLease`, `TestADeleteBehindACompactorsClaimIsLate`, `TestADeleteBehindAPausedRollupIsLate`.
