@@ -113,7 +113,10 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 // collection fails, and the next one deletes it.
 func (w *worker) reseal(ctx context.Context, deleted []string) (unsealed []string, err error) {
 	view := w.Replica.View()
-	return w.keysWhere(view.Jobs().Unanswered(deleted), func(key string) (bool, error) {
+	keys := view.Jobs().Unanswered(deleted)
+	slices.Sort(keys)
+	// A key may have been buried twice, and its first seal would pass for such a copy.
+	return w.keysWhere(slices.Compact(keys), func(key string) (bool, error) {
 		id, err := model.KeyID(key)
 		if err != nil || !needsSeal(id, view) {
 			return false, nil

@@ -62,3 +62,22 @@ func TestAnUnansweredUploadLandsBelowLevelSix(t *testing.T) {
 		c.equal("failures", len(c.setbacks()), 0)
 	})
 }
+
+// An undo that is given up can bury a key a second time.
+func TestAKeyThatOneBatchDeletesTwiceIsSealedOnce(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(holdFirstUpload(make(chan func() error, 1)))
+		c.await("sums", 3)
+		key := c.files("sums")[0].Key
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		c.until("its key is sealed", 5*time.Minute, func() bool { return c.size(key) == 0 })
+		leader.stop()
+		c.check(c.store.Delete(c.ctx, []string{key}))
+
+		w := newWorker(leader.runner.deps, leader, leader.runner.calls)
+		_, err := w.reseal(c.ctx, []string{key, key})
+		c.check(err)
+		c.equal("the size of what is at the key", c.size(key), 0)
+	})
+}
