@@ -593,9 +593,11 @@ type CopySource struct {
 	// Their table and, for a rollup, those that it was made from.
 	Tables []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The indexes of the deletes whose rows are wanted.
-	Undo          []uint64 `protobuf:"varint,3,rep,packed,name=undo,proto3" json:"undo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undo []uint64 `protobuf:"varint,3,rep,packed,name=undo,proto3" json:"undo,omitempty"`
+	// The ids, in 16 bytes each, of the deletes that the backup has had. A restore repeats some under new indexes.
+	EarlierDeletes [][]byte `protobuf:"bytes,4,rep,name=earlier_deletes,json=earlierDeletes,proto3" json:"earlier_deletes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopySource) Reset() {
@@ -645,6 +647,13 @@ func (x *CopySource) GetTables() []string {
 func (x *CopySource) GetUndo() []uint64 {
 	if x != nil {
 		return x.Undo
+	}
+	return nil
+}
+
+func (x *CopySource) GetEarlierDeletes() [][]byte {
+	if x != nil {
+		return x.EarlierDeletes
 	}
 	return nil
 }
@@ -1482,12 +1491,13 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\bmin_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x122\n" +
 	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
-	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\"N\n" +
+	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\"w\n" +
 	"\n" +
 	"CopySource\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
-	"\x04undo\x18\x03 \x03(\x04R\x04undo\"\x93\x01\n" +
+	"\x04undo\x18\x03 \x03(\x04R\x04undo\x12'\n" +
+	"\x0fearlier_deletes\x18\x04 \x03(\fR\x0eearlierDeletes\"\x93\x01\n" +
 	"\x11CopyFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12(\n" +

@@ -31,6 +31,8 @@ type known struct {
 	copies map[model.ID]bucket.Copy
 	// erased holds, by the hash of its key, the deletes that have taken rows of each freed original.
 	erased map[uint64][]*logpb.RowDelete
+	// spent holds the released files none of whose rows are meant to be left.
+	spent map[model.ID]bool
 	// through is an index up to which it has every adoption but the run's own.
 	through uint64
 	// last is the index of the last adoption that it has learnt of, and highestRank that of any claim.
@@ -84,6 +86,7 @@ func (k *known) outranks(rank uint64) bool {
 
 func (k *known) learn(view *state.View) {
 	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]*logpb.RowDelete{}
+	k.spent = map[model.ID]bool{}
 	before := len(k.claims)
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)
@@ -105,8 +108,14 @@ func (k *known) learn(view *state.View) {
 
 func (k *known) addReleased(t garbage.Tombstone, past past) {
 	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
-	switch alias, _ := model.ParseAlias(t.Key); {
-	case !strings.HasPrefix(alias.Object, k.prefix):
+	alias, _ := model.ParseAlias(t.Key)
+	if !strings.HasPrefix(alias.Object, k.prefix) {
+		return
+	}
+	if original != nil && past.isSpent(table, alias.Rank, spans.Of(original)) {
+		k.spent[alias.ID] = true
+	}
+	switch {
 	case alias.Owned && original.GetLost():
 		k.add(t.Key, "", condemnedKey)
 	case alias.Owned:
@@ -186,7 +195,7 @@ func (k *known) isInTable(key string) bool {
 	claims := k.claimsOn(key)
 	isDropped := func(c claim) bool { return c.standing == dropped }
 	livesOn := func(c claim) bool {
-		return c.home == thisTable && slices.Contains([]standing{live, liveForGood, condemnedKey, condemnedVersion, kept}, c.standing)
+		return c.home == thisTable && !k.spent[c.file] && slices.Contains([]standing{live, liveForGood, condemnedKey, condemnedVersion, kept}, c.standing)
 	}
 	return slices.ContainsFunc(claims, livesOn) && !slices.ContainsFunc(claims, isDropped)
 }

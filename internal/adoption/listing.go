@@ -38,9 +38,7 @@ func (r *run) survey(ctx context.Context) ([]*listed, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range logs.commits {
-		c.findSuperseded(r.known.isInTable)
-	}
+	logs.findSuperseded(r.known.isInTable)
 	err = each(ctx, all, readers, func(ctx context.Context, o *listed) error { return r.screen(ctx, o, logs) })
 	if err != nil {
 		return nil, err

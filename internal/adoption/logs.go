@@ -94,6 +94,27 @@ func mayBeLog(key string) bool {
 	return false
 }
 
+// findSuperseded marks every folder that a job has written to, if it has removed a file whose rows the table has. The
+// replacement may lie in another partition.
+func (l logs) findSuperseded(isInTable func(key string) bool) {
+	byJob := map[string]string{}
+	for _, c := range l.commits {
+		for name, mark := range c.removed {
+			if isInTable(c.folder + name) {
+				c.superseded = max(c.superseded, c.folder+name)
+				byJob[mark] = max(byJob[mark], c.folder+name)
+			}
+		}
+	}
+	for _, c := range l.commits {
+		for mark := range c.marks {
+			if strings.HasPrefix(mark, committedMark) {
+				c.superseded = max(c.superseded, byJob[mark])
+			}
+		}
+	}
+}
+
 // judge goes by the lists that name a file, and otherwise by the innermost that could.
 func (l logs) judge(key string) verdict {
 	name := path.Base(key)

@@ -93,3 +93,16 @@ func TestAFileThatSparkHasReplacedIsNotCountedBesideItsSuccessor(t *testing.T) {
 	r.drop()
 	r.expect(false, 1, 0)
 }
+
+func TestAReplacementInAnotherPartitionWaitsUntilTheOldRowsAreDeleted(t *testing.T) {
+	r := newRig(t, 0)
+	r.upload("old/site=a/part-tid-1-a", "0")
+	r.upload("old/site=a/_committed_1", `{"added":["part-tid-1-a"]}`)
+	r.expect(false, 1, 0)
+	r.upload("old/site=a/_committed_2", `{"removed":["part-tid-1-a"]}`)
+	r.upload("old/site=b/part-tid-2-a", "0")
+	r.upload("old/site=b/_committed_2", `{"added":["part-tid-2-a"]}`)
+	r.expect(false, 0, 0, "count twice", "count twice")
+	r.erase()
+	r.expect(false, 1, 0)
+}

@@ -75,6 +75,11 @@ func (p past) accountsFor(table string, rank uint64, span model.Span) bool {
 	for range p.view.Files(model.Selection{Table: table, Span: span}) {
 		return true
 	}
+	return p.isSpent(table, rank, span)
+}
+
+// isSpent reports whether the retention or one delete has taken all of a span.
+func (p past) isSpent(table string, rank uint64, span model.Span) bool {
 	tookAll := func(d *logpb.RowDelete) bool { return d.Index > rank && len(d.Tags) == 0 && spans.Of(d).Covers(span) }
 	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.partial[table], tookAll)
 }

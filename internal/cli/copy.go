@@ -75,7 +75,8 @@ func (c *backupsCopy) sourceIn(backup *state.View) *api.CopySource {
 	if c.UndoAll {
 		return nil
 	}
-	return &api.CopySource{Index: backup.Position().Index, Tables: recovery.ChainOf(backup, c.Table), Undo: c.Undo}
+	chain := recovery.ChainOf(backup, c.Table)
+	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: c.Undo, EarlierDeletes: recovery.DeletesFrom(backup, chain)}
 }
 
 func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {

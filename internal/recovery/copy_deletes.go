@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -22,6 +25,8 @@ type CopySource struct {
 	Window time.Duration
 	// Undo holds the indexes of the deletes whose rows are wanted.
 	Undo []uint64
+	// Earlier is what DeletesFrom has returned for the backup.
+	Earlier [][]byte
 }
 
 // ChainOf returns a table, and then those that it is made from.
@@ -29,24 +34,59 @@ func ChainOf(view *state.View, table string) []string {
 	return append([]string{table}, chainsOf(view).below(table)...)
 }
 
+// DeletesFrom returns the ids of those that a state has had on some tables.
+func DeletesFrom(view *state.View, tables []string) (ids [][]byte) {
+	for _, erasure := range erasuresOf(view, tables) {
+		ids = append(ids, erasure.Delete.Id)
+	}
+	return ids
+}
+
+// erasuresOf includes the deletes that stand after a restore, which have no erasure until their windows are made.
+func erasuresOf(view *state.View, tables []string) []*logpb.Erasure {
+	all := slices.Collect(view.Jobs().Erasures())
+	for _, standing := range view.Jobs().StandingDeletes() {
+		all = append(all, &logpb.Erasure{Table: standing.Table, Delete: asOrdered(view, standing.Delete)})
+	}
+	return slices.DeleteFunc(all, func(erasure *logpb.Erasure) bool { return !slices.Contains(tables, erasure.Table) })
+}
+
+// asOrdered gives a standing delete its index and its whole range. Once its order is forgotten, it takes the restore's index.
+func asOrdered(view *state.View, standing *logpb.RowDelete) *logpb.RowDelete {
+	d := proto.CloneOf(standing)
+	d.Index = view.Jobs().Forked()
+	for order := range view.Jobs().Orders() {
+		if ordered := order.GetDelete(); bytes.Equal(ordered.GetId(), d.Id) {
+			d.Index, d.MinTime, d.MaxTime = order.Index, ordered.MinTime, ordered.MaxTime
+			break
+		}
+	}
+	return d
+}
+
 // LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask
 // for the copy of a dropped table is to ask for those very rows.
 func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) {
-	var oldest *logpb.Erasure
-	unfound := slices.Clone(s.Undo)
-	for erasure := range now.Jobs().Erasures() {
-		oldest = erasure
+	unfound, earlier := slices.Clone(s.Undo), map[string]bool{}
+	for _, id := range s.Earlier {
+		earlier[string(id)] = true
+	}
+	for _, erasure := range erasuresOf(now, s.Tables) {
 		d := erasure.Delete
 		switch {
-		case d.Index <= s.Index || !slices.Contains(s.Tables, erasure.Table):
+		case d.Index <= s.Index || earlier[string(d.Id)]:
 		case slices.Contains(s.Undo, d.Index):
 			unfound = slices.DeleteFunc(unfound, func(index uint64) bool { return index == d.Index })
+		case d.Shard != nil && erasure.Table != s.Tables[0]:
+			if erasure.Finished == 0 || erasure.Parts[0].Files > 0 {
+				return nil, model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", d.Index, erasure.Table)
+			}
 		case !garbage.Empties(d):
 			deletes = append(deletes, s.repeatOf(erasure))
 		}
 	}
 	switch {
-	case now.Jobs().ForgottenErasures() > 0 && oldest.GetFinished() > s.Index:
+	case mayHaveForgottenDeletes(now, s.Index):
 		return nil, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since that backup: add --undo-all, and repeat on the copy those that must hold")
 	case len(unfound) > 0:
 		return nil, model.Refuse(model.NotFound, "index %d is not that of a delete from this table since the backup; `keelson history` shows the index of each", unfound[0])
@@ -55,13 +95,19 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	return deletes, nil
 }
 
+func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
+	for erasure := range view.Jobs().Erased() {
+		if erasure.Finished <= after {
+			return false
+		}
+	}
+	return view.Jobs().ForgottenErasures() > 0
+}
+
 // repeatOf takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
 func (s CopySource) repeatOf(erasure *logpb.Erasure) model.Delete {
 	d := erasure.Delete
-	repeat := model.Delete{Index: d.Index, Span: tables.WholeWindows(spans.Of(d), s.Window, d.Cut != logpb.RowDelete_CUT_KEEP), Tags: map[string]string{}}
-	if erasure.Table == s.Tables[0] {
-		repeat.Shard = d.Shard
-	}
+	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: tables.WholeWindows(spans.Of(d), s.Window, d.Cut != logpb.RowDelete_CUT_KEEP), Tags: map[string]string{}}
 	for _, tag := range d.Tags {
 		repeat.Tags[tag.Name] = tag.Value
 	}

@@ -146,3 +146,24 @@ func TestAnOutageOfReadsOrListingsAloneIsNoticed(t *testing.T) {
 		})
 	}
 }
+
+// flipsPacks changes one bit in each read of a checkpoint's pack.
+type flipsPacks struct{ bucket.Client }
+
+func (f flipsPacks) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	reply, err := f.Client.Do(ctx, r)
+	if strings.Contains(r.Key, "/packs/") && len(reply.Body) > 0 {
+		reply.Body[len(reply.Body)/2] ^= 1
+	}
+	return reply, err
+}
+
+func TestADamagedReadDoesNotMakeAnUndoTooLate(t *testing.T) {
+	r, mistake := mistaken(t)
+	undo := r.undoOf(t, nil, mistake)
+	undo.Store = bucket.Methods{Client: flipsPacks{bucket.ClientOf(r.store)}}
+	if _, err := undo.Run(t.Context()); model.ReasonOf(err) != model.Unreachable || !strings.Contains(err.Error(), "again") {
+		t.Errorf("got %v", err)
+	}
+	r.undo(t, mistake)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,6 +34,8 @@ func (u Undo) redo(ctx context.Context, view *state.View) (_ *liveRedo, err erro
 	}
 	r.redone, err = r.history.redo(ctx, view.Position().Index, u.Indexes, view)
 	switch _, broken := errors.AsType[*BrokenError](err); {
+	case errors.Is(err, errTooOld) && u.hasCheckpoint(ctx, view, r.route.first):
+		return nil, model.Refuse(model.Unreachable, "the checkpoints from before that order were damaged when they were read, so run the undo again; if they stay so, %s", useBackup)
 	case errors.Is(err, errTooOld), errors.Is(err, archive.ErrTrimmed):
 		return nil, model.Refuse(model.Precondition, "it is too late to undo that, since the bucket no longer has the log from before it; %s", useBackup)
 	case broken, errors.Is(err, errNotRedoable):
@@ -49,6 +52,15 @@ func (u Undo) redo(ctx context.Context, view *state.View) (_ *liveRedo, err erro
 	}
 	r.tables = r.Tables()
 	return r, r.check()
+}
+
+// hasCheckpoint reports whether an order is within its grace, and the bucket lists a checkpoint from before it.
+func (u Undo) hasCheckpoint(ctx context.Context, view *state.View, order uint64) bool {
+	if oldest := view.OldestUndoable(); oldest == 0 || order < oldest {
+		return false
+	}
+	index, err := checkpoint.OldestIndex(ctx, u.Store, view.Roster().Epoch)
+	return err == nil && index < order
 }
 
 // awaitArchive lets the history read up to a view.

@@ -42,7 +42,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	}
 	res := &api.CopyFilesResponse{}
 	if source := req.Msg.Source; source != nil {
-		deletes, err := recovery.CopySource{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo}.LaterDeletes(view)
+		deletes, err := recovery.CopySource{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo, Earlier: source.EarlierDeletes}.LaterDeletes(view)
 		if err != nil {
 			return nil, err
 		}

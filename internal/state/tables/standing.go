@@ -104,3 +104,6 @@ func (s *State) reopenStanding(table string, span model.Span) {
 func (s *State) dropStanding(table string) {
 	s.standing = cow.Without(s.standing, func(d *logpb.StandingDelete) bool { return d.Table == table || d.Root == table })
 }
+
+// StandingDeletes returns them all. The caller must not change them.
+func (v *View) StandingDeletes() []*logpb.StandingDelete { return v.standing }
