@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
@@ -15,11 +16,6 @@ const (
 	memoryPatience = 700 * time.Millisecond
 	// What it has not used of that goes back after depositTime, so a client cannot hold memory by announcing a length.
 	depositTime = 100 * time.Millisecond
-	// A deposit has depositPerByte for each byte of text. That is taken to be gzipRatio times a compressed
-	// body, or usualBodyBytes if the client tells no length.
-	depositPerByte, gzipRatio, usualBodyBytes = 8, 12, 1 << 20
-	// No deposit is over this fraction of the memory for writes.
-	depositFraction = 4
 )
 
 var errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
@@ -32,22 +28,20 @@ type account struct {
 	used int64
 	// expiry ends the deposit.
 	expiry *time.Timer
+	// lastNeed is that of the requests like it, and ranOut is set once a charge was refused.
+	lastNeed *atomic.Int64
+	ranOut   bool
 }
 
-func openAccount(r *http.Request, memory model.Memory) *account {
-	text := min(r.ContentLength, maxBodyBytes)
-	if text < 0 {
-		text = usualBodyBytes
-	} else if r.Header.Get("Content-Encoding") != "" {
-		text *= gzipRatio
-	}
+func openAccount(r *http.Request, memory model.Memory, sizes *deposits) *account {
+	deposit, lastNeed := sizes.of(r, memory.Size())
 	waiting, cancel := context.WithTimeout(r.Context(), memoryPatience)
 	defer cancel()
-	held, err := memory.Reserve(waiting, "", min(requestBytes+text*depositPerByte, memory.Size()/depositFraction))
+	held, err := memory.Reserve(waiting, "", deposit)
 	if err != nil {
 		held = memory.Empty() // It may fit all the same, unless others are waiting.
 	}
-	a := &account{held: held}
+	a := &account{held: held, lastNeed: lastNeed}
 	a.expiry = tasks.After(depositTime, a.endDeposit)
 	return a
 }
@@ -57,6 +51,7 @@ func (a *account) charge(bytes int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.held.Grow(max(a.used+bytes-a.held.Bytes(), 0)) {
+		a.ranOut = true
 		return errBufferFull
 	}
 	a.used += bytes
@@ -74,5 +69,10 @@ func (a *account) close() {
 	a.expiry.Stop()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.ranOut {
+		a.lastNeed.Store(max(a.lastNeed.Load(), 2*a.used))
+	} else {
+		a.lastNeed.Store(a.used)
+	}
 	a.held.Release()
 }

@@ -67,7 +67,7 @@ func BenchmarkReadCompressed(b *testing.B) {
 		enginetest.TimePerPoint(b, turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
 			r := httptest.NewRequest(http.MethodPost, version2.path, bytes.NewReader(body))
 			r.Header.Set("Content-Encoding", "gzip")
-			text, held, turn := bodyBuffers.Get().(*bytes.Buffer), openAccount(r, n.Ingest.memory), &cores.Turn{Cores: n.Ingest.cores}
+			text, held, turn := bodyBuffers.Get().(*bytes.Buffer), openAccount(r, n.Ingest.memory, &n.Ingest.deposits), &cores.Turn{Cores: n.Ingest.cores}
 			defer recycle(text)
 			defer held.close()
 			defer turn.End()

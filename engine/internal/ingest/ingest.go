@@ -27,10 +27,11 @@ const (
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
 // the good lines of one are saved, together, before the others are named.
 type Service struct {
-	catalog host.Catalog
-	memory  model.Memory
-	cores   model.Cores
-	queue   *flushQueue
+	catalog  host.Catalog
+	memory   model.Memory
+	cores    model.Cores
+	queue    *flushQueue
+	deposits deposits
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -79,7 +80,7 @@ func (in *Service) write(r *http.Request, o options) error {
 	if in.catalog.Policy("").Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
 	}
-	held, turn := openAccount(r, in.memory), &cores.Turn{Cores: in.cores}
+	held, turn := openAccount(r, in.memory, &in.deposits), &cores.Turn{Cores: in.cores}
 	defer held.close()
 	defer turn.End()
 	text := bodyBuffers.Get().(*bytes.Buffer)
