@@ -191,3 +191,18 @@ func TestASeriesWithMuchTextAtOneInstantIsMerged(t *testing.T) {
 	}
 	known.Bug(t, err)
 }
+
+func TestTheLeastNodeRollsUpItsOwnRollupOfLongNames(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	n, name := newFakeNode(), strings.Repeat("x", 60_000)
+	for field := range 100 {
+		n.MustLoad(t, fmt.Sprintf("m %s%d=1 5", name, field))
+	}
+	withHeap(n, leastRoom)
+	n.MustRollUp(t, enginetest.Hourly("m", "first", 0))
+	n.MustRollUp(t, enginetest.Hourly("first", "second", 0))
+	if len(n.FilesOf("second", model.AllTime())) == 0 {
+		t.Error("the second rollup has no file")
+	}
+}

@@ -19,8 +19,9 @@ const (
 	// for each row group, of which one has about groupCells.
 	maxFooterBytes = 128 << 20
 	groupCells     = 1 << 18
-	// Names of up to usualNameBytes in all never make a file packed.
-	usualNameBytes = 1 << 20
+	// Names of up to usualNameBytes in all never make a file packed. Over mostNameBytes they always do, since the least
+	// of writers could not open it.
+	usualNameBytes, mostNameBytes = 1 << 20, 4 << 20
 
 	seriesRole = "series"
 	// A value of cellsRole is, for each cell: its field's name as counted bytes, its kind, and then
@@ -46,7 +47,7 @@ func (s Schema) fitsUnpacked(rows, cells uint64) bool {
 		return false
 	}
 	names := s.nameBytes()
-	return names <= usualNameBytes || names*(3+cells/groupCells) <= maxFooterBytes
+	return names <= usualNameBytes || names <= mostNameBytes && names*(3+cells/groupCells) <= maxFooterBytes
 }
 
 func (s Schema) pack() {

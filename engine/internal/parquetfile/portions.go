@@ -8,11 +8,12 @@ import (
 )
 
 // A row group is encoded whole, and mostly decoded so, so the text in one is bounded. A packed one spells out each row's
-// series and each cell's name, and a cell may decode to a column of its own.
+// series and each cell's name, and a cell may decode to a column of its own. Its reader so takes room for 32 times its
+// bytes, which the least of writers must have.
 const (
 	groupTextBytes   = 32 << 20
-	packedGroupBytes = 8 << 20
-	packedCellBytes  = 64
+	packedGroupBytes = 2 << 20
+	packedCellBytes  = 16
 )
 
 const (
