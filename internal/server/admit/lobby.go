@@ -22,6 +22,8 @@ type lobby struct {
 	// They are apart so that a caller with no credential closes no client's connection, and takes none of its turns.
 	strangers, regulars           *budget.Part
 	strangersTurns, regularsTurns turns
+	// refusedTurns are for the strangers that keep sending requests in vain, so that a new connection does not wait behind them.
+	refusedTurns turns
 	// strangerBytes is the least that a stranger is charged.
 	strangerBytes int64
 	// open counts the visitors, and busy those with an admitted request.
@@ -39,7 +41,7 @@ func newLobby(b *budget.Budget) *lobby {
 	cores := b.Cores(budget.Listing).Size()
 	l := &lobby{
 		strangers: b.Part(budget.Strangers), regulars: b.Part(budget.Regulars),
-		strangersTurns: make(turns, cores), regularsTurns: make(turns, 2*cores),
+		strangersTurns: make(turns, cores), regularsTurns: make(turns, 2*cores), refusedTurns: make(turns, 1),
 	}
 	l.closed = sync.NewCond(new(sync.Mutex))
 	files := syscall.Rlimit{Cur: math.MaxInt32}

@@ -321,6 +321,26 @@ func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
 	})
 }
 
+func TestANewConnectionDoesNotWaitBehindThoseWhoseStreamsWereRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 300
+		l := newLobby(budget.New(budget.Config{}))
+		for range flood {
+			v := l.enter(&from{})
+			for range 2 * stepsPerTurn {
+				v.addStream()
+			}
+			go func() { _, _ = v.Read(make([]byte, probeBytes+1)) }() // It cannot fail.
+		}
+		synctest.Wait()
+		began := time.Now()
+		if _, err := l.enter(&from{}).Read(make([]byte, probeBytes+1)); err != nil || time.Since(began) > longestTurn {
+			t.Errorf("it was read after %v: %v", time.Since(began), err)
+		}
+		time.Sleep(flood * longestTurn)
+	})
+}
+
 func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
 	for name, become := range map[string]func(*visitor){
 		"between requests": func(v *visitor) { v.admit()() },

@@ -136,7 +136,10 @@ func (v *visitor) turns() turns {
 	case v.regular() && v.multiplexed && v.steps < stepsPerTurn:
 	case v.regular():
 		return v.lobby.regularsTurns
-	case v.received > probeBytes && v.lobby.strangers.Held() > crowdedBytes:
+	case v.received <= probeBytes || v.lobby.strangers.Held() <= crowdedBytes:
+	case v.streams > stepsPerTurn:
+		return v.lobby.refusedTurns
+	default:
 		return v.lobby.strangersTurns
 	}
 	return nil
