@@ -68,3 +68,11 @@ func TestAWiderRollupThatIsAddedLateCausesNoRefusal(t *testing.T) {
 	c.expire("wind", hour(48), hour(24))
 	c.answers("SELECT count(kw) FROM wind", "wind [0 18]")
 }
+
+func TestADoubtfulSeriesRefusesOnlyTheShowThatItCouldChange(t *testing.T) {
+	c := expiredByHour(t, `wind,turbine=t1,code=E17 note="yaw" 2000000`)
+	c.answers("SHOW TAG VALUES WITH KEY = turbine WHERE time >= 1000s", "wind [turbine t1]")
+	c.answers("SHOW SERIES WHERE code = '' AND time >= 1000s", "[wind,turbine=t1]")
+	c.answers("SHOW MEASUREMENTS WHERE time >= 1000s", "measurements [wind]")
+	c.refuses("SHOW TAG KEYS WHERE time >= 1000s", "cuts the window")
+}

@@ -239,12 +239,18 @@ func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Select
 	if err != nil {
 		return nil, err
 	}
+	selects := func(series points.Series) bool { return selector.Match == nil || selector.Match(ctx, series) }
+	for _, doubt := range all.Doubts {
+		if slices.ContainsFunc(doubt.Series, selects) {
+			return nil, doubt.Refusal
+		}
+	}
 	groups := map[string]eval.Tags{}
-	for _, series := range all {
+	for _, series := range all.Sure {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if selector.Match != nil && !selector.Match(ctx, series) {
+		if !selects(series) {
 			continue
 		}
 		tags := r.tagsOf(series)

@@ -9,7 +9,6 @@ import (
 	"github.com/influxdata/influxdb/models"
 	"github.com/influxdata/influxql"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/names"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -97,14 +96,11 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !matcher{ctx}.matches(m.Regex.Val, table)) {
 			continue
 		}
-		if statement.Condition != nil {
-			if series, err := s.seriesWhere(ctx, table, statement.Condition); err != nil {
-				return err
-			} else if len(series) == 0 {
-				continue
-			}
+		if statement.Condition == nil {
+			rows[[2]string{table}] = true
+		} else if err := s.listSeries(ctx, table, statement.Condition, rows, func(points.Series) { rows[[2]string{table}] = true }); err != nil {
+			return err
 		}
-		rows[[2]string{table}] = true
 	}
 	return s.show("measurements", []string{"name"}, rows, page{statement.Limit, statement.Offset})
 }
@@ -147,7 +143,7 @@ func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKe
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.TagKeyOp, statement.TagKeyExpr)
 	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"tagKey"}, p, func(table string, rows nameRows) error {
 		if statement.Condition != nil {
-			return s.eachTag(ctx, table, statement.Condition, wanted, func(key, _ string) { rows[[2]string{key}] = true })
+			return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, _ string) { rows[[2]string{key}] = true }))
 		}
 		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
 		for name, kinds := range schema {
@@ -162,7 +158,7 @@ func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKe
 func (s *session) showTagValues(ctx context.Context, statement *influxql.ShowTagValuesStatement) error {
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.Op, statement.TagKeyExpr)
 	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"key", "value"}, p, func(table string, rows nameRows) error {
-		return s.eachTag(ctx, table, statement.Condition, wanted, func(key, value string) { rows[[2]string{key, value}] = true })
+		return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, value string) { rows[[2]string{key, value}] = true }))
 	})
 }
 
@@ -173,12 +169,11 @@ func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeries
 	}
 	rows := nameRows{}
 	for _, table := range tables {
-		found, err := s.seriesWhere(ctx, table, statement.Condition)
-		if err != nil {
-			return err
-		}
-		for _, series := range found {
+		add := func(series points.Series) {
 			rows[[2]string{string(models.MakeKey([]byte(table), models.NewTags(maps.Collect(series.Tags()))))}] = true
+		}
+		if err := s.listSeries(ctx, table, statement.Condition, rows, add); err != nil {
+			return err
 		}
 	}
 	return s.show("", []string{"key"}, rows, page{statement.Limit, statement.Offset})
@@ -197,32 +192,50 @@ func keyFilter(ctx context.Context, op influxql.Token, keys influxql.Expr) func(
 	}
 }
 
-func (s *session) eachTag(ctx context.Context, table string, where influxql.Expr, wanted func(key string) bool, visit func(key, value string)) error {
-	found, err := s.seriesWhere(ctx, table, where)
-	for _, series := range found {
+// eachTag returns a function that visits the wanted tags of a series.
+func eachTag(wanted func(key string) bool, visit func(key, value string)) func(points.Series) {
+	return func(series points.Series) {
 		for key, value := range series.Tags() {
 			if wanted(key) {
 				visit(key, value)
 			}
 		}
 	}
-	return err
 }
 
-// seriesWhere returns the series that pass a condition on tags and time.
-func (s *session) seriesWhere(ctx context.Context, table string, where influxql.Expr) ([]points.Series, error) {
+// listSeries has a function add the rows of each series that passes a condition on tags and time. It refuses
+// if a series that only may have a point in that time would add a row of its own.
+func (s *session) listSeries(ctx context.Context, table string, where influxql.Expr, rows nameRows, add func(points.Series)) error {
 	expr, span, err := splitCondition(where, &influxql.NowValuer{Now: s.now})
 	if err != nil {
-		return nil, invalid(err)
+		return invalid(err)
 	}
 	found, err := s.names.Series(ctx, s.snapshot, table, span)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	release, err := s.cores.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	c := newCondition(table, withAbsentTagsUnequal(expr))
-	return cores.Do(ctx, s.cores, func() ([]points.Series, error) {
-		return slices.DeleteFunc(found, func(series points.Series) bool { return ctx.Err() != nil || !c.admits(ctx, series) }), context.Cause(ctx)
-	})
+	addAll := func(all []points.Series) (grew bool) {
+		before := len(rows)
+		for _, series := range all {
+			if ctx.Err() == nil && c.admits(ctx, series) {
+				add(series)
+			}
+		}
+		return len(rows) > before
+	}
+	addAll(found.Sure)
+	for _, doubt := range found.Doubts {
+		if addAll(doubt.Series) {
+			return doubt.Refusal
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // tablesToTest is tablesIn for a statement with a condition, which may be nil.

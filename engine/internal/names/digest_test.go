@@ -64,7 +64,7 @@ func TestADigestSparesReadsAndChangesNoAnswer(t *testing.T) {
 			defer snapshot.Close()
 			index := NewIndex(n.Budget)
 			found, err := index.Series(t.Context(), snapshot, "m", span)
-			for _, series := range found {
+			for _, series := range found.Sure {
 				got = append(got, series.Tag("turbine"))
 			}
 			slices.Sort(got)

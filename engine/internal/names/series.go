@@ -59,40 +59,57 @@ func (b bitset) without(other bitset) iter.Seq[int] {
 	}
 }
 
-// Series returns those that have a visible point within a span, in a table or in its rollups, in no useful order.
-// It refuses if that depends on where their points lie in an expired window.
-func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) ([]points.Series, error) {
+// Found holds the series of a span, in no useful order.
+type Found struct {
+	Sure   []points.Series
+	Doubts []Doubt
+}
+
+// Doubt holds series that may or may not have a point in the span, and the refusal of an answer that depends on one of them.
+type Doubt struct {
+	Series  []points.Series
+	Refusal error
+}
+
+// Series returns those that have a visible point within a span, in a table or in its rollups.
+func (x *Index) Series(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Found, error) {
 	return x.series(ctx, snapshot, table, span, span)
 }
 
 // SeriesAround is Series, with all those of an expired window that the span cuts.
-func (x *Index) SeriesAround(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) ([]points.Series, error) {
+func (x *Index) SeriesAround(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Found, error) {
 	return x.series(ctx, snapshot, table, span, model.AllTime())
 }
 
-func (x *Index) series(ctx context.Context, snapshot *query.Snapshot, table string, span, bounds model.Span) ([]points.Series, error) {
+func (x *Index) series(ctx context.Context, snapshot *query.Snapshot, table string, span, bounds model.Span) (found Found, _ error) {
 	if span.Min > span.Max {
-		return nil, nil
+		return found, nil
 	}
 	legs, surplus, err := snapshot.Cover(ctx, table, span)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	s := x.beginSeries(snapshot, table)
-	if err := s.includeWithin(ctx, table, legs, bounds); err != nil {
-		return nil, err
+	inside, cut := planner.Split(bounds, legs)
+	if err := s.includeAll(ctx, table, inside); err != nil {
+		return found, err
+	}
+	for _, window := range cut {
+		doubtful, err := s.includeCut(ctx, table, window, span)
+		if err != nil {
+			return found, err
+		}
+		found.Doubts = append(found.Doubts, Doubt{doubtful, planner.RefuseCut(span, []query.Leg{window})})
 	}
 	for _, windows := range surplus { // A series that only these have may be a deleted one.
-		certain := slices.Clone(s.visible)
-		if err := s.includeAll(ctx, table, []query.Leg{windows}); err != nil {
-			return nil, err
+		doubtful, err := s.onlyIn(ctx, table, windows)
+		if err != nil {
+			return found, err
 		}
-		if certain.addAll(s.visible) {
-			return nil, planner.RefuseSurplus(table, windows)
-		}
+		found.Doubts = append(found.Doubts, Doubt{s.spell(slices.Values(doubtful)), planner.RefuseSurplus(table, windows)})
 	}
-	found := s.spell(s.visible.without(nil))
-	return found, snapshot.Grow(int64(len(found)) * entryBytes)
+	found.Sure = s.spell(s.visible.without(nil))
+	return found, snapshot.Grow(int64(len(found.Sure)) * entryBytes)
 }
 
 type seriesLookup struct {

@@ -5,42 +5,27 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// includeWithin adds the series that have a point within a span, from legs that may pass its ends by a part of a window.
-func (s *seriesLookup) includeWithin(ctx context.Context, table string, legs []query.Leg, span model.Span) error {
-	inside, cut := planner.Split(span, legs)
-	if err := s.includeAll(ctx, table, inside); err != nil {
-		return err
+// onlyIn returns the series of some windows that are not yet visible, and leaves them so.
+func (s *seriesLookup) onlyIn(ctx context.Context, table string, windows query.Leg) ([]int, error) {
+	certain := slices.Clone(s.visible)
+	if err := s.includeAll(ctx, table, []query.Leg{windows}); err != nil {
+		return nil, err
 	}
-	doubts := make([]bitset, len(cut))
-	for i, window := range cut {
-		certain := slices.Clone(s.visible)
-		if err := s.includeAll(ctx, table, []query.Leg{window}); err != nil {
-			return err
-		}
-		candidates := slices.Collect(s.visible.without(certain))
-		s.visible = certain
-		if err := s.place(ctx, table, window, span, candidates, &doubts[i]); err != nil {
-			return err
-		}
-	}
-	for i, doubtful := range doubts {
-		for range doubtful.without(s.visible) {
-			return planner.RefuseCut(span, cut[i:i+1])
-		}
-	}
-	return nil
+	numbers := slices.Collect(s.visible.without(certain))
+	s.visible = certain
+	return numbers, s.snapshot.Grow(int64(len(numbers)) * entryBytes)
 }
 
-// place judges some series of a cut window by the first and last times of their fields. Each becomes visible, doubtful or neither.
-func (s *seriesLookup) place(ctx context.Context, table string, window query.Leg, span model.Span, candidates []int, doubtful *bitset) error {
-	if len(candidates) == 0 {
-		return nil
+// includeCut adds the series of a cut window whose first or last point is within a span. It returns those that may have another there.
+func (s *seriesLookup) includeCut(ctx context.Context, table string, window query.Leg, span model.Span) (doubtful []points.Series, _ error) {
+	candidates, err := s.onlyIn(ctx, table, window)
+	if err != nil || len(candidates) == 0 {
+		return nil, err
 	}
 	numbers, tags := map[points.Series]int{}, map[string]string{}
 	for i, series := range s.spell(slices.Values(candidates)) {
@@ -59,9 +44,9 @@ func (s *seriesLookup) place(ctx context.Context, table string, window query.Leg
 			case shows(row.First) || shows(row.Last):
 				s.visible.add(numbers[g.Tags])
 			case row.Last.Time >= span.Min && row.First.Time <= span.Max:
-				doubtful.add(numbers[g.Tags])
+				doubtful = append(doubtful, g.Tags)
 			}
 		}
 	}
-	return err
+	return slices.Compact(doubtful), err
 }
