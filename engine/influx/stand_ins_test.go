@@ -152,11 +152,11 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 		t.Fatalf("a rollup that cuts its windows: %v", err)
 	}
 	for _, step := range []struct{ cut, left string }{{"", "copy [0 48]"}, {"keep", "copy [0 24]"}, {"widen", ""}} {
-		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
-			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(30).UnixNano()), CutWindows: step.cut,
-		}))
-		if (err != nil) != (step.cut == "") {
-			t.Errorf("a delete with cutWindows %q: %v", step.cut, err)
+		order := &api.DeleteRequest{Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(30).UnixNano()), CutWindows: step.cut}
+		for attempt := range 2 {
+			if _, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(order)); (err != nil) != (step.cut == "") {
+				t.Errorf("attempt %d of a delete with cutWindows %q: %v", attempt, step.cut, err)
+			}
 		}
 		c.answers("SELECT count(kw::float) FROM copy", step.left)
 	}

@@ -21,7 +21,7 @@ The evaluator uses the same code. A sum of integers that is a column by itself i
 | A raw sum of shape B | 3.4 to 3.7 | 4.5 to 5.3 |
 | A rollup's file of 12,000 rows, in bytes | 335,319 | 362,898 |
 
-A sum in a rollup's memory takes 40 bytes in place of 32.
+A sum in a rollup's memory takes 40 bytes in place of 32. With its ninth column for each field, a rollup passes 16,000 columns at about 1,780 fields of floats, and not 2,000. Only Keelson reads such a file.
 
 **Left.** Older windows have one double. Terms that are further apart in size than that bound can still change a sum's digits. Arithmetic on a sum past 64 bits, and a statement around it, use the nearest float.
 

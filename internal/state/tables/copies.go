@@ -13,18 +13,19 @@ import (
 func (t *Table) IsCopyOfRollup() bool { return t.Rollup == nil && copiedWindow(t.Origin) > 0 }
 
 // SpanInCopy returns the span that a delete must have in the copy of a rollup, where the log goes by each window's start.
-// As on the rollup, the caller must say what becomes of a window that has rows and is cut.
+// As on the rollup, the caller must say what becomes of a window that has rows and is cut. The span does not depend on
+// the rows, since a retry must give the same entry.
 func (v *View) SpanInCopy(table string, d *logpb.RowDelete, files jobs.Lister) (model.Span, error) {
 	span, window := spans.Of(d), copiedWindow(v.Table(table).Origin)
 	whole, cuts := spans.Split(span, int64(window))
+	switch {
+	case d.Cut == logpb.RowDelete_CUT_WIDEN:
+		return spans.Align(span, int64(window)), nil
+	case d.Cut == logpb.RowDelete_CUT_KEEP && whole.Min <= whole.Max:
+		return whole, nil
+	}
 	for _, cut := range cuts {
-		switch _, held := v.shows(files, table, cut); {
-		case !held:
-		case d.Cut == logpb.RowDelete_CUT_WIDEN:
-			return spans.Align(span, int64(window)), nil
-		case d.Cut == logpb.RowDelete_CUT_KEEP && whole.Min <= whole.Max:
-			return whole, nil
-		default:
+		if _, held := v.shows(files, table, cut); held {
 			return span, model.Refuse(model.Precondition, "table %q is the copy of a rollup, and the range cuts its window %s: give whole windows of %s, "+
 				`or set cutWindows (--cut-windows) to "widen", or to "keep" if the range covers another`, table, spans.Format(cut), window)
 		}
