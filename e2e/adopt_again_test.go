@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -91,4 +92,13 @@ func TestAnOriginalThatHasExpiredAmongOtherRowsWasNotAdoptedBefore(t *testing.T)
 	c.keelson("policy", "retention", "wind", "30d", "--yes")
 	c.write("wind", readings(hoursAgo(50), 1))
 	c.adopt("wind", "old", "--yes").expect(t, 3, "Adopted before: 0", "may since have expired")
+}
+
+func TestAnOriginalWasNotAdoptedBeforeUnderOtherTags(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.upload("old/site=a/f.parquet", c.parquetOf(readings(hoursAgo(3), 10)))
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	known.Bug(t, c.adopt("wind", "old", "--yes", "--tag", "site").is(3, "Adopted before: 0"))
 }

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -166,4 +168,19 @@ func TestADamagedReadDoesNotMakeAnUndoTooLate(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	r.undo(t, mistake)
+}
+
+func TestListingsThatHangStopTheGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := mistaken(t)
+		var unreadable atomic.Bool
+		store := stuckStore{Store: r.store, until: time.Now().Add(time.Hour)}
+		go recovery.ReadWatch{Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View, Report: unreadable.Store}.Run(t.Context())
+		time.Sleep(5 * time.Minute)
+		var wrong error
+		if !unreadable.Load() {
+			wrong = errors.New("the grace runs on")
+		}
+		known.Bug(t, wrong)
+	})
 }

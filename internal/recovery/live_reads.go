@@ -49,7 +49,7 @@ func (w ReadWatch) Run(ctx context.Context) {
 // try takes neither a slow listing nor a denied one for an outage, since neither ends by itself.
 func (w ReadWatch) try(ctx context.Context) error {
 	view := w.View()
-	if view == nil || view.OldestUndoable() == 0 {
+	if view == nil || view.OldestUndoable() == 0 && !view.NeedsTimeStopped() {
 		return nil
 	}
 	ctx, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)

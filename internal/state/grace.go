@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/spans"
 )
 
 // countdownsPerGrace bounds the countdowns. An object outstays its grace by up to that part of it.
@@ -76,7 +75,7 @@ func (v *View) NeedsTimeStopped() bool {
 	}
 	for order := range v.jobs.Orders() {
 		if IsUndoable(order) {
-			return v.clock.Now < spans.Plus(order.At, int64(v.Settings().Grace))
+			return !(garbage.Tombstone{At: order.At}).Due(jobs.Clock(v.clock))
 		}
 	}
 	return false

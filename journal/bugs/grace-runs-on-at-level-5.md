@@ -8,6 +8,8 @@
 
 **Fix.** While the bucket is down and an order is within its grace, the leader's ticks show no elapsed time. Every build applies those alike. That also stops the id horizon, so it ends once destructive time is an hour behind. The clock then catches up as it does after an election.
 
+A tester (a model) found two gaps in the first form. It judged the grace by destructive time, which catches up at double speed, so a second outage counted. And the watch for failing reads ended at the printed time. Both now go by the countdown.
+
 **Cost.** Retention and the forgetting of ids are late by the outage, for as long again. Level 5 does not record an order's destructive time, so `history` ends its offer at the printed time although the undo still works.
 
-**Test.** `TestTheGraceStandsStillAtLevel5`.
+**Test.** `TestTheGraceStandsStillAtLevel5`, `TestASecondOutageDoesNotUseUpTheGraceAtLevel5`.

@@ -29,6 +29,18 @@ func TestTheGraceStandsStillAtLevel5(t *testing.T) {
 	s.Await("the clock catches up", time.Minute, func() bool { return s.View().Clock().Lag() < 2*time.Second })
 }
 
+func TestASecondOutageDoesNotUseUpTheGraceAtLevel5(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Level: level.Five, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Minute}})
+	mistake := makeMistake(s, leader)
+	for _, calm := range []time.Duration{33 * time.Second, 5 * time.Second} {
+		denyArchive(true, s.Nodes...)
+		s.Run(35 * time.Second)
+		denyArchive(false, s.Nodes...)
+		s.Run(calm)
+	}
+	s.Undo(leader, mistake).Succeeds(5 * time.Second)
+}
+
 // The simulator's clients pass no service, so their writer acts as one that has not heard of the drain.
 func TestAnUndoOutrunsAWriterThatIgnoresEveryDrain(t *testing.T) {
 	s, leader, others := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Minute}})
