@@ -65,7 +65,7 @@ func (s *Schedule) Due(now time.Duration, urgency Urgency, turn Turn) bool {
 			return false
 		}
 	}
-	if urgency == Awaited {
+	if urgency > Idle { // Until a change is archived, it can be lost.
 		return now >= s.failed+min(s.backoff, timers.ArchiveStandIn)
 	}
 	return now >= s.failed+s.backoff

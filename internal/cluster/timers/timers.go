@@ -129,7 +129,7 @@ const (
 const (
 	// The least time from one segment to the next: if somebody waits for it, if it has a client's change, and otherwise.
 	ArchiveAwaited = 10 * ms
-	ArchiveChanged = 250 * ms
+	ArchiveChanged = 150 * ms
 	ArchiveIdle    = 2 * time.Second
 	// ArchiveStandIn is how long the first follower leaves a segment that is due to the leader. Each further one waits ArchiveTurn longer.
 	ArchiveStandIn = 500 * ms

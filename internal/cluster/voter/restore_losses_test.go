@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
 func TestAPlainCommitSurvivesTheLossOfEveryDisk(t *testing.T) {
@@ -35,4 +37,22 @@ func TestAQuorumThatIsWronglyDeclaredDeadConfirmsNothing(t *testing.T) {
 	}
 	known.Bug(t, lost)
 	setBucket(true, s.Nodes...)
+}
+
+func TestAPlainCommitIsArchivedInTimeThoughOneWriteIsLost(t *testing.T) {
+	const latency = 40 * ms
+	s, leader, _ := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.BucketLatency = latency })
+	awaitArchived := func(index uint64, within time.Duration) {
+		s.Await("it is archived", within, func() bool { return s.Archived().Last.Index >= index })
+	}
+	for range 5 {
+		s.Run(10 * time.Second)
+		awaitArchived(s.Commit(leader).Succeeds(promptly).Index, time.Second)
+		leader.BucketLatency = time.Minute // The next commit has just missed a segment, and the first write of its own is lost.
+		at := s.Commit(leader).Succeeds(promptly)
+		s.Run(timers.ArchiveChanged)
+		leader.BucketLatency = latency
+		awaitArchived(at.Index, 400*ms-timers.ArchiveChanged)
+	}
 }
