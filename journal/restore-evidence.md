@@ -31,5 +31,11 @@ The test also found [a bug in one of the fixes](bugs/restore-without-the-last-se
 
 ## What stays
 
-- **Plain commits that the archive lacks** are lost with the disks. They are confirmed before the bucket has them, which is what lets them go on without it. A shorter gap between segments would only narrow that, and was not tried again.
+- **Plain commits that the archive lacks** are lost with the disks. A commit that is confirmed while the bucket is down is only on the disks. So no default can both go on through an outage and survive their loss.
+  The design demands neither of a plain commit in so many words, but the last release promises the first. To make waiting the default is one line, and was tried. Two of the four regression cases that were run on it
+  then stopped, since three writers saved nothing without the bucket. It was taken out again. `--archive-commits` makes the other choice.
+- **A restored cluster whose first writer loses its disk** does not form. That writer may only be cut off, so a second founder would make two logs with the same epoch, terms and indexes. A safe takeover needs a new epoch and the watch before it,
+  which is what a second restore does. Writers that restore by themselves were not built.
+- **A backup that is killed after its last byte** keeps its hold. Its file and its hold are on two machines, so a kill can always fall between them. A hold that lapses unless it is confirmed would
+  leave a checked file with no objects, which is worse than objects that stay too long.
 - **Writers that run on through a restore** [cannot know of it](no-fix.md#writers-that-run-on-through-a-restore).

@@ -68,7 +68,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	}
 	claim := discovery.Claim{
 		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: r.Start.Epoch},
-		ExpectWriters: cmp.Or(options.ExpectWriters, r.past.latest.Roster().ExpectWriters),
+		ExpectWriters: cmp.Or(options.ExpectWriters, r.expectedWriters()),
 		Level:         r.Level,
 		Seed:          r.Seed,
 	}
@@ -77,6 +77,15 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	}
 	r.tidy(ctx)
 	return nil
+}
+
+// expectedWriters returns the old cluster's number. Until a restored one has a checkpoint, only its claim has that.
+func (r *Restore) expectedWriters() int {
+	found := r.watcher.traces
+	if found.hasOnlySeed() && found.claim.ExpectWriters != 0 {
+		return found.claim.ExpectWriters
+	}
+	return r.past.latest.Roster().ExpectWriters
 }
 
 // fence ends the old epoch. With the archive's next key taken, it can confirm nothing that waits for the archive. With

@@ -16,10 +16,22 @@ import (
 )
 
 // A receipt is a copy of an order that stays in the bucket, since a backup of any age may be restored. An order gets one
-// before its segment of the archive is trimmed, or at level 4 before it is answered.
+// before its segment of the archive is trimmed, or before it is answered if it erases rows or came at level 4.
 
-func receiptPrefix(view *state.View) string {
-	return layout.OrderPrefix(view.Roster().Cluster)
+// listReceipts passes on the key of each, and its order's index.
+func listReceipts(ctx context.Context, store bucket.Store, cluster string, found func(key string, index uint64)) error {
+	prefix := layout.OrderPrefix(cluster)
+	for o, err := range bucket.Objects(ctx, store, prefix) {
+		if err != nil {
+			return err
+		}
+		var named logpb.Order
+		_, _ = fmt.Sscanf(strings.TrimPrefix(o.Key, prefix), "%d-%d", &named.Index, &named.At)
+		if o.Key == layout.OrderKey(cluster, named.Index, named.At) { // A key of another form is not Keelson's.
+			found(o.Key, named.Index)
+		}
+	}
+	return nil
 }
 
 func receiptKey(view *state.View, order *logpb.Order) string {
@@ -33,18 +45,16 @@ func readReceipts(ctx context.Context, cfg Config, view *state.View, after uint6
 		isKnown[receiptKey(view, order)] = true
 	}
 	var keys []string
-	for o, err := range bucket.Objects(ctx, cfg.Store, receiptPrefix(view)) {
-		if err != nil {
-			return nil, err
+	err := listReceipts(ctx, cfg.Store, view.Roster().Cluster, func(key string, index uint64) {
+		if index > after && !isKnown[key] {
+			keys = append(keys, key)
 		}
-		var named logpb.Order
-		_, _ = fmt.Sscanf(strings.TrimPrefix(o.Key, receiptPrefix(view)), "%d-%d", &named.Index, &named.At)
-		if o.Key == receiptKey(view, &named) && named.Index > after && !isKnown[o.Key] { // A key of another form is not Keelson's.
-			keys = append(keys, o.Key)
-		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	orders := make([]*logpb.Order, len(keys))
-	err := each(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
+	err = each(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
 		orders[i], err = archive.ReadOrder(ctx, cfg.Store, view.Roster().Cluster, key)
 		return err
 	})

@@ -110,9 +110,28 @@ func (t *traces) findEpoch(ctx context.Context, cfg Config, from *Backup) error 
 	if t.epoch = max(t.epoch, 1); t.cluster == "" {
 		return errNoCheckpoint
 	}
-	var err error
-	t.end, err = t.chain(cfg, t.epoch).EndBeyond(ctx, t.witnessedSegment(cfg.Watch.Place))
+	return t.findEnd(ctx, cfg)
+}
+
+// findEnd finds that of the epoch's archive. A receipt follows its order's segment, so one from beyond the end shows that a
+// segment is lost, unless this is a copy. They are listed first, since the archive may be growing.
+func (t *traces) findEnd(ctx context.Context, cfg Config) error {
+	var receipted uint64
+	err := listReceipts(ctx, cfg.Store, t.cluster, func(_ string, index uint64) { receipted = max(receipted, index) })
+	if err != nil {
+		return err
+	}
+	chain := t.chain(cfg, t.epoch)
+	t.end, err = chain.EndBeyond(ctx, t.witnessedSegment(cfg.Watch.Place))
+	if err == nil && t.end.Number > 0 && t.end.Unread == nil && t.end.Last.Index < receipted && t.usedPlace(cfg.Watch.Place) {
+		t.end, err = chain.EndBeyond(ctx, t.end.Number+1)
+	}
 	return err
+}
+
+// usedPlace reports whether a writer is known to have used this very bucket, at this endpoint.
+func (t *traces) usedPlace(place bucket.Place) bool {
+	return slices.ContainsFunc(t.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == place.String() })
 }
 
 // witnessedSegment returns the number of the newest segment that a writer has seen in this very place, or zero. A copy is

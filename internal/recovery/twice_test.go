@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -32,5 +33,17 @@ func TestARestoreThatBeganDuringAnotherLeavesItsClusterAlone(t *testing.T) {
 	head, _, err := layout.ReadHead(t.Context(), r.store)
 	if err != nil || head.Nonce != first.Nonce {
 		t.Errorf("the head is %+v, %v", head, err)
+	}
+}
+
+func TestARestoreThatIsRunAgainKeepsTheNumberOfWriters(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	for _, options := range []recovery.Options{{ExpectWriters: 3}, {}} {
+		check(t, must(r.plan(t, toTheEnd)).Apply(t.Context(), options))
+	}
+	claim := must(discovery.ReadClaim(t.Context(), r.store))
+	if claim.ExpectWriters != 3 {
+		t.Errorf("it expects %d writers", claim.ExpectWriters)
 	}
 }

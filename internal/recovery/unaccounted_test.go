@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,4 +45,18 @@ func TestTheOutputsOfJobsCastNoDoubtOnTheArchivesEnd(t *testing.T) {
 			t.Errorf("with %v undone, it doubts %+v", undo, plan.Unaccounted)
 		}
 	}
+}
+
+func TestADeleteOutlivesTheLossOfASegmentThatNoWitnessHasSeen(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	r.leaveWitness(t)
+	erasure := r.erase(t, "wind", firstHour)
+	r.archive(t)
+	r.leaveReceipt(t, erasure)
+	r.lose(t, r.chain().Key(2))
+	_, err := r.planAt(t, "prod", toTheEnd)
+	good := refusal[*recovery.BrokenError](t, err).Good
+	r.apply(t, must(r.planAt(t, "prod", recovery.Request{To: good})), recovery.Options{}).shows(t)
 }

@@ -159,10 +159,7 @@ func (w *watcher) isCopy() bool {
 	return len(w.traces.witnesses) > 0 && !slices.ContainsFunc(w.traces.witnesses, w.wroteHere)
 }
 
-// usedThisPlace reports whether a writer is known to have used this very bucket, at this endpoint.
-func (w *watcher) usedThisPlace() bool {
-	return slices.ContainsFunc(w.traces.witnesses, func(witness discovery.Witness) bool { return witness.Bucket == w.Watch.Place.String() })
-}
+func (w *watcher) usedThisPlace() bool { return w.traces.usedPlace(w.Watch.Place) }
 
 // countsAsCopy is isCopy, and is also true of a bucket with the original's name at another endpoint, whose writers the operator ignores.
 // And it is true of one that has an archive and no witness. Those sort last, so a copy that was cut short lacks them.

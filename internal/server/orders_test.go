@@ -184,12 +184,23 @@ func (b *downBucket) Create(ctx context.Context, key string, body []byte) (strin
 	return b.Store.Create(ctx, key, body)
 }
 
-func TestAnOrderThatIsArchivedLeavesNoReceipt(t *testing.T) {
+func TestAnOrderThatIsArchivedNeedsNoReceipt(t *testing.T) {
 	store := &downBucket{Store: bucket.NewMemory(time.Now)}
 	r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
 	r.add("t", 1)
 	store.down.Store(true)
 	r.maintain("DropTable", fmt.Sprintf(`{"id":%q,"table":"t"}`, model.NewID()), http.StatusOK, `"index"`)
+}
+
+func TestAnErasureThatIsArchivedLeavesAReceiptToo(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
+	r.add("t", 1)
+	r.maintain("DropTable", fmt.Sprintf(`{"id":%q,"table":"t"}`, model.NewID()), http.StatusOK, `"index"`)
+	receipts, _, err := store.List(t.Context(), model.OwnPrefix+"orders/", "")
+	if err != nil || len(receipts) != 1 {
+		t.Errorf("it has left the receipts %v: %v", receipts, err)
+	}
 }
 
 func TestAtLevelFourADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {

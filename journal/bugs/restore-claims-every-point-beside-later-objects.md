@@ -18,7 +18,10 @@ the write is confirmed, every writer dies, and the bucket loses the segment. The
 | Let each answer wait for a second object | It adds a write to every answer, and a store that loses its last second loses both. |
 | **Name the objects, and claim nothing** | Chosen. |
 
-The others were ruled out by argument. A lost segment that held only orders leaves no object, and is not noticed.
+The others were ruled out by argument.
+
+An order leaves no data object. So a delete or a drop now puts a copy of itself under `_keelson/orders/` between its segment and its answer, at the cost of one write. A copy beyond the archive's end proves a loss.
+The restore then refuses, and with `--to` repeats the delete (`TestADeleteOutlivesTheLossOfASegmentThatNoWitnessHasSeen`). The loss of a last segment with only other orders, such as a policy, is still not noticed.
 
 **Cost.** After a crash under load, the restore prints the longer text and `everyPoint` is false. `lossless` still says only that nothing in the archive is given up.
 

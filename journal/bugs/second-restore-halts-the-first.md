@@ -9,3 +9,5 @@
 **Fix.** It refuses once the claim names a later epoch. If the first restore is still uploading when the second has watched for 45 s, one of them still fails at the claim, and says to run it again.
 
 **Test.** `TestARestoreThatBeganDuringAnotherLeavesItsClusterAlone`.
+
+**Beside it.** A restore that was run again before any writer had started forgot the first one's `--expect-writers`, which only the claim held. It now reads it there (`TestARestoreThatIsRunAgainKeepsTheNumberOfWriters`).

@@ -12,7 +12,8 @@ import (
 )
 
 // Level 4 has no archive. There, a receipt tells a restore of an order: it is a copy that is put into the bucket once the
-// order is saved, and before it is answered.
+// order is saved, and before it is answered. With an archive only an erasure gets one. That leaves no data object, so
+// nothing else would show a restore that the bucket has lost the newest segment.
 
 // receiptPatience lets an order get its error while the bucket hangs.
 const receiptPatience = 2 * time.Second
@@ -46,6 +47,21 @@ func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
 	if err := replica.WaitApplied(ctx, index); err != nil || archived() {
 		return err
 	}
+	return s.saveReceipt(ctx, index)
+}
+
+// leaveSpareReceipt is leaveReceipt for an erasure that the archive has, and which is therefore done even if this fails.
+func (s *operator) leaveSpareReceipt(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	defer cancel()
+	replica := s.node.Replica()
+	if replica.Roster().Level >= level.Five && replica.WaitApplied(ctx, index) == nil {
+		_ = s.saveReceipt(ctx, index) // The witnesses name its segment within a second.
+	}
+}
+
+func (s *operator) saveReceipt(ctx context.Context, index uint64) error {
+	replica := s.node.Replica()
 	view := replica.View()
 	err := fmt.Errorf("no order is remembered at index %d", index)
 	if orders := archive.OrdersBetween(view, index-1, index); len(orders) > 0 {
