@@ -102,10 +102,7 @@ var scenes = map[string]func(*stage){
 	},
 	"operating/lost-control-object.md": func(s *stage) {
 		s.openWithData()
-		var err error
-		s.head, _, err = s.objects().Get(s.ctx(), headKey)
-		s.check(err)
-		s.check(s.objects().Delete(s.ctx(), []string{headKey}))
+		s.upload(headKey, []byte("damaged"))
 		s.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	},
 	"operating/restore.md": func(s *stage) {
@@ -130,14 +127,14 @@ var scenes = map[string]func(*stage){
 
 // cues does what each cue in a transcript says.
 var cues = map[string]func(*stage){
-	"Start the nodes that are down.":                (*stage).startStopped,
-	"Start two more writers.":                       (*stage).startStopped,
-	"Start writer-4.":                               func(s *stage) { s.addWriters("") },
-	"Start writer-6 and writer-7 in zone d.":        func(s *stage) { s.addWriters("d", "d") },
-	"Stop the writers.":                             func(s *stage) { s.kill("writer-1", "writer-2", "writer-3") },
-	"Restart writer-1.":                             func(s *stage) { s.check(s.Node("writer-1").Restart()) },
-	"The bucket answers again.":                     func(s *stage) { s.check(s.StartBucket(s.ctx())) },
-	"Put the newest version of _keelson/head back.": func(s *stage) { s.upload(headKey, s.head) },
+	"Start the nodes that are down.":         (*stage).startStopped,
+	"Start two more writers.":                (*stage).startStopped,
+	"Start writer-4.":                        func(s *stage) { s.addWriters("") },
+	"Start writer-6 and writer-7 in zone d.": func(s *stage) { s.addWriters("d", "d") },
+	"Stop the writers.":                      func(s *stage) { s.kill("writer-1", "writer-2", "writer-3") },
+	"Restart writer-1.":                      func(s *stage) { s.check(s.Node("writer-1").Restart()) },
+	"The bucket answers again.":              func(s *stage) { s.check(s.StartBucket(s.ctx())) },
+	"Delete _keelson/head.":                  func(s *stage) { s.check(s.objects().Delete(s.ctx(), []string{headKey})) },
 	"Restart writer-1 with --delete-grace 1h.": func(s *stage) {
 		s.Node("writer-1").Flags = []string{"--delete-grace", "1h"}
 		s.check(s.Node("writer-1").Restart())
@@ -206,8 +203,6 @@ type stage struct {
 	shell *shell
 	// actual has pairs of a text in the page's commands, and what takes its place on this cluster.
 	actual []string
-	// head is the object that the scene has deleted.
-	head []byte
 }
 
 // layOut points a shell at a cluster that has yet to start.

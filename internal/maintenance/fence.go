@@ -27,7 +27,7 @@ const (
 	lastRetry  = time.Second
 )
 
-// errHeadMissing stops maintenance: without the head, nothing shows that this log is the latest.
+// errHeadMissing stops maintenance: without the head, only an archive can show that this log is the latest.
 var errHeadMissing = errors.New(layout.HeadKey + " has been deleted; put it back, or restore the cluster")
 
 // fence is one term's hold on the head.
@@ -169,7 +169,7 @@ func (f *fence) read(ctx context.Context) error {
 	view := f.Replica.View()
 	switch {
 	case errors.Is(err, bucket.ErrNotFound) && (f.etag != "" || view.Jobs().Gated()):
-		return errHeadMissing
+		return f.doWithoutHead(ctx)
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil
 	case err != nil:

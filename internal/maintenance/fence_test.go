@@ -261,7 +261,7 @@ func TestAMissingOrUnknownHeadStopsMaintenanceAloud(t *testing.T) {
 					c.check(err)
 				}
 				c.dueWindow()
-				next := c.elect()
+				next := c.elect(func(n *node) { n.unarchived = body == "" }) // Otherwise it would replace a deleted one.
 				time.Sleep(time.Minute)
 				c.equal("runs", len(c.runs(jobs.Rollup)), 0)
 				if !strings.Contains(next.whyBehind(), name) {

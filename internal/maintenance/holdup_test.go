@@ -1,17 +1,16 @@
 package maintenance
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Four, func(c *cluster) {
 		leader := c.elect()
 		c.sleep(time.Second)
 		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
@@ -25,18 +24,4 @@ func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
 		c.check(err)
 		c.until("it has ended", 5*time.Second, func() bool { return leader.runner.Holdup() == "" })
 	})
-}
-
-func TestMaintenanceGoesOnAfterTheHeadIsLost(t *testing.T) {
-	var stuck error
-	scenario(t, func(c *cluster) {
-		leader := c.elect()
-		c.sleep(time.Second)
-		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
-		c.sleep(checkpointInterval + 2*lastingHoldup)
-		if holdup := leader.runner.Holdup(); holdup != "" {
-			stuck = errors.New(holdup)
-		}
-	})
-	known.Bug(t, stuck)
 }

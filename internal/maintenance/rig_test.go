@@ -276,6 +276,8 @@ type node struct {
 	around func(ctx context.Context, op, key string, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
 	forwards bool
+	// unarchived makes the archive take none of its entries, as after a restore or a rollback.
+	unarchived bool
 	// locked is a key that the bucket refuses to delete, and with it the rest of its batch.
 	locked string
 	// refusesOnly is such a key too, but the bucket deletes the rest of its batch.
@@ -402,8 +404,14 @@ func (n *node) whyBehind() string {
 
 func (n *node) Term() uint64 { return n.term }
 
-func (n *node) AwaitArchived(context.Context, uint64) error { return nil }
-func (n *node) ArchiveNeedsCheckpoint() bool                { return false }
+func (n *node) AwaitArchived(ctx context.Context, _ uint64) error {
+	if n.unarchived {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return nil
+}
+func (n *node) ArchiveNeedsCheckpoint() bool { return false }
 
 func (n *node) Behind(reason string) { n.set(func(n *node) { n.behind = append(n.behind, reason) }) }
 

@@ -1,0 +1,40 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+// lostHead stands for a head that has been deleted. It is of no epoch, and so shuts no job out: any may have passed it.
+var lostHead = layout.Head{Node: "lost"}
+
+func canReplaceHead(view *state.View) bool { return view.Level() >= level.Five }
+
+// doWithoutHead lets the next swap create a head in place of one that has been deleted.
+//
+// That may have named a later term, a restore, or entries that this log has lost. So this leader first saves a new
+// entry, which it cannot after a later term. It then waits for the archive, which takes none after a restore's
+// fence, and none from a log that was rolled back.
+func (f *fence) doWithoutHead(ctx context.Context) error {
+	view := f.Replica.View()
+	if !canReplaceHead(view) {
+		return errHeadMissing
+	}
+	id := ulid.MustNew(ulid.Timestamp(view.Clock().Present()), f.Runtime)
+	at, err := f.term.Propose(ctx, state.EncodeMark(id))
+	if err == nil {
+		err = f.term.AwaitArchived(ctx, at.Index)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, since the archive does not vouch for this log: %w", errHeadMissing, err)
+	}
+	f.Logger.Warn(layout.HeadKey + " is lost; writing it again")
+	f.etag, f.found = "", lostHead
+	return nil
+}

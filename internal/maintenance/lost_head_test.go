@@ -1,0 +1,29 @@
+package maintenance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+func TestMaintenanceGoesOnAfterTheHeadIsLost(t *testing.T) {
+	for name, elects := range map[string]bool{"in the same term": false, "in the next": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				leader := c.elect()
+				c.sleep(time.Second)
+				c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+				if elects {
+					leader.stop()
+					leader = c.elect()
+				}
+				c.dueWindow()
+				c.sleep(checkpointInterval + 2*lastingHoldup)
+				c.equal("the holdup", leader.runner.Holdup(), "")
+				c.equal("runs", len(c.runs(jobs.Rollup)), 1)
+			})
+		})
+	}
+}
