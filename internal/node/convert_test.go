@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -99,4 +100,18 @@ func TestAConversionThatLacksRoomLeavesTheDirectoryToTheFirstRelease(t *testing.
 	if left, _ := os.ReadFile(path); !errors.Is(err, disk.ErrNoRoom) || !bytes.Equal(left, stored) {
 		t.Errorf("it ended with %v, and left %s", err, left)
 	}
+}
+
+func TestNoConversionStrandsThePointsThatAwaitATakeBack(t *testing.T) {
+	t.Parallel()
+	c := newSite(t, bucket.NewMemory(time.Now), 1)
+	c.must(discovery.Replace(t.Context(), c.bucket, discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 2}, ExpectWriters: 1, Level: level.Three}, ""))
+	c.put("_keelson/restores/2.json", []byte(`{"start": {"epoch": 2}, "unlisted": [{"key": "rows"}]}`))
+	c.put("rows", []byte("rows"))
+	c.converts = true
+	var stranded error
+	if c.serves(c.start("w1", model.Writer)) {
+		stranded = errors.New("it has converted the cluster")
+	}
+	known.Bug(t, stranded)
 }
