@@ -125,6 +125,10 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" })
 	printAny(out, "Deletes whose rows are back", back, describeLaterDelete)
 	for _, d := range r.Deletes {
+		if d.Stands {
+			fmt.Fprintln(out, printable(fmt.Sprintf("The rows that index %d deleted from %s are back in %s, where they had expired. A reopen or another rollup would count them again. To erase them, delete them there.",
+				d.Index, d.Table, strings.Join(d.Below, " and "))))
+		}
 		if len(d.Widened) > 0 {
 			fmt.Fprintln(out, printable(fmt.Sprintf("%s had yet to make windows again after a delete when %s was dropped, so the deleted series are gone from all of those windows.",
 				strings.Join(d.Widened, " and "), d.Table)))

@@ -19,12 +19,16 @@ func TestAnInventoryNamesTheAbsentObjectsOfHeldBackups(t *testing.T) {
 	unheld := r.save(t, at(3))
 	r.Commit(nil, []model.File{held, there, unheld})
 	r.lose(t, held.Key, unheld.Key)
-	view := r.State.View()
-	inventory := must(recovery.TakeInventory(t.Context(), machine.System(), r.store, view, func(bucket.Object) error { return nil }))
-	absent := must(inventory.AbsentHeld(t.Context(), r.store, view))
+	absent := r.absentHeld(t)
 	if !slices.Equal(absent, []string{held.Key}) {
 		t.Errorf("it names %q, want %q", absent, held.Key)
 	}
+}
+
+func (r ruin) absentHeld(t *testing.T) []string {
+	view := r.State.View()
+	inventory := must(recovery.TakeInventory(t.Context(), machine.System(), r.store, view, func(bucket.Object) error { return nil }))
+	return must(inventory.AbsentHeld(t.Context(), r.store, view))
 }
 
 // adoptsAndMoves adopts an original whose object now has another ETag, and some body.

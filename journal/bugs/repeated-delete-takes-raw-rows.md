@@ -10,5 +10,6 @@
 The raw rows still go at level 3, which has no standing deletes, and where the restored table of that name is another kind of rollup.
 
 **Cost.** The raw table takes no write in those windows until they are reopened, as was so after the first delete. Each write looks at every standing delete.
+A tester (a model) then showed that a reopen, or a rollup with another window, counts the series again, since its raw rows are there. The restore now says so for each such delete.
 
 **Tests.** `TestARepeatedDeleteFromARollupTakesNoRawRows`. `TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack` demanded the old behaviour, and now demands that the rows stay and the window does not return.

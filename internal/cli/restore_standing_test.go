@@ -1,0 +1,16 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/recovery"
+)
+
+func TestARestoreNamesTheRawRowsBelowAStandingDelete(t *testing.T) {
+	var out strings.Builder
+	printOutcome(&out, recovery.Report{Deletes: []recovery.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Stands: true}}}, nil)
+	if !strings.Contains(out.String(), "index 7 deleted from hours are back in wind") {
+		t.Error(out.String())
+	}
+}
