@@ -12,6 +12,6 @@ A query is charged for each list that differs, and is refused past 640 MiB. List
 
 **Cost.** Such a watch needs a new listing.
 
-**Left.** A job's list of inputs is still not charged for its deletes. Only an administrator can make those differ.
+**Left.** A job's list of inputs is still not charged for its deletes. Only an administrator can make those differ. With a file between each two of 1,024 pending deletes they take about 50 MB (`TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes`, expected to fail).
 
 **Tests.** `TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing`, `TestAQueryIsChargedForEachDifferentListOfDeletes`, `TestAQueryNeedsRoomForWhatItsFilesHide`. The reader of the first case now peaks at 83 MiB.

@@ -14,6 +14,9 @@ Row groups were bounded in rows and cells only. A merge held all rows of one ins
 **What went wrong first.** Cutting a slice of sorted rows again would have dropped a tag whose first value was not the empty one, which only a pile promises. `Slice` now looks at the values.
 And dividing an instant by series at first saved nothing, 2.4 GiB as before: each string that was kept held its whole page. A pile now copies them.
 
+**Why that one series stays unmerged.** Two fixes were weighed later, on paper only. More memory for the pile would make one row that a smaller writer could neither check nor erase from, which is worse than small files.
+Passes by field would write one series and time as several rows. A merge could then put out more rows than it read, and its account, which is the check that it has lost none, has no term for that. `TestASeriesWithMuchTextAtOneInstantIsMerged` is expected to fail.
+
 **Cost.** A footer of over 2 MiB takes one more request.
 
 **Tests.** `TestLongNamesAreRolledUpIntoSmallRowGroups`, `TestLongStringsAreMergedIntoSmallRowGroups`, `TestAMergeHoldsLittleOfOneInstant`, `TestLongFootersWaitForRoomAndGiveItBack`.

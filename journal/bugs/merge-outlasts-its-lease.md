@@ -10,6 +10,6 @@
 
 **Cost.** After a long hang of the bucket, a few merges are smaller than they need be.
 
-**What is left.** Two files that take over a lease stay unmerged. Their rows are served and rolled up all the same.
+**What is left.** Two files that take over a lease stay unmerged. Their rows are served and rolled up all the same. A lease that could be renewed would let one compactor hold up a delete for as long as it liked, so none was built.
 
-**Test.** `TestAMergeThatOutlastsItsLeaseIsMadeSmaller`.
+**Tests.** `TestAMergeThatOutlastsItsLeaseIsMadeSmaller`. `TestTwoFilesThatTakeOverALeaseAreMerged` is expected to fail.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
@@ -95,4 +96,22 @@ func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T
 	r.check(<-plain)
 	r.await("their places are free", func() bool { return r.door.waiting.Load() == maxWaiting-2 })
 	r.expect(servertest.H2C(t, 0), healthCheck, http.StatusOK)
+}
+
+func TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait(t *testing.T) {
+	t.Parallel()
+	r, protocols := start(t), new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	prober := &http.Client{Transport: &http.Transport{Protocols: protocols}}
+	defer prober.CloseIdleConnections()
+	probe := func() error {
+		answer, err := prober.Get(r.url + "/livez")
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	}
+	r.check(probe())
+	r.door.waiting.Add(maxWaiting)
+	known.Bug(t, probe())
 }
