@@ -29,6 +29,8 @@ type Job struct {
 
 	kind *kind
 	lane string
+	// charged is what it holds of its pool: the memory of its Budget, and that of the files which it drops.
+	charged int64
 	// began is when it was offered, and suspect is that of its lane then.
 	began   time.Duration
 	suspect bool
@@ -55,6 +57,8 @@ const (
 	// A call to the executor is given leastMemory, and expansion times the stored size of its inputs.
 	leastMemory = 512 << 10
 	expansion   = 16
+	// A file that is dropped is held twice until its job has landed, in the plan and in the result.
+	droppedFileBytes = 256
 
 	// jobBytes is the size of inputs beyond which a job takes on no more.
 	jobBytes = 64 << 20
@@ -90,8 +94,8 @@ type share struct {
 	memory int64
 }
 
-func (s share) with(job *Job) share    { return share{s.jobs + 1, s.memory + job.Budget.Memory} }
-func (s share) without(job *Job) share { return share{s.jobs - 1, s.memory - job.Budget.Memory} }
+func (s share) with(job *Job) share    { return share{s.jobs + 1, s.memory + job.charged} }
+func (s share) without(job *Job) share { return share{s.jobs - 1, s.memory - job.charged} }
 func (s share) overHalf(maxOpen int, memory Pool) bool {
 	return s.jobs > maxOpen/2 || s.memory > int64(memory)/2
 }
@@ -107,6 +111,7 @@ type pool struct {
 
 // admit takes a job's share, unless that is too much for a lane that has so many running.
 func (p *pool) admit(job *Job, running, maxOpen int, memory Pool) bool {
+	job.charged = max(job.Budget.Memory, min(job.Budget.Memory+droppedFileBytes*int64(len(job.Drop)), memory.jobMemory()))
 	all := p.all.with(job)
 	switch {
 	case job.suspect && p.suspects.with(job).overHalf(maxOpen, memory):
