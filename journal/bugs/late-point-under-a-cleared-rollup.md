@@ -16,6 +16,9 @@ If the point comes first, the leader lets the window expire only as a whole. Tha
 | Always expire by a cleared rollup's windows | Every table would keep rows longer for a rollup that may never be set again. |
 | Refuse to set the rollup again | More points would expire uncounted while the operator waited. |
 
+**What this fix missed,** by a tester (a model). A point could land between the plan of an expiry and its landing, so from level 6 the landing is judged too (`TestAnExpiryThatALatePointHasPassedDoesNotLand`). Level 5 keeps that race.
+With two links cleared, only the lower was dirty, so the whole chain is now asked (`TestAMiddleTierKeepsAWindowThatWaitsForAPointFurtherDown`).
+
 **Cost.** A backfill under a cleared rollup's frozen windows needs that rollup to be dropped, or set and reopened. Rows beside a late point stay up to one window longer.
 
 **Left.** Below level 6, a program that commits files and does not ask the door is not refused. A swap of files is never refused for this, since a database must be able to merge the rest of a window.

@@ -8,6 +8,8 @@
 
 **Fix.** Each series' row is clipped by its first and last points. An included end takes the first point, and an excluded start takes all but that.
 
+**A fault of this fix,** found by a tester (a model). Taking the only float out of an older window's rounded sum left 0.999 for the integer 1, which was shown as 0. That remainder is now rounded (`TestIntegersThatAreLeftOfARoundedSumAddUpToAnInteger`).
+
 **Cost.** After an excluded start, `first` is still refused. So are a `min` or `max` that the excluded point may have set, and a sum of floats that it outweighs a thousandfold.
 
 **Test.** `TestARangeMayIncludeItsEndOrExcludeItsStart`.

@@ -151,6 +151,10 @@ func (s *Summary) Remove(kind Kind, bits uint64) (precise bool) {
 	s.Count, s.Integers = s.Count-1, s.Integers-one.Integers
 	s.addSum(-one.Sum)
 	s.addSum(-one.sumRest)
+	if kind == Float && s.Integers+s.Texts == s.Count { // Only integers are left, so any fraction is from that rounding.
+		s.Sum, s.sumRest = math.Round(s.Sum), 0
+		return s.huge == hugeSum{} && math.Abs(s.Sum)+math.Abs(one.Sum) < ExactBelow/mostShrinkage
+	}
 	exact := kind != Float && s.Integers+s.Texts == s.Count
 	return s.huge == hugeSum{} && one.huge == hugeSum{} && (exact || math.Abs(one.Sum) <= mostShrinkage*math.Abs(s.Sum))
 }

@@ -51,7 +51,7 @@ func (v *View) DueSpans(t *Table, files jobs.Lister, now int64) iter.Seq[model.S
 func (v *View) shortOfRevisions(t *Table, span model.Span, files jobs.Lister) model.Span {
 	for r := range v.RollupsOf(t.Name) {
 		last := spans.Window(span.Max, r.Window)
-		if !r.Cleared || last.Max == span.Max || !r.dirty.Overlaps(last) {
+		if !r.Cleared || last.Max == span.Max || !v.Waits(r, last) {
 			continue
 		}
 		if _, made := v.shows(files, r.Into, last); made {

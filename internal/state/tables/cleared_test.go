@@ -1,10 +1,14 @@
 package tables_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,5 +27,42 @@ func TestAClearedRollupRefusesAFileInAFrozenWindow(t *testing.T) {
 		p.must(p.drop("raw"))
 		p.must(p.knock("raw", minute(hour, 0)))
 		p.must(p.write("raw", minute(hour, 0)))
+	})
+}
+
+// overtakeExpiry lets a late point pass an open expiry of the first part of its window, and returns an error if that then freezes the window.
+func overtakeExpiry(t *testing.T, at level.Level) error {
+	p := plannerAt(t, at)
+	hour := spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	p.must(p.rollUp("raw", "hours", time.Hour))
+	first := p.add("raw", minute(hour, 0))
+	p.land("hours")
+	p.clearRollup("raw")
+	p.must(p.retain("raw", p.Now.Sub(time.Unix(0, minute(hour, 30).Min))))
+	expiry := p.open(p.job(jobs.Retention, "raw", first.Span))
+	p.add("raw", minute(hour, 50))
+	if p.end(expiry, dropping(first)) == nil && len(p.coverage("hours").Frozen) > 0 {
+		return errors.New("the window has frozen over the late point")
+	}
+	return nil
+}
+
+func TestAnExpiryThatALatePointHasPassedDoesNotLand(t *testing.T) {
+	if err := overtakeExpiry(t, level.Six); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnExpiryThatALatePointHasPassedDoesNotLandAtLevel5(t *testing.T) {
+	known.Bug(t, overtakeExpiry(t, level.Five))
+}
+
+func TestAMiddleTierKeepsAWindowThatWaitsForAPointFurtherDown(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.clearRollup("minutes")
+		p.clearRollup("raw")
+		p.add("raw", minute(hour, 50))
+		p.equal("the files that expire", p.expire("minutes", p.Now.Sub(time.Unix(0, minute(hour, 30).Min))), 0)
+		p.equal("once all of the hour is due", p.expire("minutes", day), 1)
 	})
 }

@@ -219,7 +219,7 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env jobs.
 	if len(remove) > 0 {
 		span = spans.Hull(span, jobs.HullOf(remove))
 	}
-	expired, err := s.expirableAround(t, span, env.Clock.Now)
+	expired, err := s.expirableAround(t, span, env.Catalog, env.Clock.Now)
 	if err != nil {
 		return err
 	}
@@ -238,13 +238,15 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env jobs.
 }
 
 // expirableAround returns the expirable span that covers another, and ends with its last window.
-func (v *View) expirableAround(t *Table, span model.Span, now int64) (model.Span, error) {
+func (v *View) expirableAround(t *Table, span model.Span, files jobs.Lister, now int64) (model.Span, error) {
 	if !v.Past(t, t.Retention, now).Covers(span) {
 		return span, model.Refuse(model.Conflict, "rows up to %s have not expired", spans.FormatTime(span.Max))
 	}
 	candidates := v.ExpirableSpans(t, now)
 	if v.trusting {
 		candidates = v.currentSpans(t, now)
+	} else if v.level >= level.Six { // A late point may have come since the job was planned.
+		candidates = v.DueSpans(t, files, now)
 	}
 	for expirable := range candidates {
 		if expirable.Covers(span) {
