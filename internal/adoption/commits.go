@@ -41,10 +41,8 @@ type commits struct {
 	marks    map[string]bucket.Object
 	isStream bool
 
-	mu    sync.Mutex
-	added map[string]bool
-	// removed holds the mark of the job that has removed each file.
-	removed map[string]string
+	mu             sync.Mutex
+	added, removed map[string]bool
 	// unreadable, if set, says why the lists cannot be relied on.
 	unreadable error
 	// superseded, if set, is the key of a removed file whose rows the table has.
@@ -52,7 +50,7 @@ type commits struct {
 }
 
 func newCommits(folder string) *commits {
-	return &commits{folder: folder, marks: map[string]bucket.Object{}, added: map[string]bool{}, removed: map[string]string{}}
+	return &commits{folder: folder, marks: map[string]bucket.Object{}, added: map[string]bool{}, removed: map[string]bool{}}
 }
 
 func (c *commits) note(o bucket.Object) {
@@ -113,7 +111,7 @@ func (c *commits) take(key string, list fileList, err error) {
 		c.added[name] = true
 	}
 	for _, name := range list.Removed {
-		c.removed[name] = key[len(c.folder):]
+		c.removed[name] = true
 	}
 }
 
@@ -123,7 +121,7 @@ func (c *commits) speaksFor(key string) bool {
 	return subfolders == "" || c.isStream && partitions.MatchString(subfolders)
 }
 
-func (c *commits) names(name string) bool { return c.added[name] || c.removed[name] != "" }
+func (c *commits) names(name string) bool { return c.added[name] || c.removed[name] }
 
 // judge refuses a file of which the lists say nothing. Old lists are cleared away, so it may well have been committed.
 func (c *commits) judge(name string) verdict {
@@ -133,9 +131,9 @@ func (c *commits) judge(name string) verdict {
 	case c.superseded != "" && c.names(name):
 		return refusal(fmt.Sprintf("a job of Spark's has removed %q, whose rows the table still has, so they would count twice: "+
 			"take each such file out with `keelson drop-file --damaged`, or, if no other rows share its times, `keelson delete` all of those", c.superseded))
-	case c.added[name] && c.removed[name] == "":
+	case c.added[name] && !c.removed[name]:
 		return verdict{}
-	case c.removed[name] != "", c.knowsJobOf(name):
+	case c.removed[name], c.knowsJobOf(name):
 		return verdict{skipped, fmt.Sprintf("files that Spark has not committed, or has since removed, by its lists in %q, are passed over", c.folder)}
 	}
 	return refusal(fmt.Sprintf("no list of Spark's (%s or %s) in %q names it as committed: if its rows count, move it to another folder", committedMark+"ID", streamLog, c.folder))

@@ -94,24 +94,22 @@ func mayBeLog(key string) bool {
 	return false
 }
 
-// findSuperseded marks every folder that a job has written to, if it has removed a file whose rows the table has. The
-// replacement may lie in another partition.
+var lastPartitions = regexp.MustCompile(`([^/]+=[^/]*/)+$`)
+
+// findSuperseded marks every partition of a folder from which a job has removed a file whose rows the table has. Later
+// jobs may have moved its replacement into any of them.
 func (l logs) findSuperseded(isInTable func(key string) bool) {
-	byJob := map[string]string{}
+	byRoot := map[string]string{}
+	rootOf := func(c *commits) string { return lastPartitions.ReplaceAllString(c.folder, "") }
 	for _, c := range l.commits {
-		for name, mark := range c.removed {
+		for name := range c.removed {
 			if isInTable(c.folder + name) {
-				c.superseded = max(c.superseded, c.folder+name)
-				byJob[mark] = max(byJob[mark], c.folder+name)
+				byRoot[rootOf(c)] = max(byRoot[rootOf(c)], c.folder+name)
 			}
 		}
 	}
 	for _, c := range l.commits {
-		for mark := range c.marks {
-			if strings.HasPrefix(mark, committedMark) {
-				c.superseded = max(c.superseded, byJob[mark])
-			}
-		}
+		c.superseded = byRoot[rootOf(c)]
 	}
 }
 

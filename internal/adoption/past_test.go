@@ -1,9 +1,12 @@
 package adoption
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
+	open "github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -109,4 +112,22 @@ func TestWhatItsTableHasLostAmongOtherRowsWasNotAdoptedBefore(t *testing.T) {
 	r.expect(false, 0, 1)
 	r.order(&logpb.Order{Action: &logpb.Order_Lost{Lost: jobs.InputOf(merged)}})
 	r.expect(false, 0, 0, "adopted once")
+}
+
+func TestWhatACommitHasRemovedAmongOtherRowsWasNotAdoptedBefore(t *testing.T) {
+	r := newRig(t, 1)
+	r.expect(false, 1, 0)
+	r.log.Commit(nil, r.files())
+	r.log.Commit([]model.File{r.log.File("t", "other", model.Span{})}, nil)
+	var wrong error
+	err := r.adoption(false).Run(t.Context(), func(batch *api.AdoptResponse) error {
+		if batch.Known > 0 {
+			wrong = errors.New("it counts as adopted before")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	open.Bug(t, wrong)
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -42,26 +41,35 @@ func DeletesFrom(view *state.View, tables []string) (ids [][]byte) {
 	return ids
 }
 
-// erasuresOf includes the deletes that stand after a restore, which have no erasure until their windows are made.
-func erasuresOf(view *state.View, tables []string) []*logpb.Erasure {
-	all := slices.Collect(view.Jobs().Erasures())
-	for _, standing := range view.Jobs().StandingDeletes() {
-		all = append(all, &logpb.Erasure{Table: standing.Table, Delete: asOrdered(view, standing.Delete)})
-	}
-	return slices.DeleteFunc(all, func(erasure *logpb.Erasure) bool { return !slices.Contains(tables, erasure.Table) })
-}
-
-// asOrdered gives a standing delete its index and its whole range. Once its order is forgotten, it takes the restore's index.
-func asOrdered(view *state.View, standing *logpb.RowDelete) *logpb.RowDelete {
-	d := proto.CloneOf(standing)
-	d.Index = view.Jobs().Forked()
-	for order := range view.Jobs().Orders() {
-		if ordered := order.GetDelete(); bytes.Equal(ordered.GetId(), d.Id) {
-			d.Index, d.MinTime, d.MaxTime = order.Index, ordered.MinTime, ordered.MaxTime
-			break
+// erasuresOf includes the deletes that stand after a restore, or did until a drop. Those have an order and no erasure.
+// Once its order is forgotten, one takes the restore's index.
+func erasuresOf(view *state.View, tables []string) (all []*logpb.Erasure) {
+	seen := map[string]bool{}
+	add := func(erasure *logpb.Erasure) {
+		if id := string(erasure.Delete.Id); !seen[id] && slices.Contains(tables, erasure.Table) {
+			seen[id], all = true, append(all, erasure)
 		}
 	}
-	return d
+	for erasure := range view.Jobs().Erasures() {
+		add(erasure)
+	}
+	for order, standing := range view.Standings() {
+		if order.GetDelete() != nil && standing.UndoneAt == 0 {
+			add(erasureAt(order.Index, order.Table, order.GetDelete()))
+		}
+	}
+	for _, standing := range view.Jobs().StandingDeletes() {
+		if !seen[string(standing.Delete.Id)] && slices.Contains(tables, standing.Table) { // A reopen may have cut it into parts.
+			all = append(all, erasureAt(view.Jobs().Forked(), standing.Table, standing.Delete))
+		}
+	}
+	return all
+}
+
+func erasureAt(index uint64, table string, d *logpb.RowDelete) *logpb.Erasure {
+	d = proto.CloneOf(d)
+	d.Index = index
+	return &logpb.Erasure{Table: table, Delete: d}
 }
 
 // LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask

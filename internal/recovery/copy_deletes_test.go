@@ -37,6 +37,10 @@ func TestACopyRepeatsADeleteThatStands(t *testing.T) {
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
 		t.Errorf("it repeats %v", got)
 	}
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
+		t.Errorf("after a drop it repeats %v", got)
+	}
 }
 
 func TestADeleteOfAShardTakesNoOtherFromTheCopyOfARollup(t *testing.T) {
