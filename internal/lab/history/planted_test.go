@@ -36,6 +36,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			}
 			need.Long(t)
 			if i >= firstFewPlants && !*everyPlant {
+				patched.Compile()
 				t.Skip("run with -plants")
 			}
 			output := patched.Test("-run", "^TestManyHistories$", ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-shrink=false", "-fault", p.fault)

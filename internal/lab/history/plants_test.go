@@ -61,7 +61,7 @@ var plants = []plant{
 		{rules + "epoch.go", "s.freezeRows(r, span, env);", "s.markData(r, span, env);"},
 	}},
 	{"clearing forgets the frozen windows", shrunk + "|" + uncounted, []edit{
-		{rules + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, Rollup{}.frozen\n\t\t\ts.markData(r, model.AllTime(), env)"},
+		{rules + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, Tier{}.frozen\n\t\t\ts.markData(r, model.AllTime(), env)"},
 	}},
 	{"a rollup ignores its start", "before its start", []edit{
 		{rules + "tier.go", "if p.From == nil {", "if true {"},

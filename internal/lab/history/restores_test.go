@@ -134,6 +134,7 @@ func TestPlantedRestoreBugsAreFound(t *testing.T) {
 			}
 			need.Long(t)
 			if i > 0 && !*everyPlant {
+				patched.Compile()
 				t.Skip("run with -plants")
 			}
 			output := patched.Test("-run", "^TestMany(Restores|Undos)$", ".", "-restore-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)

@@ -15,9 +15,12 @@ import (
 )
 
 var (
-	everyPlant = flag.Bool("plants", false, "plant every bug, and not only the essential few")
+	everyPlant = flag.Bool("plants", false, "search seeds for every planted bug, and not only the essential few")
 	plantSeeds = flag.Int("plant-seeds", 5000, "how many seeds may pass before a planted bug counts as missed")
 )
+
+// mostBuilds bounds the memory of the scripts that run side by side. A search of seeds takes every core by itself.
+const mostBuilds = 4
 
 // edit replaces text, which must occur once, in a file under internal.
 type edit struct{ file, old, replacement string }
@@ -33,17 +36,19 @@ type plant struct {
 
 // TestPlantedBugsAreCaught builds the simulator over patched sources, so no product code has a hook.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	builds := make(chan struct{}, mostBuilds)
 	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules, restorePlants) {
 		t.Run(p.name, func(t *testing.T) {
 			patched := p.patch(t) // Even a plant that is skipped must still fit the code.
 			need.Long(t)
-			if i >= len(essentialPlants) && !*everyPlant {
-				t.Skip("run with -plants")
-			}
-			if p.promise != "" {
+			patched.Compile()
+			if p.promise != "" && (i < len(essentialPlants) || *everyPlant) {
 				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, patched) })
 			}
-			if len(p.scripts) > 0 && *everyPlant {
+			if len(p.scripts) > 0 {
+				t.Parallel()
+				builds <- struct{}{}
+				defer func() { <-builds }()
 				t.Run("scripts", func(t *testing.T) { p.runScripts(t, patched) })
 			}
 		})
@@ -63,14 +68,18 @@ func (p plant) searchSeeds(t *testing.T, patched *patch.Patch) {
 	t.Log(slices.MinFunc(caught, func(a, b []string) int { return must(strconv.Atoi(a[1])) - must(strconv.Atoi(b[1])) })[0])
 }
 
+// runScripts gives each script several seeds, since a change of timing may draw a run that does not meet the bug.
 func (p plant) runScripts(t *testing.T, patched *patch.Patch) {
-	output := patched.Test("-run", "^Test("+strings.Join(p.scripts, "|")+")$", "../../cluster/voter")
-	for _, script := range p.scripts {
-		if !strings.Contains(output, "--- FAIL: Test"+script+" ") {
-			t.Errorf("%s did not catch it", script)
-		}
+	const seeds = 12
+	passing := slices.Clone(p.scripts)
+	for seed := 0; seed < seeds && len(passing) > 0; seed++ {
+		output := patched.Test("-run", "^Test("+strings.Join(passing, "|")+")$", "../../cluster/voter", "-shift", fmt.Sprint(seed*seedStride))
+		passing = slices.DeleteFunc(passing, func(script string) bool { return strings.Contains(output, "--- FAIL: Test"+script+" ") })
+		t.Log(output)
 	}
-	t.Log(output)
+	for _, script := range passing {
+		t.Errorf("%s did not catch it", script)
+	}
 }
 
 func (p plant) patch(t *testing.T) *patch.Patch {
