@@ -45,4 +45,6 @@ Three of package voter's scripts failed in some:
 | `AShortPauseCostsNoTermOnDisksThatTakeSeconds` | 2 of 19 | A follower waits for a third of the second longest of five syncs, which can be under 0.7 s. |
 | `ASickWriterWithTheOnlyFullLogStillStands` | 2 of 19 | The wait for a straggler and one write of the ledger can take 31 ms, and not 30. |
 
+Of the simulator's own, `AStarvedHostSoonCostsNoTerm` lost one more term in 1 of 38 such runs, and `ThrottlingKeepsTheRequestsWithinTheirBudget` passed its budget in 1.
+
 None is fixed. To name the failing seeds would break with the next change of timing, so each reports just that miss through `known.InSomeSeeds`, and fails if over half of its seeds do.
