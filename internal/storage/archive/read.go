@@ -17,6 +17,9 @@ import (
 // takes, since many stop at the first.
 const readAhead = 64
 
+// readAheadBytes bounds them too, if they are as large as the one that was last taken.
+const readAheadBytes = 32 << 20
+
 var (
 	// ErrHole says that a segment is missing or damaged, though a later one is there. Keelson leaves no hole, but
 	// a copy of a bucket may have one.
@@ -148,17 +151,20 @@ func (c Chain) ReadEach(ctx context.Context, numbers iter.Seq[uint64]) iter.Seq2
 		}()
 		width := 1
 		yieldOldest := func() bool {
-			width = min(width+1, readAhead)
 			oldest := ahead[0]
 			ahead[0], ahead = nil, ahead[1:]
 			oldest.Wait()
+			width = min(width+1, widthAfter(oldest.segment))
 			return yield(oldest.segment, oldest.err)
 		}
 		for number := range numbers {
 			f := &fetch{Group: c.Runtime.NewGroup()}
 			f.Go(func() { f.segment, f.err = c.Read(ctx, number) })
-			if ahead = append(ahead, f); len(ahead) == width && !yieldOldest() {
-				return
+			ahead = append(ahead, f)
+			for len(ahead) >= width {
+				if !yieldOldest() {
+					return
+				}
 			}
 		}
 		for len(ahead) > 0 {
@@ -167,4 +173,15 @@ func (c Chain) ReadEach(ctx context.Context, numbers iter.Seq[uint64]) iter.Seq2
 			}
 		}
 	}
+}
+
+// widthAfter returns how many segments like this one may be fetched at once. It takes nil for one that was not read.
+func widthAfter(s *Segment) int {
+	bytes := 1
+	if s != nil {
+		for _, e := range s.Entries {
+			bytes += len(e.Data)
+		}
+	}
+	return min(max(readAheadBytes/bytes, 1), readAhead)
 }
