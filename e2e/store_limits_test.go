@@ -96,7 +96,7 @@ func capVersions(rig *fault.Rig) (deleteOldVersions func()) {
 }
 
 func TestRollupsGoOnAtACapOnVersions(t *testing.T) {
-	const mostVersions = 12
+	const mostVersions = 3
 	need.Long(t)
 	t.Parallel()
 	config, _ := buckettest.Capped(t, mostVersions)

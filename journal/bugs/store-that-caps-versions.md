@@ -6,7 +6,7 @@
 
 **Cause.** They are fixed keys that are rewritten all the time, and nothing removed their old versions sooner than a day.
 
-**Fix.** A writer whose rewrite of such a key gets 400 or 500, from a store that has given version ids, deletes a page of that key's old versions. It keeps the newest 8, so a lost head can still be put back. Moving to new keys was [weighed before](../store-limits.md), and would change the fence.
+**Fix.** A writer whose rewrite of such a key gets 400 or 500, from a store that has given version ids, deletes a page of that key's old versions. It keeps the newest 8, so a lost head can still be put back. A tester (a model) showed that a cap of 9 then freed nothing, so at most half stay. Moving to new keys was [weighed before](../store-limits.md), and would change the fence.
 
 The first case still fails as it is written: its store counts the writes to a key, and has no versions to list or delete. Its port runs the same load on MinIO with a cap of 40, behind a front that refuses `If-Match` of an absent key, which that release of MinIO takes. With `13e2537`, 38 of 70 points were rolled up, and a bare majority saved no write. Now all 70 are, and it saves 100 of 100. The project's test had the same kind of store, and now has one with versions.
 

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// keptVersions of a record stay beside the current one. A lost record is put back from the newest.
+	// keptVersions of a record stay beside the current one, or half of fewer. A lost record is put back from the newest.
 	keptVersions = 8
 	// shedRest follows an attempt that has freed nothing, so that a store with another fault is left alone.
 	shedRest = 10 * time.Second
@@ -117,5 +117,5 @@ func oldVersions(key string, listed []types.ObjectVersion) (old []types.ObjectId
 			old = append(old, types.ObjectIdentifier{Key: version.Key, VersionId: version.VersionId})
 		}
 	}
-	return old[min(keptVersions, len(old)):]
+	return old[min(keptVersions, (len(old)+1)/2):]
 }

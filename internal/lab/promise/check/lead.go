@@ -1,7 +1,6 @@
 package check
 
 import (
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -210,10 +209,25 @@ func readyNodesServe(h *history, v *Verdict) {
 
 // mayLackConfirmation reports whether a read was refused as a leader must refuse one that a fault keeps it from confirming.
 func (h *history) mayLackConfirmation(read *record.Op) bool {
-	hasLed := slices.Contains(slices.Collect(maps.Values(h.leaders)), h.names[read.Node])
-	return hasLed && read.RefusedAs("no_majority") && slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
+	return read.RefusedAs("no_majority") && h.mayLead(read) && slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
 		return fault.Sent <= read.Got && read.Sent <= fault.Got+record.LeadWithin
 	})
+}
+
+// mayLead reports whether a request's node leads a term that its own earlier answers do not show to have ended.
+func (h *history) mayLead(request *record.Op) bool {
+	var reached uint64
+	for _, op := range h.reads() {
+		if op.Node == request.Node && op.Got < request.Sent {
+			reached = max(reached, op.Labels[0].Term)
+		}
+	}
+	for term, leader := range h.leaders {
+		if term >= reached && leader == h.names[request.Node] {
+			return true
+		}
+	}
+	return false
 }
 
 // clusterRecovers is all that P6 shows by itself: an early vote or answer breaks P1, P4 or P5.
