@@ -42,6 +42,8 @@ type Undo struct {
 	Runtime machine.Runtime
 	Store   bucket.Store
 	Writer  Writer
+	// Memory is charged for the redo, unless it is nil.
+	Memory model.Memory
 	// ID is the same on each attempt, By names the caller, and Indexes are those of the orders.
 	ID      model.ID
 	By      string
@@ -60,6 +62,11 @@ func (u Undo) Rehearse(ctx context.Context) (undone *logpb.Undone, err error) {
 	if err := u.checkArchive(ctx); err != nil {
 		return nil, err
 	}
+	release, err := u.reserve(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	err = u.whileBucketAnswers(ctx, func(ctx context.Context) error {
 		redo, err := u.redo(ctx, view)
 		if err == nil {
@@ -102,7 +109,7 @@ func (u Undo) attempt(ctx context.Context, view *state.View) (*logpb.Order, erro
 		return nil, unchanged(err)
 	}
 	stop := held.renew(ctx)
-	order, err := held.carryOut(ctx)
+	order, err := held.carryOut(ctx, view)
 	stop()
 	if err != nil {
 		held.giveUp(ctx, err)
@@ -112,7 +119,12 @@ func (u Undo) attempt(ctx context.Context, view *state.View) (*logpb.Order, erro
 
 // carryOut outwaits an outage of the bucket, since no other writer could do better. If only this writer cannot use the
 // bucket, it is refused as Unreachable, which sends the caller to another.
-func (l *lease) carryOut(ctx context.Context) (order *logpb.Order, err error) {
+func (l *lease) carryOut(ctx context.Context, view *state.View) (order *logpb.Order, err error) {
+	release, err := l.reserve(ctx, view) // Under the lease, neither a wait nor a refusal uses up the grace.
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	err = l.checkArchive(ctx)
 	if err == nil {
 		err = l.whileBucketAnswers(ctx, func(ctx context.Context) (err error) {

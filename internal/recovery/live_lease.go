@@ -80,7 +80,7 @@ func (l *lease) giveUp(ctx context.Context, failure error) {
 	ctx, cancel := l.Runtime.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	reason := model.ReasonOf(failure)
-	final := reason != model.Fenced && reason != model.Unreachable
+	final := reason != model.Fenced && reason != model.Unreachable && reason != model.Overloaded
 	if !l.won && (l.borrowed || !final || !l.isStillOpen(ctx)) {
 		return
 	}

@@ -317,7 +317,7 @@ func (r ruin) rollBack(t *testing.T, old *state.State) {
 func (r ruin) landCheckpoint(t *testing.T) {
 	index, key := r.State.Position().Index, checkpoint.ManifestKey(r.State.View(), r.ID())
 	r.copyOfState(t, key)
-	r.run(t, &logpb.Job{Kind: jobs.Checkpoint, Outputs: []string{key}}, &logpb.JobResult{Checkpoint: &logpb.Checkpoint{Index: index, Keys: []string{key}}})
+	r.run(t, &logpb.Job{Kind: jobs.Checkpoint, Outputs: []string{key}}, &logpb.JobResult{Checkpoint: &logpb.Checkpoint{Index: index, Keys: []string{key}, Tombstones: r.State.View().Jobs().NextTombstone()}})
 }
 
 func mayFound(discovery.Claim) error { return nil }

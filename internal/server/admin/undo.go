@@ -40,13 +40,8 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 	if err != nil {
 		return nil, err
 	}
-	memory, err := s.node.Budget().Memory(model.RewriteMemory).Reserve(ctx, "", redoBytes(view))
-	if err != nil {
-		return nil, err
-	}
-	defer memory.Release()
 	undo := recovery.Undo{
-		Runtime: machine.System(), Store: s.store, Writer: s.node,
+		Runtime: machine.System(), Store: s.store, Writer: s.node, Memory: s.node.Budget().Memory(model.RewriteMemory),
 		ID: model.ID(id), By: access.CallerName(ctx), Indexes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Indexes))),
 	}
 	if req.Msg.DryRun {
@@ -58,12 +53,6 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 		err = model.Refuse(model.Invalid, "id %s was already used, at index %d, by an undo of other orders", undo.ID, order.Index)
 	}
 	return respond(undoResponse(view, order.GetIndex(), order.GetUndo()), err)
-}
-
-// redoBytes is about the memory that an undo takes. Its state shares every block with the node's that has not changed within the grace.
-func redoBytes(view *state.View) int64 {
-	const perFile, perID, perTombstone = 2, 64, 200
-	return int64(perFile*view.Catalog().Len()+perID*view.RememberedIDs()) + int64(perTombstone*view.Jobs().TombstoneCount())
 }
 
 // undoOnLeader is for a reader or a compactor. With credentials it cannot ask in its own name, and has relayed any token.

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// reserve waits for the memory of a redo. It is refused as Overloaded if this writer could never hold that.
+func (u Undo) reserve(ctx context.Context, view *state.View) (release func(), _ error) {
+	if u.Memory == nil {
+		return func() {}, nil
+	}
+	held, err := u.Memory.Reserve(ctx, "", redoBytes(view, slices.Min(u.Indexes)))
+	switch {
+	case model.ReasonOf(err) == model.Overloaded:
+		return nil, model.Refuse(model.Overloaded, "this writer lacks the memory for the undo: %v; "+
+			"restart one writer with a larger --memory, and keep running `keelson undo --yes` meanwhile, since each attempt puts off all deletion", err)
+	case err != nil:
+		return nil, unchanged(err)
+	}
+	return held.Release, nil
+}
+
+// redoBytes is about the memory that the undo of an order takes. Its state shares with the node's every block that has not
+// changed since its checkpoint. So it holds only the files that have left since, each as a record or else as a tombstone.
+func redoBytes(view *state.View, order uint64) int64 {
+	const perFile, perID, perTombstone = 2, 64, 128
+	unshared := min(view.Jobs().NextTombstone()-sharedTombstones(view, order), view.Jobs().TombstoneCount())
+	return int64(perFile*view.Catalog().Len()+perID*view.RememberedIDs()) + int64(perTombstone*unshared)
+}
+
+// sharedTombstones returns the number below which the tombstones are known to be older than the redo of an order.
+func sharedTombstones(view *state.View, order uint64) uint64 {
+	for later := range view.Jobs().Orders() {
+		if later.Index <= order {
+			break
+		}
+		if later.GetUndo() != nil { // The redo may have to begin where that one's did.
+			return 0
+		}
+	}
+	return view.Jobs().BuriedAtCheckpointBefore(order)
+}
