@@ -170,12 +170,61 @@ func TestADamagedReadDoesNotMakeAnUndoTooLate(t *testing.T) {
 	r.undo(t, mistake)
 }
 
+// watchListings returns what a ReadWatch reports of a bucket whose listings first pass through a function.
+func watchListings(t *testing.T, before func(context.Context) error) (unreadable *atomic.Bool) {
+	r, _ := mistaken(t)
+	unreadable = new(atomic.Bool)
+	store := bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), before}}
+	go recovery.ReadWatch{Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View, Report: unreadable.Store}.Run(t.Context())
+	return unreadable
+}
+
+type hinderedListings struct {
+	bucket.Client
+	before func(context.Context) error
+}
+
+func (h hinderedListings) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	if r.Op == bucket.List {
+		if err := h.before(ctx); err != nil {
+			return bucket.Reply{}, err
+		}
+	}
+	return h.Client.Do(ctx, r)
+}
+
 func TestListingsThatHangStopTheGrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, _ := mistaken(t)
-		var unreadable atomic.Bool
-		store := stuckStore{Store: r.store, until: time.Now().Add(time.Hour)}
-		go recovery.ReadWatch{Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View, Report: unreadable.Store}.Run(t.Context())
+		unreadable := watchListings(t, stuckStore{until: time.Now().Add(time.Hour)}.wait)
+		for range 300 {
+			time.Sleep(11 * time.Second)
+			if !unreadable.Load() {
+				t.Fatal("the grace runs on")
+			}
+		}
+		time.Sleep(6 * time.Minute)
+		if unreadable.Load() {
+			t.Error("the grace stands still after the outage")
+		}
+	})
+}
+
+func TestListingsThatAreAlwaysSlowLetTheGraceRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unreadable := watchListings(t, func(ctx context.Context) error { return stuckStore{until: time.Now().Add(20 * time.Second)}.wait(ctx) })
+		time.Sleep(time.Minute)
+		for range 300 {
+			time.Sleep(time.Second)
+			if unreadable.Load() {
+				t.Fatal("the grace stands still")
+			}
+		}
+	})
+}
+
+func TestListingsThatAreDeniedStopTheGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unreadable := watchListings(t, func(context.Context) error { return bucket.ErrDenied })
 		time.Sleep(5 * time.Minute)
 		var wrong error
 		if !unreadable.Load() {

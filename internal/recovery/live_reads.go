@@ -15,6 +15,8 @@ import (
 
 const (
 	readWatchInterval = 2 * time.Second
+	// longestListing tells a listing that hangs from one that is slow.
+	longestListing = time.Minute
 	// longestReadOutage keeps a store that never lists from stopping all deletion for good.
 	longestReadOutage = 24 * time.Hour
 )
@@ -34,8 +36,12 @@ type ReadWatch struct {
 // Run returns once ctx has ended.
 func (w ReadWatch) Run(ctx context.Context) {
 	worked, failing := w.Runtime.Now(), false
+	patience := timers.ArchiveAnswer
 	for w.Runtime.Sleep(ctx, readWatchInterval) == nil {
-		err := w.try(ctx)
+		began := w.Runtime.Now()
+		err := w.try(ctx, patience)
+		// A hang is noticed soon, and yet a store that always lists slowly is soon given the time that it needs.
+		patience = min(max(2*w.Runtime.Now().Sub(began), timers.ArchiveAnswer), longestListing)
 		if err == nil {
 			worked = w.Runtime.Now()
 		} else if !failing && ctx.Err() == nil {
@@ -46,20 +52,22 @@ func (w ReadWatch) Run(ctx context.Context) {
 	}
 }
 
-// try takes neither a slow listing nor a denied one for an outage, since neither ends by itself.
-func (w ReadWatch) try(ctx context.Context) error {
+// try gives a listing some patience. It takes a denied one for no outage, since that does not end by itself.
+func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
 	view := w.View()
 	if view == nil || view.OldestUndoable() == 0 && !view.NeedsTimeStopped() {
 		return nil
 	}
-	ctx, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)
+	reading, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)
 	defer cancel()
-	_, _, err := w.Store.Get(ctx, layout.HeadKey)
+	_, _, err := w.Store.Get(reading, layout.HeadKey)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	_, _, err = w.Store.List(ctx, layout.HeadKey, "")
-	if ctx.Err() != nil || errors.Is(err, bucket.ErrDenied) {
+	listing, cancel := w.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
+	_, _, err = w.Store.List(listing, layout.HeadKey, "")
+	if errors.Is(err, bucket.ErrDenied) {
 		return nil
 	}
 	return err
