@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -81,6 +82,8 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 		case m.Report.GetLive():
 			live = append(live, m)
 			p.inLiveVoter(m, status.Leader != "")
+		case lacksDisk(m.Report):
+			p.add(writerDown, "%s runs, but its disk is full or has stalled, so it helps to save nothing. Make room there, or mend the disk.", m.Name)
 		default:
 			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
 		}
@@ -88,6 +91,11 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 	if !p.inBucket(status, live) && len(live) > 0 && !slices.ContainsFunc(live, func(m *api.Member) bool { return m.Report.Health.GetSick() == "" }) {
 		p.add(writersSick, "Every live writer is sick (%s), so moving the lead cannot help.", live[0].Report.Health.Sick)
 	}
+}
+
+// lacksDisk reports whether a writer is still heard, and has long been at one write.
+func lacksDisk(r *api.Report) bool {
+	return r.GetSilence().AsDuration() < timers.Presence && lead.DiskWait(roster.Health{Disk: r.GetHealth().GetDisk()}) >= timers.DeadDisk
 }
 
 // bucketOutages says what stops when no writer can use the bucket, by the limit that the store has reached.
