@@ -103,12 +103,12 @@ func TestAReaderThatAloneIsThrottledOrGetsNoAnswerGivesWay(t *testing.T) {
 
 // The writers last heard that both compactors had the bucket, and their clocks leave the pause out.
 func TestWritersThatWakeTakeNoCompactorOutForAnOutageThatAllShare(t *testing.T) {
-	sim.InSeeds(t, 4, func(t *testing.T, seed uint64) {
+	sim.InSeeds(t, 8, func(t *testing.T, seed uint64) {
 		s := sim.Start(t, sim.Config{Writers: 3, Compactors: 2, Seed: seed})
 		s.Run(5 * time.Second)
 		writers, compactors := s.Nodes[:3], s.Nodes[3:]
 		for _, n := range writers {
-			n.Pause()
+			[]func(){n.Pause, n.Suspend}[seed%2]()
 			s.After(15*time.Second, n.Resume)
 		}
 		compactors[0].BucketDown, compactors[1].BucketDown = true, true

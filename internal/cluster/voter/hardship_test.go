@@ -32,7 +32,7 @@ func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
 // A change waits for two syncs, even at the end of a segment. Each draws up to half as long again as its mean.
 func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 	need.Long(t)
-	for sync, seeds := range map[time.Duration]uint64{2400 * ms: 20, 3 * time.Second: 50} {
+	for sync, seeds := range map[time.Duration]uint64{2 * time.Second: 20, 2400 * ms: 20, 3 * time.Second: 50} {
 		t.Run(sync.String(), func(t *testing.T) {
 			sim.InSeeds(t, seeds, func(t *testing.T, seed uint64) {
 				for _, r := range commitOnSlowDisks(t, seed, sync) {
