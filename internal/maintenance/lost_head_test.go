@@ -1,10 +1,13 @@
 package maintenance
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
@@ -26,4 +29,21 @@ func TestMaintenanceGoesOnAfterTheHeadIsLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALostHeadIsReplacedWhileTheArchiveWaitsForACheckpoint(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		waiting := func(n *node) { n.archiveWaits = true }
+		first := c.elect(waiting, onWrite(jobs.CheckpointPrefix, failWith(bucket.ErrDenied)))
+		c.sleep(time.Second)
+		first.stop()
+		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+		c.elect(waiting)
+		c.sleep(checkpointInterval + 2*lastingHoldup)
+		var wrong error
+		if c.view().Jobs().Checkpoint() == nil {
+			wrong = errors.New("the head, the archive and the checkpoint wait for each other")
+		}
+		known.Bug(t, wrong)
+	})
 }

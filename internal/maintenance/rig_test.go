@@ -278,6 +278,8 @@ type node struct {
 	forwards bool
 	// unarchived makes the archive take none of its entries, as after a restore or a rollback.
 	unarchived bool
+	// archiveWaits makes it take none until the first checkpoint has landed, as at the start of an epoch.
+	archiveWaits bool
 	// locked is a key that the bucket refuses to delete, and with it the rest of its batch.
 	locked string
 	// refusesOnly is such a key too, but the bucket deletes the rest of its batch.
@@ -405,13 +407,20 @@ func (n *node) whyBehind() string {
 func (n *node) Term() uint64 { return n.term }
 
 func (n *node) AwaitArchived(ctx context.Context, _ uint64) error {
+	for n.ArchiveNeedsCheckpoint() {
+		if err := machine.System().Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
 	if n.unarchived {
 		<-ctx.Done()
 		return ctx.Err()
 	}
 	return nil
 }
-func (n *node) ArchiveNeedsCheckpoint() bool { return false }
+func (n *node) ArchiveNeedsCheckpoint() bool {
+	return n.archiveWaits && n.c.view().Jobs().Checkpoint() == nil
+}
 
 func (n *node) Behind(reason string) { n.set(func(n *node) { n.behind = append(n.behind, reason) }) }
 
