@@ -26,7 +26,7 @@ const (
 // Serve answers on l until ctx ends. It then fails /readyz, ends the watches, calls handOver, and
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
-	httpServer := s.gate.NewServer(s.guard.AgainstBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux)))))
+	httpServer := s.gate.NewServer(cleanPaths(s.guard.AgainstBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux))))))
 	ofConn := withLifetime(httpServer.ConnContext)
 	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return relay.WithConn(ofConn(ctx, conn), conn)
