@@ -134,14 +134,15 @@ func (h *history) expireSome() {
 	edge := h.IntN(allHours + 60)
 	h.retain(table, h.at(edge).Add(5*time.Second))
 	h.took(nil, "expire", table, edge)
-	gone := edge / grain * grain
-	for _, r := range slices.Repeat(h.rollups, len(h.rollups)) { // A cleared rollup's window may expire only as a whole.
-		if !r.active && r.source == table && gone%r.hours != 0 && h.heldBy(r.into) != 0 {
-			gone = gone / r.hours * r.hours / grain * grain
-		}
-	}
 	h.settle = func() {
 		eventually(h.t, func(context.Context) error {
+			gone := edge / grain * grain
+			for _, r := range slices.Repeat(h.rollups, len(h.rollups)) { // A cleared rollup's outdated window expires only as a whole.
+				start := gone / r.hours * r.hours
+				if !r.active && r.source == table && start != gone && h.heldBy(r.into) != 0 && !h.isWhole(r.into, start, start+r.hours) {
+					gone = start / grain * grain
+				}
+			}
 			if left := h.heldBy(table) & h.within(0, gone); left != 0 {
 				return fmt.Errorf("%s still has %b after %v", table, left, h.steps)
 			}
@@ -149,6 +150,11 @@ func (h *history) expireSome() {
 		})
 		check(h.t, h.clearPolicy(table, "retention", ""))
 	}
+}
+
+func (h *history) isWhole(rollup string, from, until int) bool {
+	span := model.Span{Min: h.at(from).UnixNano(), Max: h.at(until).UnixNano() - 1}
+	return !h.list(h.t.Context(), rollup, span).Read.WholeUntil.Before(h.at(until))
 }
 
 func (h *history) deleteSome() {
