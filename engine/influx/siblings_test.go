@@ -97,6 +97,51 @@ func TestAVouchLetsNoLaterRollupHideAnEarlierOne(t *testing.T) {
 	}
 }
 
+// Hours that expire before their raw points never freeze, and yet have missed nothing.
+func TestARollupThatExpiresBeforeItsSourceCausesNoRefusal(t *testing.T) {
+	for name, beside := range map[string]bool{"alone": false, "beside another": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.writeHours(48)
+			c.rollUp("wind", "wind_1h", time.Hour)
+			c.rollUp("wind_1h", "wind_1d", day)
+			if beside {
+				c.rollUp("wind", "wind_2h", 2*time.Hour)
+				c.awaitWhole("wind_2h", hour(48))
+				c.expire("wind_2h", hour(26).Add(time.Minute), hour(26))
+			}
+			c.awaitWhole("wind_1d", hour(48))
+			c.expire("wind_1h", hour(72), hour(48))
+			c.expire("wind", hour(30).Add(time.Minute), hour(30))
+			c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
+			c.answers("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 2d GROUP BY time(1d)", "wind [0 24] [86400000 24]")
+		})
+	}
+}
+
+func TestAVouchLetsNoLaterChainHideAnEarlierRollup(t *testing.T) {
+	for _, expiring := range [][]string{{"wind"}, {"wind", "wind_2h"}, {"wind_2h", "wind"}} {
+		t.Run(strings.Join(expiring, " then "), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.writeHours(48)
+			c.rollUp("wind", "wind_1h", time.Hour)
+			c.expire("wind", hour(30).Add(time.Minute), hour(30))
+			c.rollUp("wind", "wind_2h", 2*time.Hour)
+			c.rollUp("wind_2h", "wind_1d", day)
+			eventually(t, func(context.Context) error {
+				return c.failsToAnswer("SELECT count(kw) FROM wind_1d", "wind_1d [0 18]")
+			})
+			for _, table := range expiring {
+				c.expire(table, hour(72), hour(48))
+			}
+			c.vouchForTwoDays()
+			c.answers("SELECT count(kw) FROM wind", "wind [0 48]")
+		})
+	}
+}
+
 func TestAKeptWindowRefusesNoLaterValue(t *testing.T) {
 	c := sideBySide(t)
 	c.deleteT1("wind", time.Minute, "keep")

@@ -35,3 +35,18 @@ func TestARollupThatLacksSomeWindowsCausesNoRefusal(t *testing.T) {
 		t.Errorf("the plan is %v, %v", legs, err)
 	}
 }
+
+func TestARollupHasMissedNothingThatThoseAboveItHold(t *testing.T) {
+	all := []model.Span{{Max: int64(4*time.Hour) - 1}}
+	late := []model.Span{{Min: int64(time.Hour), Max: all[0].Max}}
+	tiers := Tiers([]Record{
+		{Table: "raw"},
+		{"1h", model.Lineage{Source: "raw", Grain: time.Hour}, model.Coverage{Frozen: late}, nil},
+		{"2h", model.Lineage{Source: "1h", Grain: 2 * time.Hour}, model.Coverage{Whole: all, Frozen: all}, all},
+		{"4h", model.Lineage{Source: "1h", Grain: 4 * time.Hour}, model.Coverage{Whole: all, Frozen: all}, all},
+	})
+	legs, err := Plan(Query{Span: all[0]}, tiers)
+	if err != nil || len(legs) != 1 || legs[0].Span != all[0] || legs[0].Grain < 2*time.Hour {
+		t.Errorf("the plan is %v, %v", legs, err)
+	}
+}

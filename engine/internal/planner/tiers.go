@@ -47,7 +47,11 @@ func Tiers(records []Record) []Tier {
 	links := map[string]link{}
 	for _, r := range rollups {
 		below := links[r.Source]
-		links[r.Table] = link{frozen: below.frozen.union(r.Frozen).widened(r.Grain), cleared: below.cleared || r.Cleared}
+		links[r.Table] = link{
+			tables:  append(slices.Clip(below.tables), r.Table),
+			frozen:  below.frozen.union(r.Frozen).widened(r.Grain),
+			cleared: below.cleared || r.Cleared,
+		}
 		unrelated := links[r.Table].unrelated(named, r)
 		t := Tier{Table: r.Table, Grain: r.Grain, Whole: spansOf(r.Whole).minus(unrelated), Sole: spansOf(r.Frozen).intersect(r.Rows).minus(unrelated)}
 		if named.Source == "" {
@@ -58,7 +62,9 @@ func Tiers(records []Record) []Tier {
 	missed := map[string]spanSet{}
 	for i, r := range rollups {
 		l, t := links[r.Table], &tiers[1+i]
-		missed[r.Table] = missed[r.Source].union(l.mayHaveMissed(r, tiers)).widened(r.Grain)
+		// A source that expires before the raw points never freezes. There the rollup's own windows tell what has reached it.
+		inherited := missed[r.Source].intersect(links[r.Source].frozen.widened(r.Grain))
+		missed[r.Table] = inherited.union(mayHaveMissed(r, tiers, links)).widened(r.Grain)
 		t.Whole = spansOf(t.Whole).union(thinnedForGood(i, rollups, tiers).minus(l.unrelated(named, r))).minus(missed[r.Table])
 	}
 	return tiers
@@ -81,9 +87,12 @@ func thinnedForGood(place int, rollups []Record, tiers []Tier) spanSet {
 
 // mayHaveMissed returns the times at which a rollup may lack what one beside it holds, even if it is called whole. A vouch
 // reaches all rollups, also one that was added after raw points had expired. That has no rows there, and only a part in its first window.
-func (l link) mayHaveMissed(r Record, tiers []Tier) (missed spanSet) {
+func mayHaveMissed(r Record, tiers []Tier, links map[string]link) (missed spanSet) {
 	for _, other := range tiers[1:] {
-		missed = missed.union(spansOf(other.Sole).minus(l.frozen).minus(tiers[0].Whole))
+		if slices.Contains(links[other.Table].tables, r.Table) { // All that it holds has come through this rollup.
+			continue
+		}
+		missed = missed.union(spansOf(other.Sole).minus(links[r.Table].frozen).minus(tiers[0].Whole))
 		if len(r.Frozen) > 0 && other.Grain < r.Grain && r.Grain%other.Grain == 0 {
 			first := spanSet{points.Window(r.Frozen[0].Min, r.Grain)}
 			missed = missed.union(first.intersect(other.Whole).narrowed(r.Grain).intersect(other.Sole))
@@ -94,6 +103,7 @@ func (l link) mayHaveMissed(r Record, tiers []Tier) (missed spanSet) {
 
 // link sums up the rollups from just above the named table up to some rollup.
 type link struct {
+	tables []string
 	// frozen holds the windows in which one of them no longer follows its source.
 	frozen  spanSet
 	cleared bool
