@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +49,24 @@ func TestARollupHasMissedNothingThatThoseAboveItHold(t *testing.T) {
 	legs, err := Plan(Query{Span: all[0]}, tiers)
 	if err != nil || len(legs) != 1 || legs[0].Span != all[0] || legs[0].Grain < 2*time.Hour {
 		t.Errorf("the plan is %v, %v", legs, err)
+	}
+}
+
+// A late point that races an expiry leaves this state below level 6.
+func TestAPartlyExpiredWindowOfAClearedRollupHidesNoLatePoint(t *testing.T) {
+	day := []model.Span{{Max: int64(24*time.Hour) - 1}}
+	morning := []model.Span{{Max: int64(13*time.Hour) - 1}}
+	rest := spansOf(day).minus(morning)
+	tiers := Tiers([]Record{
+		{"raw", model.Lineage{}, model.Coverage{Whole: rest, Expired: morning}, rest},
+		{"1d", model.Lineage{Source: "raw", Grain: 24 * time.Hour, Cleared: true}, model.Coverage{Frozen: day}, day},
+	})
+	legs, err := Plan(Query{Span: day[0]}, tiers)
+	if err == nil || !strings.Contains(err.Error(), "may each hold points") {
+		t.Errorf("the day's plan is %v, %v", legs, err)
+	}
+	legs, err = Plan(Query{Span: rest[0]}, tiers)
+	if !slices.Equal(legs, []Leg{{"raw", 1, rest[0]}}) {
+		t.Errorf("the afternoon's plan is %v, %v", legs, err)
 	}
 }
