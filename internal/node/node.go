@@ -103,6 +103,9 @@ func (n *Node) Run(ctx context.Context, database Database) error {
 	if n.cfg.Uptime != nil && n.cfg.Role == model.Writer {
 		tasks.start(n.keepBootTime)
 	}
+	if n.cfg.Revocations != nil && n.cfg.Role == model.Writer {
+		tasks.start(n.forgetRemovedWriters)
+	}
 	err := tasks.wait()
 	n.maintainer.awaitEnd()
 	return err

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -27,7 +29,8 @@ func (r *revokingAlice) Own() []string {
 
 func (r *revokingAlice) All() []string { return slices.Concat(r.Own(), r.Revocations.All()) }
 
-func TestARevocationAtOneWriterReachesEveryNode(t *testing.T) {
+// newClusterRevokingAlice returns once every node has heard the name, which only the file of w1 lists.
+func newClusterRevokingAlice(t *testing.T) (*cluster, *revokingAlice) {
 	t.Parallel()
 	c, first := newSite(t, bucket.NewMemory(time.Now), 3), new(revokingAlice)
 	c.revocations = map[string]node.Revocations{"w1": first}
@@ -36,11 +39,57 @@ func TestARevocationAtOneWriterReachesEveryNode(t *testing.T) {
 		c.revocations[name] = new(identity.Revocations)
 		c.start(name, role)
 	}
-	for name, known := range c.revocations {
-		c.await(name+" has heard", func() bool { return slices.Contains(known.All(), "alice") })
+	c.awaitReady()
+	for name, told := range c.revocations {
+		c.await(name+" has heard", func() bool { return slices.Contains(told.All(), "alice") })
 	}
+	return c, first
+}
+
+func (c *cluster) awaitNobodyRevoked() {
+	c.Helper()
+	for name := range c.nodes {
+		c.await(name+" has forgotten", func() bool { return len(c.revocations[name].All()) == 0 })
+	}
+}
+
+func TestARevocationAtOneWriterReachesEveryNode(t *testing.T) {
+	c, first := newClusterRevokingAlice(t)
 	first.pardoned.Store(true)
-	for name, known := range c.revocations {
-		c.await(name+" has forgotten", func() bool { return len(known.All()) == 0 })
+	c.awaitNobodyRevoked()
+}
+
+func TestAWritersRevocationsCountUntilItIsRemoved(t *testing.T) {
+	c, _ := newClusterRevokingAlice(t)
+	c.revocations["w4"] = new(identity.Revocations)
+	c.start("w4", model.Writer)
+	c.awaitReady()
+	c.stop("w1")
+	time.Sleep(2 * time.Second)
+	if !slices.Contains(c.revocations["w2"].All(), "alice") {
+		t.Fatal("w2 has forgotten the names of a writer that is only down")
 	}
+	c.await("w1 is removed", func() bool {
+		_, _ = c.nodes["w2"].Remove(t.Context(), "w1") // The roster shows the outcome.
+		_, member := c.nodes["w2"].replica.Roster().Named("w1")
+		return !member
+	})
+	c.awaitNobodyRevoked()
+}
+
+func TestARevocationOutlastsARestartWhileItsWriterIsDown(t *testing.T) {
+	c, _ := newClusterRevokingAlice(t)
+	c.await("all writers vote", func() bool { return len(c.nodes["w2"].replica.Roster().Voters().New) == 3 })
+	c.save("w2")
+	c.stop("w1")
+	c.stop("w2")
+	c.revocations["w2"] = new(identity.Revocations)
+	c.start("w2", model.Writer)
+	c.save("w2")
+	time.Sleep(2 * time.Second)
+	var wrong error
+	if !slices.Contains(c.revocations["w2"].All(), "alice") {
+		wrong = errors.New("w2 takes the name again, though it has reached w3")
+	}
+	known.Bug(t, wrong)
 }

@@ -3,7 +3,6 @@ package identity
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -11,12 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// fromUTF16 leaves the letters of a name that is in UTF-16, as PowerShell appends it to a file of any encoding.
-var fromUTF16 = strings.NewReplacer("\x00", "", "\xff\xfe", "\n", "\xfe\xff", "\n")
-
-// seam is where a name in UTF-16 was appended to a line with no end.
-var seam = regexp.MustCompile(`([[:graph:]]{2})([[:alnum:]]\x00[^\x00]\x00)`)
 
 // zeros are more than any text has in a row. A power cut can leave them in the place of a file's content.
 const zeros = "\x00\x00\x00\x00"
@@ -27,9 +20,7 @@ func parseRevoked(text string) (names map[string]bool, err error) {
 	if strings.Contains(text, zeros) {
 		err = fmt.Errorf("%s is damaged: it holds zero bytes in the place of text", RevokedFile)
 	}
-	text = strings.ReplaceAll(text, zeros, "\n")
-	text = fromUTF16.Replace(seam.ReplaceAllString(text, "$1\n$2"))
-	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+	for _, line := range decodeLines(text) {
 		name, _, _ := strings.Cut(line, "#")
 		if name = strings.TrimSpace(name); validName.MatchString(name) {
 			names[strings.ToLower(name)] = true
@@ -45,9 +36,15 @@ func parseRevoked(text string) (names map[string]bool, err error) {
 // It is safe for concurrent use.
 type Revocations struct {
 	mu       sync.Mutex
-	byWriter map[string][]string
+	byWriter map[string]telling
 	// Each is sorted.
 	own, heard, all sortedNames
+}
+
+// telling is the last list that a writer gave, and the member's id that it had then.
+type telling struct {
+	id    uint64
+	names []string
 }
 
 type sortedNames struct{ atomic.Value }
@@ -70,14 +67,33 @@ func (r *Revocations) Own() []string { return r.own.get() }
 func (r *Revocations) All() []string { return r.all.get() }
 
 // Hear replaces what a writer has told.
-func (r *Revocations) Hear(writer string, names []string) {
+func (r *Revocations) Hear(writer string, id uint64, names []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byWriter == nil {
-		r.byWriter = map[string][]string{}
+		r.byWriter = map[string]telling{}
 	}
-	r.byWriter[writer] = names
-	r.heard.set(slices.Collect(maps.Values(r.byWriter))...)
+	r.byWriter[writer] = telling{id, names}
+	r.mergeHeard()
+}
+
+// Forget drops what the writers that have left have told, since they can no longer take it back.
+func (r *Revocations) Forget(hasLeft func(writer string, id uint64) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := len(r.byWriter)
+	maps.DeleteFunc(r.byWriter, func(writer string, t telling) bool { return hasLeft(writer, t.id) })
+	if len(r.byWriter) < before {
+		r.mergeHeard()
+	}
+}
+
+func (r *Revocations) mergeHeard() {
+	var lists [][]string
+	for _, t := range r.byWriter {
+		lists = append(lists, t.names)
+	}
+	r.heard.set(lists...)
 	r.all.set(r.own.get(), r.heard.get())
 }
 
