@@ -10,12 +10,12 @@ func TestTextComesBackAsInfluxDB1ReturnsIt(t *testing.T) {
 	c := startCluster(t)
 	const line = `a\=\"b,k=x` + "\t" + `y flow\ 3\"="D:\turbines\north\\r \"q\"" `
 	c.write(line + "1")
-	if r := c.send(http.MethodPost, "/api/v2/write?precision=ms", "# DML\n# CONTEXT-DATABASE:grid\n"+line+"2"); r.status != http.StatusNoContent {
+	if r := c.offer("/api/v2/write?precision=ms", "# DML\n# CONTEXT-DATABASE:grid\n"+line+"2"); r.status != http.StatusNoContent {
 		t.Fatal(r.body)
 	}
 	c.answers(`SELECT "flow 3\"" FROM "a=\"b" GROUP BY k`, `a="b map[k:x`+"\t"+`y] [1 D:\turbines\north\r "q"] [2 D:\turbines\north\r "q"]`)
 	for _, garbled := range []string{"m f=1_0", "m f=0x1p2"} {
-		if r := c.send(http.MethodPost, "/write", garbled); r.status != http.StatusBadRequest {
+		if r := c.offer("/write", garbled); r.status != http.StatusBadRequest {
 			t.Errorf("%s got %d", garbled, r.status)
 		}
 	}

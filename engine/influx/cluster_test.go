@@ -93,19 +93,25 @@ func (s server) send(method, path, body string, headers ...string) reply {
 
 func (s server) write(lines ...string) { s.writeTo("db=grid", lines...) }
 
-// writeTo sends its lines again while the server is busy, as a client does.
 func (s server) writeTo(parameters string, lines ...string) {
 	s.t.Helper()
-	var r reply
+	r := s.offer("/write?precision=ms&"+parameters, strings.Join(lines, "\n"))
+	if r.status != http.StatusNoContent {
+		s.t.Fatalf("a write got %d %s", r.status, r.body)
+	}
+}
+
+// offer sends a write again while the server is busy, as a client does.
+func (s server) offer(path, body string) (r reply) {
+	s.t.Helper()
 	eventually(s.t, func(context.Context) error {
-		if r = s.send(http.MethodPost, "/write?precision=ms&"+parameters, strings.Join(lines, "\n")); r.status == http.StatusServiceUnavailable {
+		r = s.send(http.MethodPost, path, body)
+		if r.status == http.StatusServiceUnavailable {
 			return errors.New(r.body)
 		}
 		return nil
 	})
-	if r.status != http.StatusNoContent {
-		s.t.Fatalf("a write got %d %s", r.status, r.body)
-	}
+	return r
 }
 
 // ask returns the result of one statement, which sees all that was saved.

@@ -144,7 +144,7 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 	c.refuses("SELECT count(kw) FROM copy WHERE time < 6h", "cuts")
 	c.answers("SELECT last(kw) FROM copy", "copy [171000000 1]")
-	if r := c.send(http.MethodPost, "/write", "copy,turbine=t1 kw=1 1"); !strings.Contains(r.body, "copy of a rollup") {
+	if r := c.offer("/write", "copy,turbine=t1 kw=1 1"); !strings.Contains(r.body, "copy of a rollup") {
 		t.Errorf("a point got %d %s", r.status, r.body)
 	}
 	_, err = c.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{Id: model.NewID().String(), Table: "copy", Into: "odd", Window: durationpb.New(36 * time.Hour)}))
@@ -233,7 +233,7 @@ func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
 	check(t, c.clearPolicy("wind", "rollup", ""))
 	c.expire("wind", hour(13), hour(12))
 	lines := fmt.Sprintf("wind,turbine=t2 kw=1 %d\nwind,turbine=t2 kw=1 %d", hour(20).UnixNano(), hour(30).UnixNano())
-	if r := c.send(http.MethodPost, "/write", lines); r.status != http.StatusBadRequest || !strings.Contains(r.body, "saved 1 of 2") {
+	if r := c.offer("/write", lines); r.status != http.StatusBadRequest || !strings.Contains(r.body, "saved 1 of 2") {
 		t.Errorf("got %d %s", r.status, r.body)
 	}
 	c.rollUp("wind", "wind_1d", day)

@@ -4,7 +4,10 @@
 // The page docs/known-issues.md names each such test, which package lint checks.
 package known
 
-import "testing"
+import (
+	"os"
+	"testing"
+)
 
 // Bug takes the result of a test that fails every time. It fails the test if the bug did not show, so that a
 // fix cannot leave its mark and its line on that page behind.
@@ -20,11 +23,18 @@ func Bug(t testing.TB, wrong error) {
 // Missed begins what InSomeSeeds logs.
 const Missed = "expected to fail in some seeds: "
 
-// InSomeSeeds takes the result of a script that the bug fails in only some seeds. Any change of timing draws other runs,
-// so one run decides nothing. The script must be among those that sim.Reseed plays, which bounds the share that fail.
+// Reseeded is the variable that is set while scripts are played in other seeds than their own.
+const Reseeded = "KEELSON_TEST_RESEEDED"
+
+// InSomeSeeds takes the result of a script that the bug fails in only some seeds. Its own seeds must pass.
+// The script must be among those that sim.Reseed plays, which bounds the share of the others that fail.
 func InSomeSeeds(t testing.TB, wrong error) {
 	t.Helper()
-	if wrong != nil {
+	switch {
+	case wrong == nil:
+	case os.Getenv(Reseeded) == "":
+		t.Error(wrong)
+	default:
 		t.Logf("%s%s: %v", Missed, t.Name(), wrong)
 	}
 }
