@@ -57,6 +57,10 @@ func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 			return users.Has(m)
 		})
 	}
+	var unproven error
+	probing := w.cfg.Runtime.NewGroup()
+	probing.Go(func() { unproven = w.node.checkFit(ctx) }) // Its calls go beside those of the election.
+	defer probing.Wait()
 	for wait := timers.Retry; ; {
 		if mostAreShown() {
 			wait = timers.Retry
@@ -68,7 +72,11 @@ func (w *writer) recordMove(ctx context.Context, found model.Position) error {
 		mark := w.witnessed.Load()
 		inUse := mark != nil && mark.Index > found.Index && mostAreShown() && w.node.confirmed() && w.node.led()
 		if inUse && !arrived {
-			err := w.node.checkFit(ctx)
+			probing.Wait()
+			if unproven != nil && !errors.Is(unproven, bucket.ErrUnfit) {
+				unproven = w.node.checkFit(ctx)
+			}
+			err := unproven
 			if err == nil {
 				err = w.checkArrived(ctx)
 			}
