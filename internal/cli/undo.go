@@ -6,16 +6,22 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // undoNotice is how long the command is silent before it says what it waits for.
 const undoNotice = 5 * time.Second
+
+// outagePause is far shorter than the lease that a failed attempt leaves, so that nothing is deleted between two.
+const outagePause = time.Second
 
 type undoCommand struct {
 	Indexes []string `arg:"" name:"index" help:"The index of the order, as keelson history shows it. Several are taken back together."`
@@ -39,11 +45,12 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 		}
 		indexes = append(indexes, index)
 	}
+	notify := sync.OnceFunc(func() {
+		fmt.Fprintln(s.Err, "A writer is going through the log since the order. With millions of files that takes minutes. "+
+			"It also waits for another undo, and for a bucket that is down, as `keelson status` would show.")
+	})
 	undo := func(dryRun bool) (*api.UndoResponse, error) {
-		defer time.AfterFunc(undoNotice, func() {
-			fmt.Fprintln(s.Err, "A writer is going through the log since the order. With millions of files that takes minutes. "+
-				"It also waits for another undo, and for a bucket that is down, as `keelson status` would show.")
-		}).Stop()
+		defer time.AfterFunc(undoNotice, notify).Stop()
 		answer, err := s.Maintenance.Undo(ctx, connect.NewRequest(&api.UndoRequest{Id: c.id(), Indexes: indexes, DryRun: dryRun}))
 		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Unreachable { // It may be the bucket that is.
 			return nil, fmt.Errorf("no node could do it: %w", refusal)
@@ -71,6 +78,12 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 		}
 	}
 	done, err := undo(false)
+	if recovery.IsOutage(api.RefusalIn(err)) {
+		fmt.Fprintf(s.Err, "Waiting for the bucket, since %v\n", err)
+	}
+	for recovery.IsOutage(api.RefusalIn(err)) && machine.Sleep(ctx, outagePause) {
+		done, err = undo(false)
+	}
 	if err != nil {
 		return c.failure(err)
 	}
@@ -117,7 +130,14 @@ func offerUndo(ctx context.Context, s *session, index uint64) {
 	listed, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: index})
 	for _, order := range listed.GetOrders() {
 		if order.Index == index && order.UndoUntil != nil {
-			fmt.Fprintf(s.Err, "If that was a mistake, run `keelson undo %d` before %s.\n", index, formatCell(order.UndoUntil.AsTime().Truncate(time.Second)))
+			fmt.Fprintf(s.Err, "If that was a mistake, run `keelson undo %d` before %s.\n", index, formatCell(deadlineOf(order, time.Now()).Truncate(time.Second)))
 		}
 	}
+}
+
+// deadlineOf is for an order that has just been given. If this machine's clock has yet to reach its time, the writers' may
+// be fast. The grace is a length of time, so it then ends that much sooner by this clock.
+func deadlineOf(order *api.Order, now time.Time) time.Time {
+	lead := max(0, order.Time.AsTime().Sub(now))
+	return order.UndoUntil.AsTime().Add(-lead)
 }

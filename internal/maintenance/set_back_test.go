@@ -1,11 +1,9 @@
 package maintenance
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,14 +43,31 @@ func TestADeadlineOfClocksThatAreDaysFastIsKept(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.elect()
 		file := c.write("raw", point(0, "a", 1))
-		c.deleteWithClocksAhead(48 * time.Hour)
+		deadline := time.Now().Add(48*time.Hour + settings.Grace)
+		at := c.deleteWithClocksAhead(48 * time.Hour)
 		time.Sleep(settings.Grace + 2*time.Hour)
-		var wrong error
-		if c.size(file.Key) <= 0 {
-			wrong = errors.New("its object is gone")
-		}
-		known.Bug(c.t, wrong)
+		c.equal("its object is there", c.size(file.Key) > 0, true)
+		c.equal("how far its deadline has moved", c.deadlineOf(at.Index).Sub(deadline).Round(time.Minute), time.Duration(0))
 	})
+}
+
+func TestADeadlineThatCannotBeKeptIsNotShown(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		c.write("raw", point(0, "a", 1))
+		at := c.deleteWithClocksAhead(1000 * time.Hour)
+		time.Sleep(5 * time.Second)
+		c.equal("the time beyond the grace", (time.Until(c.deadlineOf(at.Index)) - settings.Grace).Round(time.Minute), time.Hour)
+	})
+}
+
+func (c *cluster) deadlineOf(index uint64) time.Time {
+	for order, standing := range c.view().Standings() {
+		if order.Index == index {
+			return time.Unix(0, standing.Until)
+		}
+	}
+	return time.Time{}
 }
 
 func (c *cluster) deleteWithClocksAhead(ahead time.Duration) model.Position {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -90,14 +91,18 @@ func (u Undo) Run(ctx context.Context) (*logpb.Order, error) {
 		}
 		switch {
 		case err == nil:
-			return order, inDoubt(u.persist(ctx, func() error { return u.Writer.AwaitArchived(ctx, order.Index) }))
+			return order, inDoubt(u.outwaitArchive(ctx, order.Index))
 		case model.ReasonOf(err) != model.Fenced:
+			u.extendDeadline(ctx, view, err)
 			return nil, err
 		}
 	}
 }
 
-var errBusy = model.Refuse(model.Fenced, "another undo is under way")
+var (
+	errBusy   = model.Refuse(model.Fenced, "another undo is under way")
+	errOutrun = model.Refuse(model.Precondition, "the undo cannot catch up with the writes to its tables, since a node lags; mend that, or stop those writes for a moment, and run it again")
+)
 
 // attempt is refused as Fenced if it should be made again.
 func (u Undo) attempt(ctx context.Context, view *state.View) (*logpb.Order, error) {
@@ -157,7 +162,7 @@ func (l *lease) switchOver(ctx context.Context) (*logpb.Order, error) {
 		}
 		err = l.Runtime.Sleep(ctx, tables.UndoDrain) // The clients that were held back have their turn.
 	}
-	return nil, unchanged(cmp.Or(err, model.Refuse(model.Precondition, "the undo cannot catch up with the writes to its tables, since a node lags; mend that, or stop those writes for a moment, and run it again")))
+	return nil, unchanged(cmp.Or(err, errOutrun))
 }
 
 // prepare redoes the log, freezes the tables that come out differently, and stages their files.
@@ -263,8 +268,13 @@ func inDoubt(err error) error {
 
 // unchanged makes a refusal of an error from before the switch.
 func unchanged(err error) error {
-	if err == nil || model.ReasonOf(err) != "" {
+	switch _, outage := errors.AsType[outageError](err); {
+	case err == nil || model.ReasonOf(err) != "":
 		return err
+	case errors.Is(err, archiving.ErrNotArchived):
+		return errArchiveBehind
+	case outage:
+		return refuseForOutage(err)
 	}
 	return &model.Refusal{Reason: model.Unreachable, Message: fmt.Sprint("the undo could not be made: ", err)}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
@@ -20,10 +21,51 @@ func (u Undo) checkArchive(ctx context.Context) error {
 	if err == nil {
 		err = u.Writer.AwaitArchived(ctx, view.Position().Index)
 	}
-	if errors.Is(err, archiving.ErrNotArchived) {
-		return errArchiveBehind
-	}
 	return unchanged(err)
+}
+
+// outwaitArchive returns once an index is archived, however long the bucket is down.
+func (u Undo) outwaitArchive(ctx context.Context, index uint64) error {
+	for {
+		err := u.persist(ctx, func() error { return u.Writer.AwaitArchived(ctx, index) })
+		if !errors.Is(err, archiving.ErrNotArchived) || ctx.Err() != nil {
+			return err
+		}
+		if _, err := u.current(ctx); err != nil { // A writer that is cut off would never hear of it.
+			return err
+		}
+	}
+}
+
+// outageError is a failure of the bucket that may pass by itself.
+type outageError struct{ error }
+
+func (e outageError) Unwrap() error { return e.error }
+
+// outageMarker tells such failures from the others of a redo.
+type outageMarker struct{ bucket.Client }
+
+func markOutages(store bucket.Store) bucket.Store {
+	return bucket.Methods{Client: outageMarker{bucket.ClientOf(store)}}
+}
+
+func (m outageMarker) Do(ctx context.Context, request bucket.Request) (bucket.Reply, error) {
+	reply, err := m.Client.Do(ctx, request)
+	if err == nil || bucket.IsRefusal(err) || errors.Is(err, bucket.ErrBadRequest) {
+		return reply, err
+	}
+	return reply, outageError{err}
+}
+
+const outageNotice = "this writer cannot read the bucket"
+
+func refuseForOutage(cause error) error {
+	return model.Refuse(model.Unreachable, "%s: %v", outageNotice, cause)
+}
+
+// IsOutage reports whether a writer has refused an undo for a failure of the bucket that may pass by itself.
+func IsOutage(refusal *model.Refusal) bool {
+	return refusal != nil && refusal.Reason == model.Unreachable && strings.Contains(refusal.Message, outageNotice)
 }
 
 // whileBucketAnswers runs some work, and ends it if this writer loses the bucket. No limit on the work's own calls would
@@ -40,7 +82,7 @@ func (u Undo) whileBucketAnswers(ctx context.Context, work func(context.Context)
 	cancel()
 	watching.Wait()
 	if lost != nil && model.ReasonOf(err) == model.Unreachable {
-		return model.Refuse(model.Unreachable, "this writer cannot read the bucket: %v", lost)
+		return unchanged(lost)
 	}
 	return err
 }
@@ -49,7 +91,7 @@ func (u Undo) whileBucketAnswers(ctx context.Context, work func(context.Context)
 func (u Undo) watchBucket(ctx context.Context) error {
 	for u.Runtime.Sleep(ctx, timers.SilentBucket) == nil {
 		reading, cancel := u.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)
-		_, _, err := u.Store.Get(reading, layout.HeadKey)
+		_, _, err := markOutages(u.Store).Get(reading, layout.HeadKey)
 		cancel()
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) && ctx.Err() == nil {
 			return err

@@ -12,9 +12,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -226,10 +226,49 @@ func TestListingsThatAreDeniedStopTheGrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unreadable := watchListings(t, func(context.Context) error { return bucket.ErrDenied })
 		time.Sleep(5 * time.Minute)
-		var wrong error
 		if !unreadable.Load() {
-			wrong = errors.New("the grace runs on")
+			t.Error("the grace runs on")
 		}
-		known.Bug(t, wrong)
 	})
+}
+
+func TestAnUndoOutwaitsAnOutageThatBeginsAtItsSwitch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		writer := new(outage)
+		undo := r.undoOf(t, func(step *logpb.UndoStep) error {
+			if step.GetSwitch() != nil {
+				writer.until = time.Now().Add(20 * time.Minute)
+			}
+			return nil
+		}, mistake)
+		writer.Writer, undo.Writer = undo.Writer, writer
+		_, err := undo.Run(t.Context())
+		check(t, err)
+		r.shows(t, 1, 2, 3)
+	})
+}
+
+func TestAnUndoThatTheBucketFailsCanBeMadeForADay(t *testing.T) {
+	for fault, passes := range map[error]bool{bucket.ErrDenied: false, bucket.ErrThrottled: true} {
+		r, mistake := mistaken(t)
+		r.erase(t, "wind", at(9)) // Its deadline passes first.
+		r.nearDeadline(5 * time.Second)
+		undo := r.undoOf(t, nil, mistake)
+		undo.Store = bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), func(context.Context) error { return fault }}}
+		_, err := undo.Run(t.Context())
+		if refusal, _ := errors.AsType[*model.Refusal](err); refusal == nil || recovery.IsOutage(refusal) != passes {
+			t.Fatalf("%v gives %v", fault, err)
+		}
+		r.Pass(time.Minute)
+		r.Pass(23 * time.Hour)
+		if !r.keepsObjectsOf(t, mistake) {
+			t.Errorf("after %v, it is too late within a day", fault)
+		}
+		r.Pass(2 * time.Hour)
+		_, _ = undo.Run(t.Context())
+		if r.keepsObjectsOf(t, mistake) {
+			t.Errorf("after %v, an attempt that came too late holds up deletion", fault)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -21,6 +22,20 @@ func (r ruin) isInGrace(t *testing.T, mistake uint64) bool {
 		t.Errorf("the undo is offered: %v, and its objects are due: %v", offered, due)
 	}
 	return !due
+}
+
+// keepsObjectsOf is isInGrace for a time beyond the grace.
+func (r ruin) keepsObjectsOf(t *testing.T, mistake uint64) bool {
+	t.Helper()
+	view := r.State.View()
+	kept := true
+	for tombstone := range view.Jobs().Tombstones() {
+		kept = kept && (tombstone.Burial.GetIndex() < mistake || tombstone.At >= view.PromisedSince())
+	}
+	if offered := view.OldestUndoable() == mistake; offered != kept {
+		t.Errorf("the undo is offered: %v, and its objects are kept: %v", offered, kept)
+	}
+	return kept
 }
 
 // nearDeadline lets all but some of the grace pass.
@@ -67,5 +82,15 @@ func TestNoUndoIsOfferedOfADeleteThatARestoreHasRepeated(t *testing.T) {
 	r.refusesUndo(t, "restore --undo", r.report.Deletes[0].RepeatedAt)
 	if offered := r.State.View().OldestUndoable(); offered != 0 {
 		t.Errorf("the history offers to undo index %d", offered)
+	}
+}
+
+func TestTimeStaysStoppedThroughALongOutageAtLevel5(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	file := r.save(t, at(1))
+	r.purge(t, r.erase(t, "wind", firstHour), file)
+	r.Apply(state.Tick{Wall: r.Now.Add(10 * time.Hour)}.Encode(level.Five))
+	if !r.State.View().NeedsTimeStopped() {
+		t.Error("the grace runs on")
 	}
 }

@@ -93,12 +93,12 @@ func (c *comparison) checkUnlisted(ctx context.Context, u Undo, files []model.Fi
 		return nil
 	}
 	for t := range c.old.Jobs().Tombstones() {
-		mayBeGoing := t.Burial.GetOrphan() && (t.Due(jobs.Clock(c.old.Clock())) || t.Burial.GetAttempted())
+		mayBeGoing := t.Burial.GetOrphan() && c.old.Jobs().WasInCollection(t)
 		if mayBeGoing && slices.ContainsFunc(files, func(f model.File) bool { return f.Key == t.Key }) {
 			return errGraceEnded(t.Key)
 		}
 	}
-	_, gone, err := askFor(ctx, u.Runtime, u.Store, files)
+	_, gone, err := askFor(ctx, u.Runtime, markOutages(u.Store), files)
 	if len(gone) > 0 {
 		return errGraceEnded(gone[0].Key)
 	}
@@ -107,7 +107,7 @@ func (c *comparison) checkUnlisted(ctx context.Context, u Undo, files []model.Fi
 
 // checkKept asks the bucket for the kept originals that return, since their owner may have deleted them.
 func (u Undo) checkKept(ctx context.Context, files []model.File) error {
-	_, gone, err := askFor(ctx, u.Runtime, u.Store, files)
+	_, gone, err := askFor(ctx, u.Runtime, markOutages(u.Store), files)
 	if len(gone) > 0 {
 		return model.Refuse(model.Precondition, "the undo needs %d adopted originals that have been deleted or changed, such as %q: put them back first", len(gone), model.ObjectKey(gone[0].Key))
 	}

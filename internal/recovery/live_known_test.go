@@ -83,7 +83,7 @@ func TestAnUndoBringsBackAWriteThatTheLastReleaseConfirmedUnsaved(t *testing.T) 
 	known.Bug(t, wrong)
 }
 
-// These are the ticks of a leader of the last release, and of any once time has stood still for an hour.
+// These are the ticks of a leader of the last release, and of any that must let time go on to forget ids.
 func TestTheGraceOutlastsAnyOutageAtLevel5(t *testing.T) {
 	r := newRuinAt(t, level.Five)
 	file := r.save(t, at(1))

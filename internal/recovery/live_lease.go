@@ -3,10 +3,13 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -85,6 +88,18 @@ func (l *lease) giveUp(ctx context.Context, failure error) {
 		return
 	}
 	_, _ = l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_GiveUp{GiveUp: true}}) // Otherwise the lease runs out.
+}
+
+// extendDeadline gives the operator time to mend the cause of a failure. It passes over a refusal that would only be
+// repeated, and a caller who has left, since that is how an undo is called off.
+func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure error) {
+	mendable := slices.Contains([]model.Reason{"", model.Unreachable, model.Overloaded}, model.ReasonOf(failure)) || errors.Is(failure, errOutrun)
+	if !mendable || ctx.Err() != nil || view.Level() < level.Six {
+		return
+	}
+	ctx, cancel := u.Runtime.WithTimeout(context.WithoutCancel(ctx), tables.UndoLease)
+	defer cancel()
+	_, _ = u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Extend_{Extend: &logpb.UndoStep_Extend{Orders: u.Indexes}}}) // With no majority, no grace runs.
 }
 
 func (l *lease) isStillOpen(ctx context.Context) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,11 +18,18 @@ func (u Undo) reserve(ctx context.Context, view *state.View) (release func(), _ 
 	switch {
 	case model.ReasonOf(err) == model.Overloaded:
 		return nil, model.Refuse(model.Overloaded, "this writer lacks the memory for the undo: %v; "+
-			"restart one writer with a larger --memory, and keep running `keelson undo --yes` meanwhile, since each attempt puts off all deletion", err)
+			"restart one writer with a larger --memory, and %s", err, howToKeepTheGrace(view))
 	case err != nil:
 		return nil, unchanged(err)
 	}
 	return held.Release, nil
+}
+
+func howToKeepTheGrace(view *state.View) string {
+	if view.Level() < level.Six {
+		return "keep running `keelson undo --yes` meanwhile, since each attempt puts off all deletion"
+	}
+	return "run it again; a refused `keelson undo --yes` moves the deadline to a day later, and a dry run does not"
 }
 
 // redoBytes is about the memory that the undo of an order takes. Its state shares with the node's every block that has not

@@ -138,3 +138,23 @@ func TestAnUndoHoldsNoMoreThanItReserves(t *testing.T) {
 func TestAnUndoHoldsNoMoreThanItReservesForLongKeys(t *testing.T) {
 	known.Bug(t, checkReservation(t, 128))
 }
+
+func TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.nearDeadline(5 * time.Second)
+	undo, memory := r.undoOf(t, nil, mistake), newMeteredMemory()
+	undo.Memory, memory.full = memory, true
+	if _, err := undo.Run(t.Context()); model.ReasonOf(err) != model.Overloaded {
+		t.Fatalf("got %v", err)
+	}
+	r.Pass(time.Minute)
+	r.Pass(time.Hour)
+	if !r.keepsObjectsOf(t, mistake) {
+		t.Fatal("it is too late")
+	}
+	r.undo(t, mistake)
+	r.shows(t, 1, 2, 3)
+	if r.keepsObjectsOf(t, mistake) {
+		t.Error("deletion still waits after the undo")
+	}
+}

@@ -52,7 +52,7 @@ func (w ReadWatch) Run(ctx context.Context) {
 	}
 }
 
-// try gives a listing some patience. It takes a denied one for no outage, since that does not end by itself.
+// try gives a listing some patience.
 func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
 	view := w.View()
 	if view == nil || view.OldestUndoable() == 0 && !view.NeedsTimeStopped() {
@@ -67,8 +67,5 @@ func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
 	listing, cancel := w.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	_, _, err = w.Store.List(listing, layout.HeadKey, "")
-	if errors.Is(err, bucket.ErrDenied) {
-		return nil
-	}
 	return err
 }

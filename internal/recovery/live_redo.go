@@ -28,7 +28,7 @@ type liveRedo struct {
 
 // redo makes the history without the orders, up to a view.
 func (u Undo) redo(ctx context.Context, view *state.View) (_ *liveRedo, err error) {
-	r := &liveRedo{request: u, history: newHistory(Config{Runtime: u.Runtime, Store: u.Store}, traces{cluster: view.Roster().Cluster, epoch: view.Roster().Epoch})}
+	r := &liveRedo{request: u, history: newHistory(Config{Runtime: u.Runtime, Store: markOutages(u.Store)}, traces{cluster: view.Roster().Cluster, epoch: view.Roster().Epoch})}
 	if err := r.awaitArchive(ctx, view); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,9 @@ func (t *Tally) Add(err error) {
 		return
 	}
 	t.refusals++
-	if !t.final && (t.refusal == nil || refusal.Reason != model.Unreachable) && (!t.outOfRange() || !particularToNode(refusal.Reason)) {
+	// A node's own word that it cannot reach something tells more than a node that cannot be reached.
+	tellsMore := t.refusal == nil || refusal.Reason != model.Unreachable || t.refusal.Reason == model.Unreachable && connect.IsWireError(err)
+	if !t.final && tellsMore && (!t.outOfRange() || !particularToNode(refusal.Reason)) {
 		t.refusal = refusal
 	}
 	t.final = t.final || !particularToNode(refusal.Reason)

@@ -68,6 +68,9 @@ func (s *State) tick(t *logpb.Tick) {
 	}
 	// A tick that was proposed before the level rose has its settings in the older fields.
 	s.settings = roster.SettingsFromProto(cmp.Or(t.GetSettings(), &logpb.Settings{Horizon: t.GetHorizon(), Grace: t.GetGrace()})).WithDefaults()
+	if s.Level() >= level.Six {
+		s.extendBeforeSetBack(t.GetWall())
+	}
 	lastWall := s.clock.Wall
 	s.clock.Wall, s.clock.CountsDown = max(0, t.GetWall()), true
 	switch elapsed := time.Duration(max(0, t.GetElapsed())); {
@@ -79,6 +82,7 @@ func (s *State) tick(t *logpb.Tick) {
 		s.clock.Now, s.clock.Horizon, s.clock.Grace, s.graces = s.clock.Wall, 0, math.MaxInt64, graces{}
 	default:
 		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, s.towardGrace(elapsed, t), s.settings.Grace)
+		s.countDownExtensions(s.towardGrace(elapsed, t))
 		step := s.clock.step(elapsed, t.GetBucket())
 		if s.Level() >= level.Four && s.clock.Wall < s.clock.Now {
 			// The clocks have been set back. They still agree with elapsed time on how much has passed, and half

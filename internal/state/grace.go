@@ -64,13 +64,18 @@ func (s *State) towardGrace(elapsed time.Duration, t *logpb.Tick) time.Duration 
 	return elapsed
 }
 
-// longestStandstill bounds how far NeedsTimeStopped puts destructive time behind, since no id is forgotten meanwhile.
-const longestStandstill = time.Hour
+// No id is forgotten while time is stopped. So once it is freeStandstill behind, it stays stopped only while the writers
+// remember fewer than standstillIDs. Few changes are made without the bucket.
+const (
+	freeStandstill = time.Hour
+	standstillIDs  = 1_000_000
+)
 
 // NeedsTimeStopped reports whether ticks must show no elapsed time while the bucket is down. Level 5 has no other way
 // to keep the grace of an order from running.
 func (v *View) NeedsTimeStopped() bool {
-	if v.Level() != level.Five || v.clock.Lag() >= longestStandstill || v.jobs.Undo() != nil { // An undo holds all deletion, and its lease must end.
+	crowded := v.clock.Lag() >= freeStandstill && v.RememberedIDs() >= standstillIDs
+	if v.Level() != level.Five || crowded || v.jobs.Undo() != nil { // An undo holds all deletion, and its lease must end.
 		return false
 	}
 	for order := range v.jobs.Orders() {

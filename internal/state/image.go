@@ -30,13 +30,14 @@ func (v *View) Summary() *logpb.Summary {
 func (v *View) scalars() *logpb.Summary {
 	return &logpb.Summary{
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
-		Settings: v.settings.Proto(), Graces: v.graces.proto(),
+		Settings: v.settings.Proto(), Graces: v.graces.proto(), Extensions: v.extensions.proto(),
 	}
 }
 
 func (s *State) loadScalars(summary *logpb.Summary) {
 	s.clock = Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil}
 	s.settings, s.graces = roster.SettingsFromProto(summary.GetSettings()), gracesFromProto(summary.GetGraces())
+	s.extensions = extensionsFromProto(summary.GetExtensions())
 }
 
 // Maps returns the large parts of the state.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 )
 
@@ -47,48 +48,78 @@ func IsUndoable(order *logpb.Order) bool {
 	return false
 }
 
+// undoable yields the orders that can still be undone, newest first.
+func (v *View) undoable() iter.Seq[*logpb.Order] {
+	return func(yield func(*logpb.Order) bool) {
+		for order, standing := range v.Standings() {
+			if v.allLapsedThrough(order) || standing.Until != 0 && !yield(order) {
+				return
+			}
+		}
+	}
+}
+
+// allLapsedThrough reports whether the deadline of an order has passed, and that of every earlier one.
+func (v *View) allLapsedThrough(order *logpb.Order) bool {
+	mayLead := order.Stamp != 0 && v.clock.Now < spans.Plus(order.Stamp, int64(v.Settings().Grace+longestLead))
+	return v.graceEnd(order) == 0 && !mayLead && !v.extensions.anyBefore(order.Index)
+}
+
 // An order's deadline goes by the writers' clocks. If those were over leastLead ahead of destructive time, they may have been
-// fast, and the deadline lies beyond the grace. It is kept all the same, for up to longestLead more.
+// fast, and the deadline lies beyond the grace. It is kept all the same, for up to longestLead more. If they are then set
+// back, which shows that they were fast, the order gets an extension.
 const leastLead, longestLead = 3 * time.Second, time.Hour
 
-// PromisedSince returns a stamp from which tombstones must wait for such a deadline, or the end of time.
+// PromisedSince returns a stamp from which tombstones must wait for a deadline beyond the grace, or the end of time.
 func (v *View) PromisedSince() int64 {
 	since := int64(math.MaxInt64)
-	for order, standing := range v.Standings() {
-		if v.clock.Now >= spans.Plus(order.Stamp, int64(v.Settings().Grace+longestLead)) {
-			break
-		}
-		if standing.Until != 0 && order.At > spans.Plus(order.Stamp, int64(leastLead)) {
+	for order := range v.undoable() {
+		if order.Stamp != 0 && order.At > spans.Plus(order.Stamp, int64(leastLead)) || v.extensions.leftTo(order.Index) > 0 {
 			since = order.Stamp
 		}
 	}
 	return since
 }
 
-// graceEnd returns a time until which no object is due that was buried after an order. It is zero once that has passed.
+// graceOf returns the shorter one, since a longer grace brings back nothing that the earlier one let go.
+func graceOf(order *logpb.Order, settings roster.Settings) time.Duration {
+	return min(time.Duration(order.Grace), settings.Grace)
+}
+
+// graceEnd returns a time until which no object is collected that was buried after an order. It is zero once that has passed.
 func (v *View) graceEnd(order *logpb.Order) int64 {
-	// A longer grace brings back nothing that the earlier one let go.
-	grace := min(time.Duration(order.Grace), v.Settings().Grace)
-	promised := spans.Plus(order.At, int64(grace))
-	lapsed := order.Stamp != 0 && v.clock.Now >= spans.Plus(order.Stamp, int64(grace+longestLead))
-	if v.clock.Wall < promised && !lapsed {
-		return promised
+	end := v.plainGraceEnd(order)
+	if left := v.extensions.leftTo(order.Index); left > 0 {
+		end = max(end, spans.Plus(v.clock.Wall, int64(left)))
 	}
-	left := min(grace, v.graces.leftTo(order.Stamp, v.clock)) // The grace may have stood still.
-	if order.Stamp == 0 || left == 0 {
+	return end
+}
+
+// plainGraceEnd is graceEnd without any extension.
+func (v *View) plainGraceEnd(order *logpb.Order) int64 {
+	grace := graceOf(order, v.Settings())
+	promised := spans.Plus(order.At, int64(grace))
+	if order.Stamp == 0 {
+		if v.clock.Wall < promised {
+			return promised
+		}
 		return 0
 	}
-	return spans.Plus(v.clock.Wall, int64(left))
+	left := int64(min(grace, v.graces.leftTo(order.Stamp, v.clock))) // The grace may have stood still.
+	kept := spans.Plus(order.Stamp, int64(grace+longestLead)) - v.clock.Now
+	switch {
+	case v.clock.Wall < promised && kept > 0:
+		return min(promised, spans.Plus(v.clock.Wall, max(kept, left)))
+	case left > 0:
+		return spans.Plus(v.clock.Wall, left)
+	}
+	return 0
 }
 
 // OldestUndoable returns the index of the oldest order that can still be undone, or zero.
 func (v *View) OldestUndoable() (index uint64) {
-	for order, standing := range v.Standings() {
-		if standing.Until != 0 {
-			index = order.Index
-		} else if v.graceEnd(order) == 0 {
-			break
-		}
+	for order := range v.undoable() {
+		index = order.Index
 	}
 	return index
 }
@@ -98,7 +129,7 @@ func (v *View) OldestUndoable() (index uint64) {
 func (v *View) UndoNeedsOldCheckpoints() bool {
 	var undone []uint64
 	for order, standing := range v.Standings() {
-		if v.graceEnd(order) == 0 {
+		if v.allLapsedThrough(order) {
 			break
 		}
 		undone = append(undone, order.GetUndo().GetLeftOut()...)

@@ -46,6 +46,9 @@ func (s *State) applyUndo(step *logpb.UndoStep) error {
 	case step.GetTidy():
 		s.tidyUndo()
 		return nil
+	case step.GetExtend() != nil:
+		s.extendAfterFailedUndo(step.GetExtend().Orders)
+		return nil
 	case !s.jobs.PreparesUndo() || s.jobs.Undo().Index != step.Undo:
 		return model.Refuse(model.Fenced, "the undo that began at index %d has ended", step.Undo)
 	}

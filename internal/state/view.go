@@ -27,13 +27,15 @@ type View struct {
 	voids    packed.View
 	jobs     *tables.View
 	marks    []*logpb.Mark
+	// extensions is empty below level 6.
+	extensions extensions
 	// list, if set, takes the place of the catalog's Rows.
 	list func(catalog.Query) iter.Seq[*catalog.Row]
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, nil}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, nil}
 }
 
 // Position returns the place of the last entry applied.

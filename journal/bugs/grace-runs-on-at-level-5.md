@@ -10,6 +10,10 @@
 
 A tester (a model) found two gaps in the first form. It judged the grace by destructive time, which catches up at double speed, so a second outage counted. And the watch for failing reads ended at the printed time. Both now go by the countdown.
 
+The limit of an hour was a guess at the ids, and few changes are made without the bucket. Time now stays stopped beyond the hour while the writers remember under a million.
+
+Under a leader of `13e2537` the grace still runs. A newer follower could hold an undo's lease through the outage, but that release's own undo would wait behind that lease and then come too late. Nothing was built for that.
+
 **Cost.** Retention and the forgetting of ids are late by the outage, for as long again. Level 5 does not record an order's destructive time, so `history` ends its offer at the printed time although the undo still works.
 
-**Test.** `TestTheGraceStandsStillAtLevel5`, `TestASecondOutageDoesNotUseUpTheGraceAtLevel5`.
+**Test.** `TestTheGraceStandsStillAtLevel5`, `TestASecondOutageDoesNotUseUpTheGraceAtLevel5`, `TestTimeStaysStoppedThroughALongOutageAtLevel5`.

@@ -8,6 +8,6 @@
 
 **Fix.** A listing that times out stops the grace. Each is given twice as long as the last try took, from 8 s up to a minute. So a hang is noticed within 10 s on a store that was quick, and a slow store soon counts as well again.
 
-**Cost.** On a store that always takes over a minute to list one key, an order can put off all deletion by a day. A denied listing still counts as no outage.
+**Cost.** On a store that always takes over a minute to list one key, an order can put off all deletion by a day. A denied listing [was mended later](failed-undo-loses-its-objects.md).
 
 **Test.** `TestListingsThatHangStopTheGrace` and `TestListingsThatAreAlwaysSlowLetTheGraceRun`.

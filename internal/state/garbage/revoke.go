@@ -53,6 +53,9 @@ func (v *Bin) RevokedBy(r *logpb.Revocation, clock jobs.Clock) iter.Seq2[Tombsto
 	}
 }
 
+// WasInCollection reports whether any job has been allowed to delete the object of one of the Tombstones.
+func (v *Bin) WasInCollection(t Tombstone) bool { return t.Number < v.reach || t.Burial.GetAttempted() }
+
 // NoteFork records that a restore has left the old history at an index.
 func (s *State) NoteFork(index uint64) { s.forked = index }
 

@@ -79,6 +79,9 @@ func (v *Bin) Tombstones() iter.Seq[Tombstone] { return tombstonesIn(v.tombstone
 // TombstoneCount counts the keys that wait out their grace.
 func (v *Bin) TombstoneCount() uint64 { return v.tombstones.Len() }
 
+// IsNearlyFull reports whether three quarters of the room for tombstones are taken.
+func (v *Bin) IsNearlyFull() bool { return v.tombstones.Len() > maxTombstones/4*3 }
+
 // NextTombstone returns the number that the next tombstone will get.
 func (v *Bin) NextTombstone() uint64 { return v.tombstones.End() }
 

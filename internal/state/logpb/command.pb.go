@@ -496,8 +496,10 @@ type Summary struct {
 	// Set in a learner's state, which lacks the ids made before this time.
 	IdFloor int64 `protobuf:"varint,9,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// From level 3.
-	Settings      *Settings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
-	Graces        *Graces   `protobuf:"bytes,11,opt,name=graces,proto3" json:"graces,omitempty"`
+	Settings *Settings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	Graces   *Graces   `protobuf:"bytes,11,opt,name=graces,proto3" json:"graces,omitempty"`
+	// From level 6.
+	Extensions    []*Extension `protobuf:"bytes,310,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,66 @@ func (x *Summary) GetGraces() *Graces {
 	return nil
 }
 
+func (x *Summary) GetExtensions() []*Extension {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
+// Extension is the time for which an order can still be undone, beyond its grace.
+type Extension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Left          int64                  `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extension) Reset() {
+	*x = Extension{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extension) ProtoMessage() {}
+
+func (x *Extension) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extension.ProtoReflect.Descriptor instead.
+func (*Extension) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Extension) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Extension) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 type Graces_Countdown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Before        int64                  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
@@ -619,7 +681,7 @@ type Graces_Countdown struct {
 
 func (x *Graces_Countdown) Reset() {
 	*x = Graces_Countdown{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +693,7 @@ func (x *Graces_Countdown) String() string {
 func (*Graces_Countdown) ProtoMessage() {}
 
 func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +761,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
 	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
-	"\r_verdict_hash\"\xe6\x02\n" +
+	"\r_verdict_hash\"\xa2\x03\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -712,7 +774,13 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\bid_floor\x18\t \x01(\x03R\aidFloor\x124\n" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12.\n" +
-	"\x06graces\x18\v \x01(\v2\x16.keelson.log.v1.GracesR\x06gracesB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
+	"\x06graces\x18\v \x01(\v2\x16.keelson.log.v1.GracesR\x06graces\x12:\n" +
+	"\n" +
+	"extensions\x18\xb6\x02 \x03(\v2\x19.keelson.log.v1.ExtensionR\n" +
+	"extensions\"5\n" +
+	"\tExtension\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\x03R\x04leftB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_command_proto_rawDescOnce sync.Once
@@ -726,7 +794,7 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: keelson.log.v1.Command
 	(*Reserve)(nil),          // 1: keelson.log.v1.Reserve
@@ -735,30 +803,32 @@ var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Graces)(nil),           // 4: keelson.log.v1.Graces
 	(*Mark)(nil),             // 5: keelson.log.v1.Mark
 	(*Summary)(nil),          // 6: keelson.log.v1.Summary
-	(*Graces_Countdown)(nil), // 7: keelson.log.v1.Graces.Countdown
-	(*RosterCommand)(nil),    // 8: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),      // 9: keelson.log.v1.JobsCommand
-	(*Settings)(nil),         // 10: keelson.log.v1.Settings
-	(*Roster)(nil),           // 11: keelson.log.v1.Roster
+	(*Extension)(nil),        // 7: keelson.log.v1.Extension
+	(*Graces_Countdown)(nil), // 8: keelson.log.v1.Graces.Countdown
+	(*RosterCommand)(nil),    // 9: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),      // 10: keelson.log.v1.JobsCommand
+	(*Settings)(nil),         // 11: keelson.log.v1.Settings
+	(*Roster)(nil),           // 12: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	8,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	9,  // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	9,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	10, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
 	5,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
 	2,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
 	1,  // 5: keelson.log.v1.Command.reserve:type_name -> keelson.log.v1.Reserve
-	10, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
-	7,  // 7: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
-	11, // 8: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	11, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
+	8,  // 7: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
+	12, // 8: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
 	5,  // 9: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	10, // 10: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
+	11, // 10: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
 	4,  // 11: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 12: keelson.log.v1.Summary.extensions:type_name -> keelson.log.v1.Extension
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -783,7 +853,7 @@ func file_keelson_log_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

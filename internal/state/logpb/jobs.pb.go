@@ -3585,6 +3585,7 @@ type UndoStep struct {
 	//	*UndoStep_Switch_
 	//	*UndoStep_GiveUp
 	//	*UndoStep_Tidy
+	//	*UndoStep_Extend_
 	Step          isUndoStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3697,6 +3698,15 @@ func (x *UndoStep) GetTidy() bool {
 	return false
 }
 
+func (x *UndoStep) GetExtend() *UndoStep_Extend {
+	if x != nil {
+		if x, ok := x.Step.(*UndoStep_Extend_); ok {
+			return x.Extend
+		}
+	}
+	return nil
+}
+
 type isUndoStep_Step interface {
 	isUndoStep_Step()
 }
@@ -3730,6 +3740,11 @@ type UndoStep_Tidy struct {
 	Tidy bool `protobuf:"varint,8,opt,name=tidy,proto3,oneof"`
 }
 
+type UndoStep_Extend_ struct {
+	// From level 6. It needs no lease.
+	Extend *UndoStep_Extend `protobuf:"bytes,310,opt,name=extend,proto3,oneof"`
+}
+
 func (*UndoStep_Begin) isUndoStep_Step() {}
 
 func (*UndoStep_Freeze_) isUndoStep_Step() {}
@@ -3743,6 +3758,8 @@ func (*UndoStep_Switch_) isUndoStep_Step() {}
 func (*UndoStep_GiveUp) isUndoStep_Step() {}
 
 func (*UndoStep_Tidy) isUndoStep_Step() {}
+
+func (*UndoStep_Extend_) isUndoStep_Step() {}
 
 // PendingUndo is the one undo that is under way.
 type PendingUndo struct {
@@ -4691,6 +4708,51 @@ func (x *JobsState_Queue) GetEnd() uint64 {
 	return 0
 }
 
+// Extend puts off the deadline of orders whose undo has failed for a cause that can be mended.
+type UndoStep_Extend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []uint64               `protobuf:"varint,1,rep,packed,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoStep_Extend) Reset() {
+	*x = UndoStep_Extend{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoStep_Extend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoStep_Extend) ProtoMessage() {}
+
+func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoStep_Extend.ProtoReflect.Descriptor instead.
+func (*UndoStep_Extend) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *UndoStep_Extend) GetOrders() []uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
 type UndoStep_Freeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -4700,7 +4762,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4774,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4787,7 @@ func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Freeze.ProtoReflect.Descriptor instead.
 func (*UndoStep_Freeze) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *UndoStep_Freeze) GetTables() []string {
@@ -4747,7 +4809,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4821,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4834,7 @@ func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Stage.ProtoReflect.Descriptor instead.
 func (*UndoStep_Stage) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 2}
 }
 
 func (x *UndoStep_Stage) GetFiles() []byte {
@@ -4808,7 +4870,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4882,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4895,7 @@ func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Switch.ProtoReflect.Descriptor instead.
 func (*UndoStep_Switch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 3}
 }
 
 func (x *UndoStep_Switch) GetFirst() uint64 {
@@ -4900,7 +4962,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +4974,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5043,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5055,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5043,7 +5105,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5117,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5545,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05grain\x18\b \x01(\x03R\x05grain\x12/\n" +
 	"\x06frozen\x18\t \x03(\v2\x17.keelson.log.v1.StretchR\x06frozen\x12\x1c\n" +
 	"\tuncounted\x18\n" +
-	" \x01(\x04R\tuncounted\"\xba\x05\n" +
+	" \x01(\x04R\tuncounted\"\x98\x06\n" +
 	"\bUndoStep\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\x04R\x04undo\x12\x16\n" +
 	"\x05begin\x18\x02 \x01(\bH\x00R\x05begin\x129\n" +
@@ -5492,7 +5554,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05drain\x18\x05 \x01(\bH\x00R\x05drain\x129\n" +
 	"\x06switch\x18\x06 \x01(\v2\x1f.keelson.log.v1.UndoStep.SwitchH\x00R\x06switch\x12\x19\n" +
 	"\agive_up\x18\a \x01(\bH\x00R\x06giveUp\x12\x14\n" +
-	"\x04tidy\x18\b \x01(\bH\x00R\x04tidy\x1a \n" +
+	"\x04tidy\x18\b \x01(\bH\x00R\x04tidy\x12:\n" +
+	"\x06extend\x18\xb6\x02 \x01(\v2\x1f.keelson.log.v1.UndoStep.ExtendH\x00R\x06extend\x1a \n" +
+	"\x06Extend\x12\x16\n" +
+	"\x06orders\x18\x01 \x03(\x04R\x06orders\x1a \n" +
 	"\x06Freeze\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x1a=\n" +
 	"\x05Stage\x12\x14\n" +
@@ -5572,7 +5637,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -5617,20 +5682,21 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobResult_Output)(nil),  // 40: keelson.log.v1.JobResult.Output
 	(*Sweep_Pass)(nil),        // 41: keelson.log.v1.Sweep.Pass
 	(*JobsState_Queue)(nil),   // 42: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Freeze)(nil),   // 43: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),    // 44: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),   // 45: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),      // 46: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),      // 47: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),      // 48: keelson.log.v1.Undone.Write
-	(*Hold)(nil),              // 49: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 50: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 51: keelson.log.v1.Priority
-	(*Collection)(nil),        // 52: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 53: keelson.log.v1.Requeued
-	(*Adoptions)(nil),         // 54: keelson.log.v1.Adoptions
-	(*Revocation)(nil),        // 55: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),    // 56: keelson.log.v1.OriginalsCheck
+	(*UndoStep_Extend)(nil),   // 43: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),   // 44: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),    // 45: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),   // 46: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),      // 47: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),      // 48: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),      // 49: keelson.log.v1.Undone.Write
+	(*Hold)(nil),              // 50: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 51: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 52: keelson.log.v1.Priority
+	(*Collection)(nil),        // 53: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 54: keelson.log.v1.Requeued
+	(*Adoptions)(nil),         // 55: keelson.log.v1.Adoptions
+	(*Revocation)(nil),        // 56: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),    // 57: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -5646,11 +5712,11 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	0,   // 10: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 11: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	8,   // 12: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	49,  // 13: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	50,  // 14: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	50,  // 13: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	51,  // 14: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	5,   // 15: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
 	39,  // 16: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	51,  // 17: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	52,  // 17: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	5,   // 18: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	5,   // 19: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	30,  // 20: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
@@ -5662,7 +5728,7 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	35,  // 26: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	11,  // 27: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,   // 28: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	52,  // 29: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	53,  // 29: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	6,   // 30: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	13,  // 31: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
 	39,  // 32: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
@@ -5684,13 +5750,13 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	18,  // 48: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
 	42,  // 49: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	14,  // 50: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	49,  // 51: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	53,  // 52: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	50,  // 51: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	54,  // 52: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
 	9,   // 53: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
 	23,  // 54: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	54,  // 55: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	55,  // 55: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
 	29,  // 56: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	55,  // 57: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	56,  // 57: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
 	21,  // 58: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
 	7,   // 59: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
 	8,   // 60: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
@@ -5722,29 +5788,30 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	26,  // 86: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
 	26,  // 87: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
 	26,  // 88: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	43,  // 89: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	44,  // 90: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	45,  // 91: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	2,   // 92: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	46,  // 93: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	48,  // 94: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	56,  // 95: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 96: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 97: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 98: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 99: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 100: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 101: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	47,  // 102: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	47,  // 103: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	47,  // 104: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	47,  // 105: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 106: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	44,  // 89: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	45,  // 90: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	46,  // 91: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	43,  // 92: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 93: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	47,  // 94: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	49,  // 95: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	57,  // 96: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	12,  // 97: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	6,   // 98: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	21,  // 99: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 100: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	23,  // 101: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 102: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	48,  // 103: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	48,  // 104: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	48,  // 105: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	48,  // 106: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 107: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -5801,6 +5868,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*UndoStep_Switch_)(nil),
 		(*UndoStep_GiveUp)(nil),
 		(*UndoStep_Tidy)(nil),
+		(*UndoStep_Extend_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5808,7 +5876,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

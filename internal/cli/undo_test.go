@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// runAgainst lists first a node that is down.
+func runAgainst(t *testing.T, node api.MaintenanceServiceHandler, args ...string) (code int, output string) {
+	_, handler := api.NewMaintenanceServiceHandler(node)
+	down := httptest.NewServer(nil)
+	t.Setenv("KEELSON_URL", down.URL+","+listen(t, handler))
+	t.Setenv("KEELSON_CREDENTIALS", "")
+	down.Close()
+	var out strings.Builder
+	code = Run(t.Context(), args, &Console{Out: &out, Err: &out})
+	return code, out.String()
+}
+
+// blindNode cannot read the bucket at its first undo.
+type blindNode struct {
+	retainingNode
+	asked atomic.Bool
+}
+
+func (n *blindNode) Undo(context.Context, *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
+	if !n.asked.Swap(true) {
+		return nil, api.ErrorOf(model.Refuse(model.Unreachable, "this writer cannot read the bucket: 503"))
+	}
+	return connect.NewResponse(&api.UndoResponse{Index: 9}), nil
+}
+
+func TestAnUndoWaitsForABucketThatFailsItsReads(t *testing.T) {
+	if code, out := runAgainst(t, new(blindNode), "undo", "7", "--yes"); code != 0 || !strings.Contains(out, "503") {
+		t.Errorf("it exits with %d after:\n%s", code, out)
+	}
+}
+
+// fastNode has a clock that is two days ahead.
+type fastNode struct{ retainingNode }
+
+func (fastNode) ListOrders(_ context.Context, r *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
+	now := time.Now().Add(48 * time.Hour)
+	order := &api.Order{Index: r.Msg.Index, Time: timestamppb.New(now), UndoUntil: timestamppb.New(now.Add(15 * time.Minute))}
+	return connect.NewResponse(&api.ListOrdersResponse{Orders: []*api.Order{order}}), nil
+}
+
+func TestADeadlineIsPrintedByTheCallersClockIfTheWritersAreFast(t *testing.T) {
+	_, out := runAgainst(t, fastNode{}, "policy", "retention", "wind", "2h")
+	_, printed, _ := strings.Cut(out, "` before ")
+	deadline, err := time.Parse(time.RFC3339+".\n", printed)
+	if err != nil || time.Until(deadline).Round(5*time.Minute) != 15*time.Minute {
+		t.Error(out, err)
+	}
+}

@@ -1,0 +1,17 @@
+# An undo that was asked for in time, and failed, lost its objects a minute later
+
+**Found** by testers (models), once with denied listings and once with a small writer.
+
+**How it showed.** The undo was refused. By the time that the policy was mended, or a writer had more memory, it was too late.
+
+**Cause.** The watch of the bucket took a denial for no outage. And a failed attempt left only a minute, whatever had made it fail.
+
+**Fix.** A denied listing stops the grace as any other failure does. But a watch can only guess at what an undo needs: a policy may deny one folder, and memory is no matter of the bucket. So the failure itself is now recorded. From level 6, a writer whose undo fails for the bucket, for memory or for a lagging node commits an extension of a day for its orders. `history` shows it, and it ends with the undo. An order whose deadline has passed gets none.
+
+An orphan that an undo lists for the first time used to count as lost once its grace had passed. It now does only once a collection has covered it, as with any other object.
+
+**Options that were dropped.** To keep the lease alive would work at level 5, but it dies with the very writer that must be restarted, and any other undo ends it. To extend at the start of each attempt would also cover the death of every writer, but then an undo that is called off would stop all erasure for a day.
+
+**Cost.** After such a failure, all deletion waits for the undo, or for a day. `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
+
+**Test.** `TestListingsThatAreDeniedStopTheGrace`, `TestAnUndoThatTheBucketFailsCanBeMadeForADay` and `TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects`.
