@@ -57,6 +57,9 @@ type Node struct {
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]
 
+	// heardRevoked wakes keepRevoked.
+	heardRevoked machine.Signal
+
 	pager *paging.Pager
 	// fileRequests admits those of paged readers to this writer.
 	fileRequests machine.Semaphore
@@ -86,6 +89,9 @@ func Open(cfg Config) (*Node, error) {
 	n.cfg.Replica.FitHistory(n.cfg.Budget.Heap())
 	n.pager, n.fileRequests = n.newPager(), cfg.Runtime.NewSemaphore(maxFileRequests)
 	n.epoch.Store(&epochStatus{Status: epoch.Status{Sighted: true}})
+	if cfg.Revocations != nil {
+		n.loadRevoked()
+	}
 	n.announce("starting")
 	return n, nil
 }
@@ -103,8 +109,8 @@ func (n *Node) Run(ctx context.Context, database Database) error {
 	if n.cfg.Uptime != nil && n.cfg.Role == model.Writer {
 		tasks.start(n.keepBootTime)
 	}
-	if n.cfg.Revocations != nil && n.cfg.Role == model.Writer {
-		tasks.start(n.forgetRemovedWriters)
+	if n.cfg.Revocations != nil {
+		tasks.start(n.keepRevoked)
 	}
 	err := tasks.wait()
 	n.maintainer.awaitEnd()
@@ -139,6 +145,7 @@ func (n *Node) takePart(ctx context.Context) error {
 		}
 		n.cfg.Logger.Error("setting the data directory aside and joining again", "reason", err)
 		n.announce("starting over: " + err.Error())
+		n.forgetFormerWriters()
 		if err := n.dir.setAside(n.cfg.Runtime.Wall()); err != nil {
 			return err
 		}

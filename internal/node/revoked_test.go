@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -87,9 +85,42 @@ func TestARevocationOutlastsARestartWhileItsWriterIsDown(t *testing.T) {
 	c.start("w2", model.Writer)
 	c.save("w2")
 	time.Sleep(2 * time.Second)
-	var wrong error
 	if !slices.Contains(c.revocations["w2"].All(), "alice") {
-		wrong = errors.New("w2 takes the name again, though it has reached w3")
+		t.Error("w2 takes the name again, though it has reached w3")
 	}
-	known.Bug(t, wrong)
+}
+
+func TestANodeThatRestartsAloneKnowsTheRevokedNamesAtOnce(t *testing.T) {
+	c, first := newClusterRevokingAlice(t)
+	for name := range c.revocations {
+		c.stop(name)
+	}
+	for name, role := range map[string]model.Role{"w2": model.Writer, "r1": model.Reader, "c1": model.Compactor} {
+		c.revocations[name] = new(identity.Revocations)
+		c.start(name, role)
+		if !slices.Contains(c.revocations[name].All(), "alice") {
+			t.Errorf("%s takes the name again", name)
+		}
+	}
+	first.pardoned.Store(true)
+	c.start("w1", model.Writer)
+	c.start("w3", model.Writer)
+	c.awaitNobodyRevoked()
+}
+
+func TestAWriterThatNeverHeardARevocationLearnsItFromAnother(t *testing.T) {
+	c, first := newClusterRevokingAlice(t)
+	c.await("all writers vote", func() bool { return len(c.nodes["w2"].replica.Roster().Voters().New) == 3 })
+	first.pardoned.Store(true)
+	c.awaitNobodyRevoked()
+	c.stop("w2")
+	first.pardoned.Store(false)
+	c.await("w3 has heard", func() bool { return slices.Contains(c.revocations["w3"].All(), "alice") })
+	c.stop("w1")
+	c.revocations["w2"] = new(identity.Revocations)
+	c.start("w2", model.Writer)
+	c.await("w2 has heard", func() bool { return slices.Contains(c.revocations["w2"].All(), "alice") })
+	first.pardoned.Store(true)
+	c.start("w1", model.Writer)
+	c.awaitNobodyRevoked()
 }

@@ -32,7 +32,7 @@ func parseRevoked(text string) (names map[string]bool, err error) {
 }
 
 // Revocations holds the names that writers have told a node, so that one which has missed the file refuses them too.
-// A writer tells other writers only the names in its own file, or a name could never be taken back.
+// Each name stays with the writer whose file lists it, or it could never be taken back.
 // It is safe for concurrent use.
 type Revocations struct {
 	mu       sync.Mutex
@@ -45,6 +45,8 @@ type Revocations struct {
 type telling struct {
 	id    uint64
 	names []string
+	// direct is set once this process has heard the writer itself.
+	direct bool
 }
 
 type sortedNames struct{ atomic.Value }
@@ -54,10 +56,12 @@ func (s *sortedNames) get() []string {
 	return names
 }
 
-func (s *sortedNames) set(lists ...[]string) {
+func (s *sortedNames) set(lists ...[]string) { s.Store(union(lists...)) }
+
+func union(lists ...[]string) []string {
 	names := slices.Concat(lists...)
 	slices.Sort(names)
-	s.Store(slices.Compact(names))
+	return slices.Compact(names)
 }
 
 // Own returns the names in the node's own file. The caller must not change them.
@@ -70,10 +74,35 @@ func (r *Revocations) All() []string { return r.all.get() }
 func (r *Revocations) Hear(writer string, id uint64, names []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.note(writer, telling{id: id, names: names, direct: true})
+}
+
+// Recall takes what a writer once told this node or another. Nothing says which of two such lists is the newer,
+// so they all count, until the writer itself is heard.
+func (r *Revocations) Recall(writer string, id uint64, names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if known := r.byWriter[writer]; !known.direct {
+		r.note(writer, telling{id: id, names: union(known.names, names)})
+	}
+}
+
+// Each gives the list of every writer that has one, in order. The function must not call r.
+func (r *Revocations) Each(give func(writer string, id uint64, names []string)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, writer := range slices.Sorted(maps.Keys(r.byWriter)) {
+		if t := r.byWriter[writer]; len(t.names) > 0 {
+			give(writer, t.id, t.names)
+		}
+	}
+}
+
+func (r *Revocations) note(writer string, t telling) {
 	if r.byWriter == nil {
 		r.byWriter = map[string]telling{}
 	}
-	r.byWriter[writer] = telling{id, names}
+	r.byWriter[writer] = t
 	r.mergeHeard()
 }
 
