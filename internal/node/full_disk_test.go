@@ -1,14 +1,11 @@
 package node_test
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -35,35 +32,26 @@ func (s *shortage) startWriter(c *cluster, failing disk.Op, errno syscall.Errno)
 }
 
 // Of two writers, both must have a change for it to be saved.
+func checkOutlastsShortage(t *testing.T, failing disk.Op, errno syscall.Errno) {
+	c, full := newCluster(t, 1), new(shortage)
+	writer := full.startWriter(c, failing, errno)
+	full.on.Store(true)
+	c.await("it tries again, or ends", func() bool { return full.failures.Load() > 3 || len(writer.ended) > 0 })
+	if len(writer.ended) > 0 {
+		t.Fatalf("it ended with %v", <-writer.ended)
+	}
+	full.on.Store(false)
+	c.save("w2")
+	c.checkSaved()
+}
+
 func TestAWriterOutlastsAFullDisk(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
-		t.Run(errno.Error(), func(t *testing.T) {
-			c, full := newCluster(t, 1), new(shortage)
-			writer := full.startWriter(c, disk.OpWrite, errno)
-			full.on.Store(true)
-			c.await("it tries again, or ends", func() bool { return full.failures.Load() > 3 || len(writer.ended) > 0 })
-			if len(writer.ended) > 0 {
-				t.Fatalf("it ended with %v", <-writer.ended)
-			}
-			full.on.Store(false)
-			c.save("w2")
-			c.checkSaved()
-		})
+		t.Run(errno.Error(), func(t *testing.T) { checkOutlastsShortage(t, disk.OpWrite, errno) })
 	}
 }
 
 // NFS and thin volumes take the write, and say only then that it did not fit.
 func TestAWriterOutlastsADiskThatIsFoundFullAtASync(t *testing.T) {
-	c, full := newCluster(t, 1), new(shortage)
-	writer := full.startWriter(c, disk.OpSync, syscall.ENOSPC)
-	full.on.Store(true)
-	var ended error
-	select {
-	case ended = <-writer.ended:
-		if !errors.Is(ended, syscall.ENOSPC) {
-			t.Fatalf("it ended with %v", ended)
-		}
-	case <-time.After(time.Minute):
-	}
-	known.Bug(t, ended)
+	checkOutlastsShortage(t, disk.OpSync, syscall.ENOSPC)
 }

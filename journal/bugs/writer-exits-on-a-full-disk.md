@@ -9,8 +9,11 @@ To run the writer anew inside the process was weighed too. Its readers would the
 
 A tester (a model) then found that `status` called such a writer down or cut off, where the exit had named the cause. It now names the disk (`TestStatusNamesTheDiskOfAWriterThatIsStillHeard`).
 
-**Left open.** If every disk is full, clients' errors do not name that. A sync that fails still ends the writer. Linux forgets what it did not write, so a second sync would succeed and prove nothing.
+**Left open.** If every disk is full, clients' errors do not name that.
+
+**A sync that finds the disk full** ended the writer until later. Linux forgets what it did not write, so a second sync would succeed and prove nothing. The log's files now keep a copy of each write since the last sync,
+and make them all again, in order, before they sync again. That is what opening the log already did after such an exit. It costs one more copy of each batch in memory. Any other failure of a sync still ends the writer.
 
 **Cost.** A supervisor no longer sees an exit. The log names the cause once.
 
-**Tests.** `TestAWriterOutlastsAFullDisk`, which was an expected failure, and `TestALogOnAPatientDiskOutlastsEveryShortage`. `TestAWriterOutlastsADiskThatIsFoundFullAtASync` is expected to fail.
+**Tests.** `TestAWriterOutlastsAFullDisk`, which was an expected failure, and `TestALogOnAPatientDiskOutlastsEveryShortage`. The second now fails syncs too, and loses records at its power cut if only the sync is repeated. `TestAWriterOutlastsADiskThatIsFoundFullAtASync` was an expected failure.

@@ -13,8 +13,6 @@ func Lacking(err error) bool {
 }
 
 // Patient is an FS that leaves each call which needs space or a file descriptor to Persist, which may repeat it.
-//
-// A file's sync is never repeated. Linux forgets what a failed one did not write, so the next would succeed without it.
 type Patient struct {
 	FS
 	Persist func(call func() error) error
@@ -53,7 +51,7 @@ func (p Patient) SyncDir(path string) (err error) {
 }
 
 func (p Patient) open(open func(string) (File, error), path string) (File, error) {
-	file := patientFile{persist: p.Persist}
+	file := &patientFile{persist: p.Persist}
 	err := p.Persist(func() (err error) {
 		file.File, err = open(path)
 		return err
@@ -67,12 +65,43 @@ func (p Patient) open(open func(string) (File, error), path string) (File, error
 type patientFile struct {
 	File
 	persist func(call func() error) error
+	// unsynced makes each change since the last sync again.
+	unsynced []func() error
 }
 
-func (f patientFile) WriteAt(data []byte, offset int64) (n int, err error) {
-	err = f.persist(func() error {
-		n, err = f.File.WriteAt(data, offset)
+func (f *patientFile) WriteAt(data []byte, offset int64) (int, error) {
+	data = slices.Clone(data)
+	var written int
+	err := f.change(func() (err error) {
+		written, err = f.File.WriteAt(data, offset)
 		return err
 	})
-	return n, err
+	return written, err
+}
+
+func (f *patientFile) Truncate(size int64) error {
+	return f.change(func() error { return f.File.Truncate(size) })
+}
+
+func (f *patientFile) change(call func() error) error {
+	f.unsynced = append(f.unsynced, call)
+	return f.persist(call)
+}
+
+// Sync is never repeated by itself. Linux forgets what a failed one did not write, so the next would succeed without it.
+func (f *patientFile) Sync() error {
+	var forgotten []func() error
+	err := f.persist(func() error {
+		for _, redo := range forgotten {
+			if err := redo(); err != nil {
+				return err
+			}
+		}
+		forgotten = f.unsynced
+		return f.File.Sync()
+	})
+	if err == nil {
+		f.unsynced = nil
+	}
+	return err
 }

@@ -10,7 +10,7 @@ import (
 // Each call that needs space or a file descriptor fails once, as segments are made, sealed and trimmed.
 func TestALogOnAPatientDiskOutlastsEveryShortage(t *testing.T) {
 	files, repeating := disk.NewMemory(), false
-	shortages := map[disk.Op]error{disk.OpCreate: syscall.EMFILE, disk.OpWrite: syscall.ENOSPC, disk.OpRename: syscall.ENOSPC, disk.OpSyncDir: syscall.ENFILE}
+	shortages := map[disk.Op]error{disk.OpCreate: syscall.EMFILE, disk.OpWrite: syscall.ENOSPC, disk.OpSync: syscall.ENOSPC, disk.OpRename: syscall.ENOSPC, disk.OpSyncDir: syscall.ENFILE}
 	files.Before = func(op disk.Op, _ string) error {
 		if repeating {
 			return nil
