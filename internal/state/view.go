@@ -136,6 +136,7 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 	return func(yield func(*catalog.Row, *model.File) bool) {
 		table := v.jobs.Table(q.Table)
 		var shared model.DeleteLists
+		var runs deleteRuns
 		var file model.File
 		list(q)(func(row *catalog.Row) bool {
 			if row.CopyTo(&file); !table.MayHide(&file) {
@@ -143,6 +144,7 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 			}
 			file = row.File(q.Table)
 			table.Annotate(&file)
+			file.PendingDeletes = runs.share(file.PendingDeletes)
 			shared.Share(&file)
 			return yield(row, &file)
 		})

@@ -12,6 +12,10 @@ A query is charged for each list that differs, and is refused past 640 MiB. List
 
 **Cost.** Such a watch needs a new listing.
 
-**Left.** A job's list of inputs is still not charged for its deletes. Only an administrator can make those differ. With a file between each two of 1,024 pending deletes they take about 50 MB (`TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes`, expected to fail).
+**A job's inputs.** With a file between each two of 1,024 pending deletes, every file had another list, and a job held about 50 MB of them. A listing now keeps such lists as pieces of one run, which grows at either end.
+That covers deletes of series, of all that is older than some time, and of a range that moves on, in any order of the files (`TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes`, which was an expected failure, and `TestSharingChangesNoListOfDeletes`).
+
+**Left.** Deletes of scattered ranges give each file another subset, which no run holds, and a job is not charged for those. Only an administrator can order them. `TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes` is expected to fail.
+Lists of pointers would take a twelfth as much, but `File.PendingDeletes` is public.
 
 **Tests.** `TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing`, `TestAQueryIsChargedForEachDifferentListOfDeletes`, `TestAQueryNeedsRoomForWhatItsFilesHide`. The reader of the first case now peaks at 83 MiB.

@@ -2,30 +2,55 @@ package tables_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A job holds such a listing, and no budget counts it.
-func TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes(t *testing.T) {
-	p := newPlanner(t)
-	minute := p.minuteAgo(0)
-	for range tables.MaxDeletes {
-		p.add("raw", minute)
-		p.must(p.delete("raw", minute))
+// checkDeletesAreShared writes a file before each of the most deletes. A job holds such a listing, and no budget counts it.
+func checkDeletesAreShared(p *planner, next func(i int) (file, erased model.Span)) error {
+	for i := range tables.MaxDeletes {
+		file, erased := next(i)
+		p.add("raw", file)
+		p.must(p.delete("raw", erased))
 	}
 	held := map[*model.Delete]bool{}
-	for _, file := range p.files("raw", minute) {
+	for _, file := range p.files("raw", model.AllTime()) {
 		for i := range file.PendingDeletes {
 			held[&file.PendingDeletes[i]] = true
 		}
 	}
-	var wrong error
 	if len(held) > model.StripeCount*tables.MaxDeletes {
-		wrong = fmt.Errorf("%d deletes are held %d times in all", tables.MaxDeletes, len(held))
+		return fmt.Errorf("%d deletes are held %d times in all", tables.MaxDeletes, len(held))
 	}
-	known.Bug(t, wrong)
+	return nil
+}
+
+func TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes(t *testing.T) {
+	minute := newPlanner(t).minuteAgo(0)
+	within := func(from, to int) model.Span {
+		return model.Span{Min: minute.Min + int64(from), Max: minute.Min + int64(to)}
+	}
+	for name, next := range map[string]func(int) (file, erased model.Span){
+		"one time":     func(int) (_, _ model.Span) { return minute, minute },
+		"a backfill":   func(i int) (_, _ model.Span) { return within(2000-i, 2000-i), minute },
+		"moving range": func(i int) (_, _ model.Span) { return within(i+300, i+300), within(i, i+300) },
+	} {
+		if err := checkDeletesAreShared(newPlanner(t), next); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes(t *testing.T) {
+	p, random := newPlanner(t), rand.New(rand.NewPCG(1, 1))
+	instant := func() model.Span {
+		at := p.minuteAgo(0).Min + random.Int64N(1000)
+		return model.Span{Min: at, Max: at}
+	}
+	known.Bug(t, checkDeletesAreShared(p, func(int) (_, _ model.Span) { return instant(), spans.Hull(instant(), instant()) }))
 }
