@@ -59,6 +59,7 @@ func (c Config) mostRoom() int64 {
 // Budget implements model.Resources. Its methods are safe for concurrent use.
 type Budget struct {
 	cores *scheduler
+	brake *brake
 	heap  int64
 	// mostRoom bounds the room of a process that has no limit of its own.
 	mostRoom int64
@@ -88,7 +89,7 @@ func New(cfg Config) *Budget {
 		cfg.Heap, cfg.Shared = modestWriterFraction*modestRoom, true
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
-	b := &Budget{cores: newScheduler(cfg), heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
+	b := &Budget{cores: newScheduler(cfg), brake: newBrake(), heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), forJobs: slices.Contains(jobParts, name), tables: map[string]int64{}}

@@ -133,6 +133,7 @@ func (p *Part) Reserve(ctx context.Context, table string, bytes int64) (model.Re
 	b.mu.Unlock()
 	select {
 	case <-w.granted:
+		b.brake.pass(bytes)
 	case <-ctx.Done():
 	}
 	b.mu.Lock()
@@ -259,6 +260,7 @@ func (r *Reservation) Grow(bytes int64) bool {
 		return true
 	}
 	p := r.Part
+	p.budget.brake.pass(bytes)
 	p.budget.mu.Lock()
 	defer p.budget.unlockAndEvict()
 	alone := p.kind == work && p.held-r.bytes <= p.limit()/8 && r.bytes+bytes > p.limit()/2

@@ -116,9 +116,11 @@ func tuneCollector(limit int64, percent int) {
 }
 
 // collectorPercent returns how much garbage to allow, as GOGC does. Each change stops the world for a moment, so
-// there are few steps.
+// there are few steps. Work goes on allocating during a collection, which on a crowded machine ends late. So garbage
+// gets only half of what the limit leaves.
 func collectorPercent(live, working, limit int64) int {
 	garbage := min(live, garbageBytes) + min(max(min(workGarbageFactor*working, workGarbageBytes), min(working, live)), limit/workGarbageFraction)
+	garbage = min(garbage, (limit-live)/2)
 	return int(max(garbagePercent, 100*garbage/live)) / 10 * 10
 }
 

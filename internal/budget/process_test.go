@@ -23,3 +23,12 @@ func TestASmallLimitLeavesRoomForTheProgramsCode(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectionThatEndsLateHasRoom(t *testing.T) {
+	const limit = 432 << 20
+	for live := int64(16 << 20); live <= 300<<20; live += 4 << 20 {
+		if garbage := live * int64(collectorPercent(live, 80<<20, limit)) / 100; live+2*garbage > limit {
+			t.Errorf("with %d MiB alive, there may be %d of garbage", live>>20, garbage>>20)
+		}
+	}
+}

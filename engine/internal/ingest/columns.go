@@ -1,6 +1,10 @@
 package ingest
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
 
 const (
 	// A column takes about columnBytes until it is saved, and as few as 4 in the text.
@@ -9,6 +13,9 @@ const (
 	requestColumns = 1 << 20
 	// freeColumns are paid for by requestBytes.
 	freeColumns = 16
+	// A flush holds a string as a page, as a compressed page and in a file, which takes encodedPerByte more than
+	// its text was charged. The first freeTextBytes fit in the buffers that encoders keep.
+	encodedPerByte, freeTextBytes = 2, 256 << 10
 )
 
 var errTooManyColumns = fmt.Errorf("the tables have over %d tags and fields in all, counting each type of a field: split the body into several requests", requestColumns)
@@ -17,14 +24,33 @@ var errTooManyColumns = fmt.Errorf("the tables have over %d tags and fields in a
 type columnCharge struct {
 	held    *account
 	columns int
-	bytes   int64
+	// text is the length of their strings and of their tags' values.
+	text  int
+	bytes int64
 }
 
 func (c *columnCharge) widen(columns int) error {
 	if c.columns += columns; c.columns > requestColumns {
 		return errTooManyColumns
 	}
-	bytes := int64(max(0, c.columns-freeColumns)) * columnBytes
+	return c.settle()
+}
+
+func (c *columnCharge) addTexts(tables map[string]*points.Pile) error {
+	for _, pile := range tables {
+		c.text += pile.TextBytes()
+	}
+	return c.settle()
+}
+
+// reset gives up the charge for an earlier batch.
+func (c *columnCharge) reset() {
+	c.columns, c.text = 0, 0
+	_ = c.settle() // Only a charge that grows can fail.
+}
+
+func (c *columnCharge) settle() error {
+	bytes := int64(max(0, c.columns-freeColumns)*columnBytes + max(0, c.text-freeTextBytes)*encodedPerByte)
 	if err := c.held.charge(bytes - c.bytes); err != nil {
 		return err
 	}

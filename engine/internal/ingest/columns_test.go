@@ -91,3 +91,15 @@ func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
 	}
 	n.MustWrite(t, strings.Repeat("m f=1 1\n", 12_000)) // It is over its part's ceiling, and has the node to itself.
 }
+
+func TestAWriteIsChargedForTheCopiesOfItsStrings(t *testing.T) {
+	n := newFakeNode()
+	body := strings.Repeat(`m f="`+strings.Repeat("x", 2000)+"\" 1\n", 1000)
+	release := n.LeaveRoom(model.IngestMemory, int64(5*len(body)))
+	if code := n.Post(body).Code; code != http.StatusTooManyRequests {
+		t.Errorf("with room for five copies: %d", code)
+	}
+	release()
+	n.LeaveRoom(model.IngestMemory, int64(6*len(body)))
+	n.MustWrite(t, body)
+}

@@ -84,10 +84,10 @@ func (in *Service) write(r *http.Request, o options) error {
 	defer held.close()
 	defer turn.End()
 	text := bodyBuffers.Get().(*bytes.Buffer)
-	defer recycle(text)
 	if err := readBody(r, text, held, turn); err != nil {
 		return in.unlessHopeless(err, held.used)
 	}
+	defer recycle(text) // Not sooner: a flood of refused writes would fill the pool, which no budget counts.
 	return in.saveLines(r.Context(), newWrite(in.catalog.BeginWrite(r), requestBytes+text.Len()), held, turn, text.Bytes(), o)
 }
 
@@ -165,10 +165,13 @@ func parse(client context.Context, turn *cores.Turn, parser *points.Parser, colu
 		return points.Batch{}, err
 	}
 	defer turn.End()
-	_ = columns.widen(-columns.columns) // An earlier batch is given up, which cannot fail.
+	columns.reset()
 	parser.Widened = columns.widen
 	batch := parser.Parse(text)
-	return batch, batch.Err
+	if batch.Err != nil {
+		return batch, batch.Err
+	}
+	return batch, columns.addTexts(batch.Tables)
 }
 
 func awaitCore(client context.Context, turn *cores.Turn) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -329,6 +330,22 @@ func TestASmallWriteDoesNotHoldALargeOnesMemory(t *testing.T) {
 	for range 100 {
 		if held := bodyBuffers.Get().(*bytes.Buffer).Cap(); held >= maxBodyBytes/2 {
 			t.Fatalf("the next write is charged %d bytes, and would hold %d", requestBytes, held)
+		}
+	}
+}
+
+func TestARefusedWriteLeavesNoBufferBehind(t *testing.T) {
+	n := newFakeNode()
+	runtime.GC() // Two collections empty the pool.
+	runtime.GC()
+	n.LeaveRoom(model.IngestMemory, 1<<20)
+	const line = "refused f=1 1\n"
+	if code := n.Post(strings.Repeat(line, 100_000)).Code; code != http.StatusTooManyRequests {
+		t.Fatal(code)
+	}
+	for range 100 {
+		if kept := bodyBuffers.Get().(*bytes.Buffer).AvailableBuffer(); bytes.HasPrefix(kept[:cap(kept)], []byte(line)) {
+			t.Fatalf("%d bytes are kept, and charged to nobody", cap(kept))
 		}
 	}
 }

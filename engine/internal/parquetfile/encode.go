@@ -74,7 +74,7 @@ func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
 	if len(tags)+len(fields) > 0 {
 		return Encoded{}, errors.New("a row group has a column that its file lacks")
 	}
-	group.data, group.meta.NumRows, group.meta.TotalCompressedSize = slices.Clone(e.out), int64(e.rows), int64(len(e.out))
+	group.data, group.meta.NumRows, group.meta.TotalCompressedSize = e.result(), int64(e.rows), int64(len(e.out))
 	return group, e.err
 }
 
@@ -122,6 +122,13 @@ func (e *encoder) texts(rows []uint32, texts []string) {
 }
 
 func appendPlain(data []byte, texts []string) []byte {
+	length := len(data)
+	for _, text := range texts {
+		length += 4 + len(text)
+	}
+	if length > cap(data) { // To grow by steps would leave four times as much garbage.
+		data = append(make([]byte, 0, max(length, cap(data)*5/4)), data...)
+	}
 	for _, text := range texts {
 		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(text))), text...)
 	}

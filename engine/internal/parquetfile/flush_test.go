@@ -2,6 +2,8 @@ package parquetfile
 
 import (
 	"bytes"
+	"crypto/rand"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -32,4 +34,29 @@ func TestALargeFlushIsDenseOnlyFromItsLevelAndReturnsBitForBit(t *testing.T) {
 			t.Fatalf("it came back otherwise: %v", err)
 		}
 	})
+}
+
+func TestAFlushOfLongTextsCopiesThemFourTimesAndKeepsNone(t *testing.T) {
+	const rows, length = 4000, 2000
+	v := &points.Vectors{Times: make([]int64, rows), Columns: []points.Column{{Field: "f", Kind: points.Text, Bits: make([]uint64, rows)}}}
+	text := make([]byte, length)
+	for range rows {
+		must(rand.Read(text))
+		v.Columns[0].Texts = append(v.Columns[0].Texts, string(text))
+	}
+	schema := NewSchema()
+	schema.Add(v)
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	must(Flush{}.Encode("m", schema, v, DenseLevel))
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if copies := (after.TotalAlloc - before.TotalAlloc) / (rows * length); copies > 4 {
+		t.Errorf("it made %d copies", copies)
+	}
+	if after.HeapAlloc > before.HeapAlloc+rows*length/2 {
+		t.Errorf("it kept %d bytes", after.HeapAlloc-before.HeapAlloc)
+	}
+	runtime.KeepAlive(v)
 }

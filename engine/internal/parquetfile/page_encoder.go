@@ -20,6 +20,9 @@ import (
 // A query decodes whole pages, so those of summaries have only summaryPageRows.
 const pageRows, summaryPageRows = 8192, 2048
 
+// keptPageBytes is the longest page for which an idle encoder keeps room.
+const keptPageBytes = 1 << 20
+
 // compressor writes Snappy's format, or Zstandard's in a dense file, into out if that is long enough.
 type compressor func(out, data []byte) []byte
 
@@ -58,9 +61,22 @@ func newEncoder(rows, pageRows int, compress compressor) *encoder {
 	return e
 }
 
+// reusable is false after a page of long texts. No budget counts what the pool holds.
+func (e *encoder) reusable() bool { return cap(e.values) <= keptPageBytes }
+
+// result returns the chunks, in memory that no later use of the encoder touches.
+func (e *encoder) result() []byte {
+	if e.reusable() {
+		return slices.Clone(e.out)
+	}
+	return e.out
+}
+
 func (e *encoder) release() {
-	e.chunks, e.chunk = nil, nil
-	encoders.Put(e)
+	if e.reusable() {
+		e.chunks, e.chunk = nil, nil
+		encoders.Put(e)
+	}
 }
 
 // begin starts the chunk of a leaf, given its path in the schema. Only the first element may be optional.

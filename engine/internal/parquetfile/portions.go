@@ -70,7 +70,7 @@ func (w *Writer) portionsByText(v *points.Vectors) iter.Seq[*points.Vectors] {
 		limit := groupTextBytes
 		if w.packed() {
 			limit = packedGroupBytes
-		} else if textBytes(v) <= limit {
+		} else if v.TextBytes() <= limit {
 			yield(v)
 			return
 		}
@@ -121,22 +121,6 @@ func (w *Writer) Divided(v *points.Vectors) iter.Seq[*points.Vectors] {
 }
 
 func (w *Writer) packed() bool { return slices.Contains(w.columns, cellsColumn) }
-
-// textBytes returns the bytes of all strings, and of the dictionaries of the tags.
-func textBytes(v *points.Vectors) (bytes int) {
-	add := func(texts []string) {
-		for _, text := range texts {
-			bytes += len(text)
-		}
-	}
-	for i := range v.Tags {
-		add(v.Tags[i].Values)
-	}
-	for i := range v.Columns {
-		add(v.Columns[i].Texts)
-	}
-	return bytes
-}
 
 // rowBytes returns about what each row adds to a row group's text.
 func rowBytes(v *points.Vectors, packed bool) []int {

@@ -258,3 +258,19 @@ func (s *split) find(value, spelling string) {
 func Resize[T any](s []T, length int) []T {
 	return slices.Grow(s[:cap(s)], max(0, length-cap(s)))[:length]
 }
+
+// TextBytes returns the bytes of all strings, and of the dictionaries of the tags.
+func (v *Vectors) TextBytes() (bytes int) {
+	add := func(texts []string) {
+		for _, text := range texts {
+			bytes += len(text)
+		}
+	}
+	for i := range v.Tags {
+		add(v.Tags[i].Values)
+	}
+	for i := range v.Columns {
+		add(v.Columns[i].Texts)
+	}
+	return bytes
+}
