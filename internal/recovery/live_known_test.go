@@ -1,9 +1,11 @@
 package recovery_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -57,7 +61,7 @@ func TestNoUndoIsOfferedAcrossAGapInTheArchive(t *testing.T) {
 	r.lose(t, segments[0].Key) // The newest sorts first.
 	later := r.erase(t, "wind", at(6))
 	r.archive(t)
-	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View()))
+	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View(), new(archive.Survey)))
 	if failureOf(t, r.undoOf(t, nil, mistake), "hole") == nil || first <= mistake || first > later {
 		t.Errorf("undos are offered from index %d, and the orders are at %d and %d", first, mistake, later)
 	}
@@ -105,13 +109,54 @@ func TestNoUndoIsOfferedAcrossADamagedSegment(t *testing.T) {
 	segments, _, err := r.store.List(t.Context(), layout.LogPrefix, "")
 	check(t, err)
 	r.save(t, at(6))
+	behindIt := r.erase(t, "wind", at(5)) // Its checkpoint is from before the damage.
 	r.checkpoint(t)
+	sound := r.erase(t, "wind", at(6))
+	r.archive(t)
+	survey := new(archive.Survey)
+	if first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View(), survey)); first > mistake {
+		t.Errorf("before the damage, undos are offered only from index %d", first)
+	}
 	r.lose(t, segments[0].Key)
 	must(r.store.Create(t.Context(), segments[0].Key, []byte("damaged")))
-	var wrong error
-	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View()))
-	if failureOf(t, r.undoOf(t, nil, mistake), "hole") != nil && first <= mistake {
-		wrong = errors.New("the history offers an undo that is refused")
+	first := must(recovery.FirstRedoable(t.Context(), machine.System(), r.store, r.State.View(), survey))
+	for _, order := range []uint64{mistake, behindIt, sound} {
+		if err := failureOf(t, r.undoOf(t, nil, order), "hole"); (err == nil) != (order >= first) {
+			t.Errorf("undos are offered from index %d, and that of %d gives %v", first, order, err)
+		}
 	}
-	known.Bug(t, wrong)
+}
+
+// rationedReads fails every read once it has served some.
+type rationedReads struct {
+	bucket.Store
+	left atomic.Int64
+}
+
+func (r *rationedReads) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if r.left.Add(-1) < 0 {
+		return nil, "", context.DeadlineExceeded
+	}
+	return r.Store.Get(ctx, key)
+}
+
+func TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.archive(t)
+	segments, _, err := r.store.List(t.Context(), layout.LogPrefix, "")
+	check(t, err)
+	for range 60 {
+		r.save(t, at(5))
+		r.archive(t)
+	}
+	r.lose(t, segments[0].Key)
+	must(r.store.Create(t.Context(), segments[0].Key, []byte("damaged")))
+	survey, store := new(archive.Survey), &rationedReads{Store: r.store}
+	for range 61 { // Each gets through one segment at least.
+		store.left.Store(30)
+		if first, _ := recovery.FirstRedoable(t.Context(), machine.System(), store, r.State.View(), survey); first > mistake {
+			return
+		}
+	}
+	t.Error("the damage is never found")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -49,11 +50,26 @@ func checkUndoable(view *state.View, indexes []uint64) error {
 	return errNoOrder(first)
 }
 
-// FirstRedoable returns an index below which the bucket lacks the log for an undo.
-func FirstRedoable(ctx context.Context, runtime machine.Runtime, store bucket.Store, view *state.View) (uint64, error) {
+// FirstRedoable returns an index below which the bucket lacks the log for an undo, which needs a checkpoint from before
+// its order and every entry since. Along with an error it returns as much as it has found.
+func FirstRedoable(ctx context.Context, runtime machine.Runtime, store bucket.Store, view *state.View, survey *archive.Survey) (uint64, error) {
+	checkpoints, err := checkpoint.Indexes(ctx, store, view.Roster().Epoch)
+	if err != nil {
+		return 0, err
+	}
+	var since uint64
+	if i, _ := slices.BinarySearch(checkpoints, view.OldestUndoable()); i > 0 {
+		since = checkpoints[i-1]
+	}
 	chain := archive.Chain{Runtime: runtime, Store: store, Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch}
-	index, err := chain.WholeAfter(ctx)
-	return index + 1, err
+	gap, err := survey.WholeAfter(ctx, chain, since)
+	if gap == 0 {
+		return 0, err
+	}
+	if i, _ := slices.BinarySearch(checkpoints, gap); i < len(checkpoints) {
+		return checkpoints[i] + 1, err
+	}
+	return endOfLog, err
 }
 
 func errNoOrder(index uint64) error {

@@ -6,8 +6,10 @@
 
 **Cause.** The offer went by the state, which knows nothing of the archive.
 
-**Fix, in part.** While any order is within its grace, `history` lists the archive, and offers no undo from before a missing segment. A damaged segment, or one that resumes from a checkpoint, shows only when it is read. To read all of a grace's segments is most of an undo's work, which `undo --dry-run` does.
+**Fix.** The first fix only listed the archive, and so found a missing segment and nothing else. Now the node also reads the segments, newest first, back to the checkpoint of the oldest order that is within its grace. That finds one which is damaged, or which resumes from a checkpoint. An undo is offered only if a checkpoint lies between the last gap and its order.
 
-**Cost.** One listing, and up to 2 s if the bucket does not answer. The offers then stand.
+To read them all is much of an undo's work. So a node remembers each sound segment by its size and ETag, and reads it only once.
 
-**Test.** `TestNoUndoIsOfferedAcrossAGapInTheArchive`.
+**Cost.** Two listings, and a GET for each segment that the node has yet to see. Under ingest that can be tens of thousands, so the first `history` after an old order can take up to half of its timeout. If that runs out, or a call gets no answer in 2 s, the offers that nothing has ruled out stand: to withhold a true offer is worse. Damage that leaves the ETag as it was is not seen in a segment that has been read before, and checkpoints are not read.
+
+**Test.** `TestNoUndoIsOfferedAcrossAGapInTheArchive`, `TestNoUndoIsOfferedAcrossADamagedSegment` and `TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext`.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -39,6 +40,7 @@ type Cluster struct {
 type Maintenance struct {
 	*operator
 	writers peers.Writers
+	survey  *archive.Survey
 }
 
 // Recovery implements api.RecoveryServiceHandler.
@@ -51,5 +53,5 @@ type Recovery struct {
 // New returns the services of one node.
 func New(cfg Config) (Cluster, Maintenance, Recovery) {
 	o := &operator{node: cfg.Node, store: cfg.Bucket, logger: cfg.Logger, relayed: cfg.Relayed}
-	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers}, Recovery{o, make(chan struct{}, 1)}
+	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers, new(archive.Survey)}, Recovery{o, make(chan struct{}, 1)}
 }

@@ -12,9 +12,11 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -65,19 +67,29 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 	})
 }
 
-// firstRedoable returns zero if the bucket does not answer soon, since the history is needed most in an outage.
+// firstRedoable goes by as much as the bucket shows in half of the caller's time.
 func (s Maintenance) firstRedoable(ctx context.Context, view *state.View) uint64 {
-	const patience = 2 * time.Second
 	if s.store == nil || view.OldestUndoable() == 0 {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	first, err := recovery.FirstRedoable(ctx, machine.System(), s.store, view)
-	if err != nil {
-		return 0
+	patience := retry.Limit
+	if deadline, set := ctx.Deadline(); set {
+		patience = time.Until(deadline)
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	store := bucket.Methods{Client: impatient{bucket.ClientOf(s.store)}}
+	first, _ := recovery.FirstRedoable(ctx, machine.System(), store, view, s.survey)
 	return first
+}
+
+// impatient soon gives up on a silent bucket, since the history is needed most in an outage.
+type impatient struct{ bucket.Client }
+
+func (i impatient) Do(ctx context.Context, request bucket.Request) (bucket.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return i.Client.Do(ctx, request)
 }
 
 // concerns reports whether an order is about a table. Every order is about the table with no name.

@@ -1,9 +1,10 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -12,18 +13,22 @@ import (
 
 // OldestIndex returns the index of the oldest checkpoint of an epoch whose manifest is in the bucket, or snapshot.ErrNone.
 func OldestIndex(ctx context.Context, store bucket.Store, epoch uint64) (uint64, error) {
-	var oldest string
-	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
+	indexes, err := Indexes(ctx, store, epoch)
+	if len(indexes) == 0 {
+		return 0, cmp.Or(err, snapshot.ErrNone)
+	}
+	return indexes[0], nil
+}
+
+// Indexes returns those of all such checkpoints, oldest first.
+func Indexes(ctx context.Context, store bucket.Store, epoch uint64) (indexes []uint64, _ error) {
+	keys, err := Keys(ctx, store, epoch)
+	for _, key := range slices.Backward(keys) {
+		digits, err := strconv.ParseUint(path.Base(path.Dir(key)), 16, 64)
 		if err != nil {
-			return 0, fmt.Errorf("list the checkpoints: %w", err)
+			return nil, err
 		}
-		if o.Size > 0 && IsKey(o.Key) {
-			oldest = max(oldest, o.Key)
-		}
+		indexes = append(indexes, ^digits)
 	}
-	if oldest == "" {
-		return 0, snapshot.ErrNone
-	}
-	digits, err := strconv.ParseUint(path.Base(path.Dir(oldest)), 16, 64)
-	return ^digits, err
+	return indexes, err
 }
