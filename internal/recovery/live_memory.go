@@ -14,7 +14,7 @@ func (u Undo) reserve(ctx context.Context, view *state.View) (release func(), _ 
 	if u.Memory == nil {
 		return func() {}, nil
 	}
-	held, err := u.Memory.Reserve(ctx, "", redoBytes(view, slices.Min(u.Indexes)))
+	held, err := u.Memory.Reserve(ctx, "", redoBytes(view, u.Indexes))
 	switch {
 	case model.ReasonOf(err) == model.Overloaded:
 		return nil, model.Refuse(model.Overloaded, "this writer lacks the memory for the undo: %v; "+
@@ -32,12 +32,32 @@ func howToKeepTheGrace(view *state.View) string {
 	return "run it again; a refused `keelson undo --yes` moves the deadline to a day later, and a dry run does not"
 }
 
-// redoBytes is about the memory that the undo of an order takes. Its state shares with the node's every block that has not
+// redoBytes is about the memory that the undo of some orders takes. Its state shares with the node's every block that has not
 // changed since its checkpoint. So it holds only the files that have left since, each as a record or else as a tombstone.
-func redoBytes(view *state.View, order uint64) int64 {
-	const perFile, perID, perTombstone = 2, 64, 128
-	unshared := min(view.Jobs().NextTombstone()-sharedTombstones(view, order), view.Jobs().TombstoneCount())
-	return int64(perFile*view.Catalog().Len()+perID*view.RememberedIDs()) + int64(perTombstone*unshared)
+func redoBytes(view *state.View, orders []uint64) int64 {
+	const perFile, perID = 2, 64
+	// These are measured, as multiples of a stored tombstone: see journal/bugs/no-undo-after-a-large-expiry.md.
+	const perUnshared, morePerReturning = 2, 2
+	work := view.Jobs()
+	unshared := min(work.NextTombstone()-sharedTombstones(view, slices.Min(orders)), work.TombstoneCount())
+	copies := perUnshared*unshared + morePerReturning*mayReturn(view, orders)
+	return int64(perFile*view.Catalog().Len()+perID*view.RememberedIDs()) + int64(copies*work.MeanTombstoneBytes(unshared))
+}
+
+// mayReturn counts the files that have left the chains of some orders' tables since the first of them.
+func mayReturn(view *state.View, orders []uint64) (files uint64) {
+	work, first, roots := view.Jobs(), slices.Min(orders), map[string]bool{}
+	for order := range work.Orders() {
+		if slices.Contains(orders, order.Index) {
+			roots[work.Root(order.Table)] = true
+		}
+	}
+	for t := range work.Tombstones() {
+		if t.Burial.GetIndex() >= first && roots[work.Root(t.Burial.GetTable())] {
+			files++
+		}
+	}
+	return files
 }
 
 // sharedTombstones returns the number below which the tombstones are known to be older than the redo of an order.

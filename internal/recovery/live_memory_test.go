@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -112,10 +111,8 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// checkReservation undoes a large delete, and weighs the heap at the switch. Its caller must not be a parallel test.
-func checkReservation(t *testing.T, keyDigits int) error {
-	r := newRuin(t)
-	mistake := r.eraseMany(t, 50_000, keyDigits)
+// checkReservation makes an undo, and weighs the heap at the switch. Its caller must not be a parallel test.
+func (r ruin) checkReservation(t *testing.T, mistake uint64) error {
 	before, held, memory := liveHeap(), int64(0), newMeteredMemory()
 	undo := r.undoOf(t, func(step *logpb.UndoStep) error {
 		if step.GetSwitch() != nil {
@@ -125,6 +122,7 @@ func checkReservation(t *testing.T, keyDigits int) error {
 	}, mistake)
 	undo.Memory = memory
 	must(undo.Run(t.Context()))
+	t.Logf("it holds %d KiB, and has reserved %d", held>>10, memory.asked>>10)
 	if held > memory.asked {
 		return fmt.Errorf("the undo holds %d KiB, and has reserved %d", held>>10, memory.asked>>10)
 	}
@@ -132,11 +130,13 @@ func checkReservation(t *testing.T, keyDigits int) error {
 }
 
 func TestAnUndoHoldsNoMoreThanItReserves(t *testing.T) {
-	check(t, checkReservation(t, 2))
+	r := newRuin(t)
+	check(t, r.checkReservation(t, r.eraseMany(t, 50_000, 2)))
 }
 
 func TestAnUndoHoldsNoMoreThanItReservesForLongKeys(t *testing.T) {
-	known.Bug(t, checkReservation(t, 128))
+	r := newRuin(t)
+	check(t, r.checkReservation(t, r.eraseMany(t, 50_000, 128)))
 }
 
 func TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects(t *testing.T) {
@@ -157,4 +157,10 @@ func TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects(t *testin
 	if r.keepsObjectsOf(t, mistake) {
 		t.Error("deletion still waits after the undo")
 	}
+}
+
+func TestASmallUndoHoldsNoMoreThanItReservesBesideALargeDelete(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.eraseMany(t, 50_000, 128)
+	check(t, r.checkReservation(t, mistake))
 }

@@ -20,6 +20,8 @@ The last row includes what the writer's own catalog gains, which is 65 and 258 b
 
 **Cost.** Each refused attempt holds all deletion for up to 10 s, and from level 6 leaves every grace at least a minute.
 
-**What is left.** The state knows only its last three checkpoints, so the undo of an order from before those still counts every tombstone. So does one that passes another undo. The estimate ignores the length of keys. The grace is kept only while the operator keeps trying, and not by a dry run. To wait for memory instead would hide the advice, and would not move on to a larger writer.
+**A second fix.** With long keys an undo held twice what it had reserved. The estimate now goes by the stored size of the newest tombstones: twice that for each file that has left, and four times for one of the order's own chain. It takes one more walk over the tombstones. A refusal now also [keeps the objects for a day](failed-undo-loses-its-objects.md).
 
-**Test.** `TestAnUndoThatIsRefusedForMemoryKeepsItsGrace`, `TestAnUndoReservesNothingForTombstonesFromBeforeItsCheckpoint` and `TestAnUndoHoldsNoMoreThanItReserves`. `TestAnUndoHoldsNoMoreThanItReservesForLongKeys` is expected to fail.
+**What is left.** The state knows only its last three checkpoints, so the undo of an order from before those still counts every tombstone. So does one that passes another undo. The estimate ignores the size of the files' meta. A dry run does not keep the grace. To wait for memory instead would hide the advice, and would not move on to a larger writer.
+
+**Test.** `TestAnUndoThatIsRefusedForMemoryKeepsItsGrace`, `TestAnUndoReservesNothingForTombstonesFromBeforeItsCheckpoint`, `TestAnUndoHoldsNoMoreThanItReserves`, `TestAnUndoHoldsNoMoreThanItReservesForLongKeys` and `TestASmallUndoHoldsNoMoreThanItReservesBesideALargeDelete`.

@@ -145,6 +145,15 @@ func (q *Queue) chunk(number uint64, yield func([]byte) bool) bool {
 	return true
 }
 
+// MeanBytes returns about how much room each of the newest records takes, or zero if there are none.
+func (q *Queue) MeanBytes(newest uint64) uint64 {
+	bytes, records := uint64(len(q.tail)), q.end%chunkRecords
+	for i := len(q.full) - 1; i >= 0 && records < newest; i-- {
+		bytes, records = bytes+uint64(len(q.full[i].Data)), records+chunkRecords
+	}
+	return bytes / max(records, 1)
+}
+
 // All yields the records, oldest first. Each is valid until the next.
 func (q *Queue) All() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
