@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -105,7 +104,7 @@ func TestStatusNamesDeniedUploadsInAnIdleClusterThatHasFiles(t *testing.T) {
 	proxy.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusForbidden, Match: func(r fault.Request) bool {
 		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
 	}})
-	known.Bug(t, c.soon(func(context.Context) error { return c.try("status").is(3, "403") }))
+	c.check(c.soon(func(context.Context) error { return c.try("status").is(3, "403") }))
 }
 
 func TestADeleteDoesNotWaitOutADeadCompactorsLease(t *testing.T) {

@@ -186,7 +186,7 @@ func (c *compactor) claim(ctx context.Context, merge model.Merge, stripeTag stri
 	if c.merger() != nil {
 		task.StripeTag = stripeTag
 	}
-	job, claimed, err := c.claimMerge(ctx, task, c.member)
+	job, claimed, err := c.claimMerge(ctx, task, c.member, c.pace.leaseDoublings(task.Inputs, c.Replica.View().Level()))
 	if err != nil {
 		return false
 	}
@@ -197,15 +197,16 @@ func (c *compactor) claim(ctx context.Context, merge model.Merge, stripeTag stri
 		defer c.disown(job.Id)
 		began := c.Runtime.Now()
 		err := c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again
-		c.pace.ended(task.Inputs, c.Runtime.Now().Sub(began), err == nil)
+		c.pace.ended(job, task.Inputs, c.Runtime.Now().Sub(began), err == nil)
 	})
 	return true
 }
 
 // claimMerge opens a claim with a key for each file of the task's budget, and returns a view that holds it.
-func (w *worker) claimMerge(ctx context.Context, task model.RewriteTask, member uint64) (*logpb.Job, *state.View, error) {
+func (w *worker) claimMerge(ctx context.Context, task model.RewriteTask, member uint64, leaseDoublings uint32) (*logpb.Job, *state.View, error) {
 	job := w.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
 	job.Shard, job.Member = task.Inputs[0].Shard, member
+	job.LeaseDoublings = leaseDoublings
 	if w.merger() != nil {
 		job.Striping = spans.StripingProto(tables.StripingOver(task.Inputs))
 	}
@@ -229,7 +230,7 @@ func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *log
 		claimed.Jobs().Table(file.Table).Annotate(&file)
 		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.Lease, shard: job.Shard, keys: job.Outputs}, task)
+	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.LeaseOf(job), shard: job.Shard, keys: job.Outputs}, task)
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}

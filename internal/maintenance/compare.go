@@ -128,7 +128,7 @@ func (c *comparisons) remake(ctx context.Context, log Log, m merge) error {
 	w.abandon(ctx, m.claim, nil)
 	view := w.Replica.View()
 	task := m.task(view, w.merger() != nil)
-	job, claimed, err := w.claimMerge(ctx, task, 0)
+	job, claimed, err := w.claimMerge(ctx, task, 0, 0)
 	if err != nil {
 		return err
 	}

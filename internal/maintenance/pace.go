@@ -4,7 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -13,6 +15,8 @@ import (
 type mergePace struct {
 	// most bounds the bytes of a merge's inputs. It is zero until one has taken too long.
 	most atomic.Uint64
+	// doublings lengthens the lease of a merge that cannot be cut to that size.
+	doublings atomic.Uint32
 }
 
 // cut returns the first inputs that fit, and two at least.
@@ -26,16 +30,25 @@ func (p *mergePace) cut(inputs []model.File) []model.File {
 	return inputs
 }
 
-// ended halves the bound after a merge that took all of its lease, and raises it after one that was quick.
-func (p *mergePace) ended(inputs []model.File, took time.Duration, landed bool) {
-	var size uint64
-	for _, file := range inputs {
-		size += file.Bytes
+// leaseDoublings returns what the claim of some inputs should ask for.
+func (p *mergePace) leaseDoublings(inputs []model.File, at level.Level) uint32 {
+	if at < level.Six || jobs.TotalBytes(inputs) < p.most.Load() {
+		return 0
 	}
+	return p.doublings.Load()
+}
+
+// ended halves the bound after a merge that took all of its lease, and raises it after one that was quick. If it has failed
+// so with the fewest inputs, the next gets twice the time.
+func (p *mergePace) ended(claim *logpb.Job, inputs []model.File, took time.Duration, landed bool) {
+	size := jobs.TotalBytes(inputs)
 	switch most := p.most.Load(); {
 	case took >= jobs.Lease:
 		p.most.Store(size/2 + 1)
 	case landed && most != 0 && took < jobs.Lease/4:
 		p.most.Store(max(most, 2*size))
+	}
+	if !landed && len(inputs) <= 2 && took >= jobs.LeaseOf(claim) {
+		p.doublings.Store(min(claim.LeaseDoublings+1, jobs.MaxLeaseDoublings))
 	}
 }

@@ -332,10 +332,6 @@ func TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied(t *testing.T) {
 		time.Sleep(time.Second)
 		leader.set(healthy)
 		time.Sleep(40 * time.Second)
-		var wrong error
-		if !aDelete.done(c) {
-			wrong = errors.New("it still waits after 40 s")
-		}
-		known.Bug(t, wrong)
+		c.equal("it is done after 40 s", aDelete.done(c), true)
 	})
 }

@@ -188,10 +188,11 @@ func setbackOf(view *state.View, job *logpb.Job) *logpb.Setback {
 // shortestLease is what any claim gets, since a new compactor may not be a member yet.
 const shortestLease = 30 * time.Second
 
-// isForfeit reports whether a claim ends before its lease, since its compactor has been dropped from the members.
-// If that one is only cut off, the seals fence it as they would at the lease's end.
+// isForfeit reports whether a claim ends before its lease, since its compactor has been dropped from the members, or since a
+// delete waits for it beyond the usual lease. If the compactor goes on, the seals fence it as they would at the lease's end.
 func isForfeit(view *state.View, claim *logpb.Job) bool {
 	_, present := view.Roster().Member(claim.Member)
-	held := jobs.Lease - time.Duration(claim.LeaseEnd-view.Clock().Now)
-	return claim.Member != 0 && !present && held >= shortestLease
+	held := jobs.LeaseOf(claim) - time.Duration(claim.LeaseEnd-view.Clock().Now)
+	waits := func(erasure *logpb.Erasure) bool { return view.Jobs().WaitsForClaim(erasure, claim) }
+	return claim.Member != 0 && !present && held >= shortestLease || held >= jobs.Lease && slices.ContainsFunc(view.Jobs().OpenErasures(), waits)
 }

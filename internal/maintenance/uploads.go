@@ -5,14 +5,17 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A cluster with no file is being set up, and its bucket's policy with it. Later, real uploads show most denials first.
+// While files are being added, their uploads show most denials first, so trials can be rare.
 const (
-	setUpTrialRest = 4 * time.Second
-	laterTrialRest = 5 * time.Minute
+	idleTrialRest = 4 * time.Second
+	busyTrialRest = 5 * time.Minute
+	// idleAfter is the time with no new file after which a cluster counts as idle.
+	idleAfter = 10 * time.Second
 )
 
 // KeepTryingUploads asks the store, until ctx ends, whether it would take a file of the executor's. A writer
@@ -21,14 +24,31 @@ func KeepTryingUploads(ctx context.Context, runtime machine.Runtime, store bucke
 	if executor == nil {
 		return
 	}
+	var trials uploadTrials
 	bucket.KeepOffering(ctx, runtime, store, func() (string, time.Duration) {
-		view, rest := replica.View(), laterTrialRest
-		if view == nil || !view.Started() {
+		view := replica.View()
+		if view == nil || !view.Started() || !trials.due(view, runtime.Now()) {
 			return "", 0
 		}
-		if view.Catalog().Len() == 0 {
-			rest = setUpTrialRest
-		}
-		return executor.Key("trial", "", model.NewIDAt(view.Clock().Present())), rest
+		return executor.Key("trial", "", model.NewIDAt(view.Clock().Present())), idleTrialRest
 	})
+}
+
+// uploadTrials paces them.
+type uploadTrials struct {
+	files          int
+	changed, tried time.Time
+}
+
+// due reports whether to make a trial now.
+func (u *uploadTrials) due(view *state.View, now time.Time) bool {
+	if files := view.Catalog().Len(); files != u.files {
+		u.files, u.changed = files, now
+	}
+	failed := now.Sub(u.tried) < idleTrialRest // No rest follows a failure.
+	if !failed && now.Sub(u.changed) < idleAfter && now.Sub(u.tried) < busyTrialRest {
+		return false
+	}
+	u.tried = now
+	return true
 }

@@ -6,6 +6,8 @@
 
 **Fix.** Seals are tried again within 10 s. From level 4, a job that is closed at last ends its back-off: the bucket has just taken a write.
 
-**Cost.** An empty PUT, up to four times, and a small entry in the log, every 10 s for each such job. A job that is denied, or fails though its seals succeed, still backs off, since nothing cheap shows that its fault has ended.
+**Cost.** An empty PUT, up to four times, and a small entry in the log, every 10 s for each such job.
 
-**Test.** `TestADeleteGoesOnSoonAfterUploadsHaveLongFailed`.
+**A second fix.** A job that was denied, or failed though its seals succeeded, still waited 5 minutes. A probe of the bucket would cover only one cause. But the back-off is there to bound the waste, and a denied attempt wastes next to nothing. So it now stops growing at 30 s, unless the last attempt took over a tenth of that, or over 30 jobs are failing. No entry's effect depends on it, so it holds at every level. Such a job is tried ten times as often as before, and may leave as many more seals.
+
+**Test.** `TestADeleteGoesOnSoonAfterUploadsHaveLongFailed` and `TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied`.

@@ -10,6 +10,8 @@
 
 **Cost.** After a long hang of the bucket, a few merges are smaller than they need be.
 
-**What is left.** Two files that take over a lease stay unmerged. Their rows are served and rolled up all the same. A lease that could be renewed would let one compactor hold up a delete for as long as it liked, so none was built.
+**A second fix.** Two files cannot be cut, and stayed unmerged. A longer lease had been rejected, since it would let a compactor hold up a delete. But the leader may end a claim at any time. So from level 6 a compactor that has run out of time on two files asks for twice the lease, up to 32 minutes, and the leader grants the part beyond 2 minutes only while no delete waits for it.
 
-**Tests.** `TestAMergeThatOutlastsItsLeaseIsMadeSmaller`. `TestTwoFilesThatTakeOverALeaseAreMerged` is expected to fail.
+**Its cost and limits.** A compactor that hangs, and stays a member, keeps others from those files for as long. A merge that a writer cannot check in 2 minutes still does not land, and neither does one that needs over 32.
+
+**Tests.** `TestAMergeThatOutlastsItsLeaseIsMadeSmaller`, `TestTwoFilesThatTakeOverALeaseAreMerged` and `TestALongerLeaseHoldsUpNoDelete`.

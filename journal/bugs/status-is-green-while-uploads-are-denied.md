@@ -12,9 +12,11 @@
 **A second fix.** A cluster that took no points was still green. Each writer now offers a write that cannot land beside a key of its executor's: every 4 s until the cluster has a file, and then
 every 5 minutes. Two fault tests held "the next write outside `_keelson/`" to catch an upload, and now pass over these.
 
+**A third fix.** An idle cluster that had files still showed a new denial up to 5 minutes late. The trials now come every 4 s whenever the number of files has stood still for 10 s.
+
 **What was not done.** `/readyz` does not follow this fault:
 a writer that left the load balancer would get no more uploads, forget the fault, and come back.
 
-**Cost.** Those requests. An idle cluster that has files shows a new denial up to 5 minutes late.
+**Cost.** Those requests, which by that rate come to 3 million a month for five idle writers.
 
-**Tests.** `TestCallsThatWorkHideNoOutageOfAnotherKindOfObject`, `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving`, `TestStatusNamesDeniedUploadsBeforeAnyPointFails`.
+**Tests.** `TestCallsThatWorkHideNoOutageOfAnotherKindOfObject`, `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving`, `TestStatusNamesDeniedUploadsBeforeAnyPointFails`, `TestStatusNamesDeniedUploadsInAnIdleClusterThatHasFiles`.

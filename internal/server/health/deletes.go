@@ -166,8 +166,9 @@ func obstacleIn(work *tables.View, erasure *logpb.Erasure, table string) string 
 		}
 	}
 	for _, job := range work.Open() {
-		if job.Kind == jobs.Compaction && job.Table == table && job.Index < erasure.Delete.Index && spans.Of(job).Overlaps(spans.Of(erasure.Delete)) {
-			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, spans.FormatTime(job.LeaseEnd))
+		if job.Kind == jobs.Compaction && job.Table == table && work.WaitsForClaim(erasure, job) {
+			lapses := job.LeaseEnd - int64(jobs.LeaseOf(job)-jobs.Lease)
+			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, spans.FormatTime(lapses))
 		}
 	}
 	return ""

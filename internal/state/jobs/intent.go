@@ -18,6 +18,14 @@ import (
 // can land for as long as it is open, and the leader seals its key before closing it.
 const Lease = 2 * time.Minute
 
+// MaxLeaseDoublings bounds how much longer a claim can ask to hold.
+const MaxLeaseDoublings = 4
+
+// LeaseOf returns the length of a claim's lease. Beyond Lease, it holds only while no delete waits for it.
+func LeaseOf(claim *logpb.Job) time.Duration {
+	return Lease << min(claim.LeaseDoublings, MaxLeaseDoublings)
+}
+
 // Open returns the open jobs, oldest first. The caller must not change them.
 func (v *Board) Open() []*logpb.Job { return v.open }
 
@@ -71,7 +79,7 @@ func (s *State) Claim(claim *logpb.Job, env Env) error {
 		if job.Kind != Compaction || job.Into != "" || len(job.Inputs) > 0 {
 			return model.Refuse(model.Invalid, "only a compaction can be claimed")
 		}
-		job.LeaseEnd = spans.Plus(env.Clock.Now, int64(Lease))
+		job.LeaseEnd = spans.Plus(env.Clock.Now, int64(LeaseOf(job)))
 		return nil
 	})
 }

@@ -21,6 +21,12 @@ const (
 
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 5 * time.Minute
+	// A job that fails cheaply is tried again within cheapBackoff, so that it soon goes on once its cause has passed. It
+	// waits longer only as far as its attempts would take more than a part in failingShare of the time, or all failed jobs
+	// together would be tried more often than once in attemptGap.
+	cheapBackoff = 30 * time.Second
+	failingShare = 10
+	attemptGap   = time.Second
 	// maxSealBackoff is that of a job which is still open. Only its seals are tried again, which costs next to nothing.
 	maxSealBackoff = 10 * time.Second
 	// setbackLife forgets work that is no longer attempted, such as a merge of files now gone.
@@ -38,7 +44,9 @@ func (v *Board) NextAttempt(b *logpb.Setback) int64 {
 	if b.Term == 0 {
 		return b.At
 	}
-	wait := min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)
+	took := min(time.Duration(b.At-b.Job.At), maxBackoff)
+	affordable := max(cheapBackoff, failingShare*took, time.Duration(len(v.setbacks))*attemptGap)
+	wait := min(firstBackoff<<min(b.Attempts-1, 16), affordable, maxBackoff)
 	if wait > maxSealBackoff && v.Job(b.Job.Id) != nil {
 		wait = maxSealBackoff
 	}

@@ -1485,9 +1485,11 @@ type Job struct {
 	// Of a claim: the member id of the process that made it. Unlike a name, no other can take that.
 	Member uint64 `protobuf:"fixed64,120,opt,name=member,proto3" json:"member,omitempty"`
 	// Set at apply: an undo has ended the history that it read, so it cannot land.
-	Void          bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Void bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
+	// Of a claim, from level 6: how often the usual lease is doubled.
+	LeaseDoublings uint32 `protobuf:"varint,310,opt,name=lease_doublings,json=leaseDoublings,proto3" json:"lease_doublings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1665,6 +1667,13 @@ func (x *Job) GetVoid() bool {
 		return x.Void
 	}
 	return false
+}
+
+func (x *Job) GetLeaseDoublings() uint32 {
+	if x != nil {
+		return x.LeaseDoublings
+	}
+	return 0
 }
 
 // JobEnd closes a job. With a result it lands; with a failure it is tried again later.
@@ -5293,7 +5302,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04each\x18\x04 \x01(\bR\x04each\"\xd0\x04\n" +
+	"\x04each\x18\x04 \x01(\bR\x04each\"\xfa\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -5319,7 +5328,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
 	"\x06inputs\x18\x12 \x03(\fR\x06inputs\x12\x16\n" +
 	"\x06member\x18x \x01(\x06R\x06member\x12\x13\n" +
-	"\x04void\x18\x82\x01 \x01(\bR\x04void\"\xda\x01\n" +
+	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12(\n" +
+	"\x0flease_doublings\x18\xb6\x02 \x01(\rR\x0eleaseDoublings\"\xda\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +

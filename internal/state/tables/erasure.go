@@ -135,3 +135,13 @@ func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 	}
 	return ""
 }
+
+// WaitsForClaim reports whether a merge may copy rows that an open erasure is to remove.
+func (v *View) WaitsForClaim(erasure *logpb.Erasure, claim *logpb.Job) bool {
+	span := spans.Of(erasure.Delete)
+	if rollup := v.Table(claim.Table).Rollup; rollup != nil {
+		span = rollup.align(span)
+	}
+	inTable := func(part *logpb.Erasure_Part) bool { return part.Table == claim.Table }
+	return claim.Index < erasure.Delete.Index && spans.Of(claim).Overlaps(span) && slices.ContainsFunc(erasure.Parts, inTable)
+}
