@@ -103,3 +103,25 @@ func TestAWriteIsChargedForTheCopiesOfItsStrings(t *testing.T) {
 	n.LeaveRoom(model.IngestMemory, int64(6*len(body)))
 	n.MustWrite(t, body)
 }
+
+func TestASmallWriterMakesFewFilesOfWideLinesThatLieFarApart(t *testing.T) {
+	var body strings.Builder
+	for day := range 300 {
+		body.WriteString("m f=1")
+		for field := range 990 {
+			fmt.Fprintf(&body, ",f%d=1", field)
+		}
+		fmt.Fprintf(&body, " %d\n", day*86_400e9)
+	}
+	n := newFakeNode()
+	n.Budget = budget.New(budget.Config{Heap: 128 << 20})
+	n.Ingest = New(n, n)
+	n.MustWrite(t, body.String())
+	var stored uint64
+	for _, file := range n.Files {
+		stored += file.Bytes
+	}
+	if charged := memoryFor([]byte(body.String())); int64(stored) > charged/2 {
+		t.Errorf("%d files take %d bytes, and the write was charged %d", len(n.Files), stored, charged)
+	}
+}

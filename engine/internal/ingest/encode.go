@@ -14,9 +14,17 @@ import (
 // minFilesPerTable is what each table of a flush may have, however many share it.
 const minFilesPerTable = 4
 
+// A column takes about 125 bytes in a file. With memoryPerFileColumn, those of a flush take an eighth of the memory for writes.
+const memoryPerFileColumn = 1000
+
 // filesPerTable shares out a flush's files. Each column of each file takes time to encode, however few cells it has. So all
 // files together get no more than the widest request has, or it could never be saved in time.
 func filesPerTable(tables map[string][]*points.Pile, files int) int {
+	return min(max(minFilesPerTable, files/len(tables)), filesWithin(tables, requestColumns))
+}
+
+// filesWithin returns how many files each table may have, if all together are to have so many columns. It is at least one.
+func filesWithin(tables map[string][]*points.Pile, most int) int {
 	columns := 0
 	for _, piles := range tables {
 		widest := 1
@@ -25,7 +33,7 @@ func filesPerTable(tables map[string][]*points.Pile, files int) int {
 		}
 		columns += widest
 	}
-	return min(max(minFilesPerTable, files/len(tables)), max(1, requestColumns/columns))
+	return max(1, most/columns)
 }
 
 type tableObject struct {
@@ -49,6 +57,8 @@ func (sparseError) Unwrap() error { return txn.ErrNotTogether }
 // carry the version, unless it is zero.
 func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, catalog host.Catalog) (objects []tableObject, err error) {
 	l, gaps := layout{now: catalog.Now(), files: filesPerTable(tables, files), namesGaps: catalog.Level() >= host.GapLevel}, 0
+	// A write is charged once for each column, however many files come to have it.
+	l.files = min(l.files, filesWithin(tables, int(catalog.Resources().Memory(model.IngestMemory).Size()/memoryPerFileColumn)))
 	for table, piles := range tables {
 		var flush parquetfile.Flush
 		if version != 0 {
