@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -62,13 +63,21 @@ func needSmallMemory(t *testing.T) {
 // mustHaveFitted fails if a container of smallMemory would have killed the node.
 func (c cluster) mustHaveFitted(node *local.Node) {
 	c.t.Helper()
+	if err := c.checkPeak(node, smallMemory); err != nil {
+		c.t.Error(err)
+	}
+}
+
+func (c cluster) checkPeak(node *local.Node, limit uint64) error {
+	c.t.Helper()
 	process, err := procfs.NewProc(node.PID())
 	c.check(err)
 	status, err := process.NewStatus()
 	c.check(err)
-	if status.VmHWM > smallMemory {
-		c.t.Errorf("%s peaked at %d MiB", node.Name, status.VmHWM>>20)
+	if status.VmHWM > limit {
+		return fmt.Errorf("%s peaked at %d MiB", node.Name, status.VmHWM>>20)
 	}
+	return nil
 }
 
 // events returns 8 MB of texts that do not compress.
@@ -160,16 +169,21 @@ func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
 	c.mustHaveFitted(c.leader())
 }
 
+func addingAMegabyte() model.Change {
+	change := adding()
+	for range 1000 {
+		file := foreignFile("wind", time.Now())
+		file.Meta = make([]byte, 1000)
+		change.Add = append(change.Add, file)
+	}
+	return change
+}
+
 // fillCatalog commits files, in the end at 5 MB a second, until a writer of the least memory refuses them. It returns the last change that was saved.
 func (c cluster) fillCatalog() (last model.Change) {
 	writer := api.NewCatalogServiceClient(c.HTTP, c.leader().URL())
 	for megabytes := range 200 {
-		change := adding()
-		for range 1000 {
-			file := foreignFile("wind", time.Now())
-			file.Meta = make([]byte, 1000)
-			change.Add = append(change.Add, file)
-		}
+		change := addingAMegabyte()
 		_, err := writer.Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(change)))
 		if err != nil && strings.Contains(err.Error(), "the catalog fills") {
 			return last
@@ -192,6 +206,39 @@ func TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles(t *testing.T) {
 		_, err := c.client().Commit(c.ctx(), change)
 		c.check(err)
 	}
+}
+
+// startUnequal starts three writers, of which so many followers have the least memory.
+func startUnequal(t *testing.T, small int) (cluster, []*local.Node) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 3})
+	large := c.leader()
+	followers := c.writersBut(large)[:small]
+	for _, follower := range followers {
+		follower.Kill()
+		follower.Flags = append(follower.Flags, "--memory", "256MiB")
+		c.check(follower.Start())
+		c.eventually(follower.Name+" is back", follower.Ready)
+	}
+	return c, followers
+}
+
+func TestACatalogDoesNotOutgrowAMajorityOfSmallerFollowers(t *testing.T) {
+	c, _ := startUnequal(t, 2)
+	c.fillCatalog()
+}
+
+func TestACatalogDoesNotOutgrowOneSmallerFollower(t *testing.T) {
+	c, small := startUnequal(t, 1)
+	client := c.client(c.writersBut(small[0])...)
+	for range 250 {
+		if c.leader() == small[0] { // It would refuse the files.
+			c.try("transfer")
+		}
+		_, err := client.Commit(c.ctx(), addingAMegabyte())
+		c.check(err)
+	}
+	known.Bug(t, c.checkPeak(small[0], 256<<20))
 }
 
 func TestAFullWriterTakesNoMoreFilesThroughAReader(t *testing.T) {

@@ -6,7 +6,10 @@
 
 **The first fix was in the wrong place.** It checked the requests that a writer took from clients. A commit through a reader, a follower or a compactor reaches the leader already encoded, and went past it, as did adoptions and copies from backups. The check is now where every command joins the queue for the log.
 
-**Still open.** A compactor, or a follower, with less memory than the leader can still be outgrown. It loses nothing. To refuse for its sake would let the smallest node, or a stolen compactor's key, stop all writes. A compactor could page its catalog as a reader does, but its choice of merges reads every file's record.
+**Smaller followers.** A reviewer (a model) suspected that a large leader would outgrow them, as during a resize. On real processes it did: two followers of 256 MiB were sent 200 MB of records. A writer now tells the others that it is full, and files are refused
+once the live writers that have room are no majority (`TestACatalogDoesNotOutgrowAMajorityOfSmallerFollowers`). An earlier release tells nothing, and counts as having room.
+
+**Still open.** A compactor, or a follower that the others can spare, with less memory than the leader can still be outgrown (`TestACatalogDoesNotOutgrowOneSmallerFollower`, expected to fail). It loses nothing. To refuse for its sake would let the smallest node, or a stolen compactor's key, stop all writes. A compactor could page its catalog as a reader does, but its choice of merges reads every file's record.
 
 **Cost.** Such a writer takes no points until files expire or it gets more memory. Meanwhile it decodes each change once more.
 
