@@ -120,6 +120,22 @@ cannot leave out the file's rows without giving part of an answer. Refusing the 
 
 A second model could not refute this. Only the admin right could be allowed to begin a table with a foreign file, but the documents give that to the ingest right.
 
+## A name that another sender took first
+
+Two senders have the ingest right, which names no table. One begins a table with its own format or bucket, and the other then sends points of another. In one history the first is the owner, and in the other the second is. The requests and the rights are the same in both.
+To take both would let points overwrite each other or make them unreadable, so one is refused, and in one of the histories that is the owner. Only rights that name tables could decide it, and those would be a new feature. This is an argument by one model, and nothing was built.
+
+## A token that a reader was shown
+
+Telegraf and Grafana send a token as a fixed header, and the reader ends their TLS. So the reader has every byte that the client would show to a writer, and can open a connection of its own with no certificate.
+To refuse a token beside a node's certificate would pass the test as it stands, but stop no thief, and would end every change that is passed on through a reader. To bind tokens to addresses would fail behind proxies, and for all that are issued.
+A client's certificate has no such fault, since its key is never sent. This is an argument by one model, and nothing was built.
+
+## Invented readers behind one proxy
+
+All readers share a certificate and choose their own names, so behind one proxy an invented reader can send just what a real one does. The roster must be bounded, since every node holds it. Any rule that picks 2,000 of them then leaves out a real one in some history.
+Evicting the oldest would pass the test as it stands, but would let the thief push out the readers that are listed, which today keep their places. Only a credential for each reader would tell them apart. This is an argument by one model, and nothing was built.
+
 ## A key that nobody can seal
 
 Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted

@@ -27,6 +27,8 @@ type Policy struct {
 	// Stale is set while the node is too far behind to know the policies, as when it has just
 	// started. A write that it took then might hold expired rows, which no rollup would count.
 	Stale bool
+	// StaleNote is an ending for an error's message, if the node knows why it is behind.
+	StaleNote string
 }
 
 // Door tells which times a table takes no write for, since a rollup could not count it.

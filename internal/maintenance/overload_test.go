@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -90,4 +91,24 @@ func TestAStreamOfLatePostsRevisesACostlyWindowOnlyNowAndThen(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMinuteThatIsRevisedLateCostsTheFoldAboveNoRecount(t *testing.T) {
+	var wrong error
+	scenario(t, func(c *cluster) {
+		const minutes = 20
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", minutes*time.Minute)
+		leader := c.elect(using(foldingToy{}))
+		for minute := range time.Duration(minutes) {
+			sleepUntil(minute*time.Minute + 40*time.Second)
+			c.write("raw", point(minute*time.Minute, "a", 1))
+		}
+		c.write("raw", point((minutes-2)*time.Minute, "late", 1))
+		c.awaitSum(minutes + 1)
+		if reads := len(leader.answers("range data/minutes")); reads > minutes+2 {
+			wrong = fmt.Errorf("%d reads for %d minutes", reads, minutes)
+		}
+	})
+	known.Bug(t, wrong)
 }

@@ -107,8 +107,8 @@ func (b vouchedBody) Read(p []byte) (int, error) {
 		return n, err
 	}
 	arrived := b.arrivals.Arrived(b.request)
-	if b.node.Policy("").Stale || b.arrivals.Now().Sub(arrived) > maxWait {
-		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is")
+	if policy := b.node.Policy(""); policy.Stale || b.arrivals.Now().Sub(arrived) > maxWait {
+		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is" + policy.StaleNote)
 	}
 	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.UnixNano(), 10))
 	return n, cmp.Or(b.unwanted(), err)

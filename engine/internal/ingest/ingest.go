@@ -77,8 +77,8 @@ func (in *Service) write(r *http.Request, o options) error {
 	if in.cores.Backlog() > writePatience/2 {
 		return cores.ErrBusy
 	}
-	if in.catalog.Policy("").Stale {
-		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
+	if policy := in.catalog.Policy(""); policy.Stale {
+		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
 	held, turn := openAccount(r, in.memory, &in.deposits), &cores.Turn{Cores: in.cores}
 	defer held.close()

@@ -93,9 +93,8 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 	}
 }
 
-// lacksDisk reports whether a writer is still heard, and has long been at one write.
 func lacksDisk(r *api.Report) bool {
-	return r.GetSilence().AsDuration() < timers.Presence && lead.DiskWait(roster.Health{Disk: r.GetHealth().GetDisk()}) >= timers.DeadDisk
+	return lead.LacksDisk(roster.Report{Silence: r.GetSilence().AsDuration(), Health: roster.Health{Disk: r.GetHealth().GetDisk()}}, timers.Presence)
 }
 
 // bucketOutages says what stops when no writer can use the bucket, by the limit that the store has reached.
