@@ -1,0 +1,86 @@
+package e2e_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Before the finish this build adds fields to segments, witnesses, reports and the copies of orders. They need no
+// level only as long as the release passes over them, and this build does without them.
+func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
+	need.Long(t)
+	b := fromTheLastRelease(t)
+	t.Parallel()
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3})
+	writers := c.Nodes(model.Writer)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	var want []point
+	hour := time.Duration(20)
+	writeAndCheck := func() {
+		t.Helper()
+		hour--
+		points := readings(hoursAgo(hour), 5)
+		c.write("wind", points)
+		want = slices.Concat(want, points)
+		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
+		c.awaitRollups(c.client(), "wind_1m", want)
+	}
+	loseDisks := func(next string) {
+		c.killWriters()
+		for _, w := range writers {
+			c.check(w.Wipe())
+			w.Binary = next
+		}
+	}
+	restoreByTheRelease := func(args ...string) {
+		t.Helper()
+		restore := []string{b.released, "restore", "--yes", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL}
+		run(t, c.Environ(), append(restore, args...)...).expect(t, 0)
+		c.check(c.Start(c.ctx()))
+	}
+
+	// Each undoes a delete that the other has archived.
+	writeAndCheck()
+	for _, other := range []string{b.current, b.released, b.current} {
+		mistake := c.erase(turbineNames[0])
+		c.switchTo(other, writers...)
+		c.keelson("undo", fmt.Sprint(mistake), "--yes")
+		writeAndCheck()
+	}
+	backup, _ := c.backUp()
+	backedUp := want
+
+	mistake := c.erase(turbineNames[0])
+	loseDisks(b.released)
+	restoreByTheRelease("--undo", fmt.Sprint(mistake))
+	writeAndCheck()
+
+	// A time is refused beside a change that the release has archived, and exact beside one of this build.
+	c.keelson("policy", "retention", "wind", "300d")
+	undated := time.Now()
+	writeAndCheck()
+	c.switchTo(b.current, writers...)
+	writeAndCheck()
+	dated := time.Now()
+	c.write("wind", readings(hoursAgo(1), 5))
+	c.keelson("policy", "retention", "wind", "400d")
+	c.erase(turbineNames[1])
+	want = except(turbineNames[1], want)
+	loseDisks(b.released)
+	c.tryRestore("--to", undated.Format(time.RFC3339Nano), "--dry-run").expect(t, 1, "does not say when")
+	c.restore("--to", dated.Format(time.RFC3339Nano))
+	writeAndCheck()
+
+	// The release goes back across that restore by its report.
+	loseDisks(b.current)
+	restoreByTheRelease("--from", backup)
+	want = except(turbineNames[1], backedUp)
+	writeAndCheck()
+	c.awaitLevel(b.level)
+}
