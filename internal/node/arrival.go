@@ -30,8 +30,7 @@ var errPartialCopy = errors.New("not a whole copy")
 
 // checkArrived returns errPartialCopy if this place lacks the object of a live file. After any other error, try again.
 func (w *writer) checkArrived(ctx context.Context) error {
-	search := objectSearch{runtime: w.cfg.Runtime, store: w.cfg.Bucket.As(transfer.Archive), owns: w.node.maintainer.owns}
-	absent, err := search.someAbsent(ctx, w.cfg.Replica.View())
+	absent, err := w.node.objectSearch().someAbsent(ctx, w.cfg.Replica.View())
 	if err != nil || len(absent) == 0 {
 		return err
 	}
@@ -57,6 +56,10 @@ type objectSearch struct {
 
 	// listed holds, in order, the hashes of the keys that a listing has shown.
 	listed []uint64
+}
+
+func (n *Node) objectSearch() *objectSearch {
+	return &objectSearch{runtime: n.cfg.Runtime, store: n.cfg.Bucket.As(transfer.Archive), owns: n.maintainer.owns}
 }
 
 // someAbsent returns some live files whose objects are absent, if there are any.

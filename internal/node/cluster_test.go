@@ -49,6 +49,8 @@ type cluster struct {
 	sockets map[string]*os.File
 	// disk is that of the nodes that start from now on. Nil is the machine's.
 	disk disk.FS
+	// database is that of the nodes that start from now on.
+	database node.Database
 	// blind holds the names of the nodes that may read no data.
 	blind sync.Map
 	// revocations holds those of some nodes, by name.
@@ -159,7 +161,8 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	server := &http.Server{Handler: peer.TCP{}.Handler(n.Serve)}
 	go func() { _ = server.Serve(listener) }()
 	returned := make(chan struct{})
-	go func() { n.ended <- n.Run(ctx, node.Database{}); close(returned) }()
+	database := c.database
+	go func() { n.ended <- n.Run(ctx, database); close(returned) }()
 	n.stop = func() {
 		cancel()
 		_ = server.Close()

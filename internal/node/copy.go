@@ -18,7 +18,7 @@ import (
 // Writers that all start on one copy of the bucket see each other at work there, however old it is. So each
 // directory remembers how far its witness had come. A witness never falls, and is written every second.
 
-// recordInterval bounds how much older than a crash a copy can be, and be left to checkArrived. A stop records at once.
+// recordInterval bounds how much older than a crash a copy can be, and be left to a search for objects. A stop records at once.
 const recordInterval = 10 * time.Second
 
 // movePatience is the time for a few writes of each witness.
@@ -26,8 +26,9 @@ const movePatience = 5 * timers.Witness
 
 var errOlderCopy = errors.New("an older copy")
 
-// keepRecord keeps the identity's Mark up with the witness.
+// keepRecord keeps the identity's Mark up with the witness, once the bucket has shown what lies beyond the old one.
 func (w *writer) keepRecord(ctx context.Context) error {
+	w.keepCheckingRecent(ctx)
 	for w.cfg.Runtime.Sleep(ctx, recordInterval) == nil {
 		w.recordWitnessed()
 	}
@@ -37,7 +38,7 @@ func (w *writer) keepRecord(ctx context.Context) error {
 // recordWitnessed records nothing in a place that may yet be refused, or a better copy of the old one would seem older.
 func (w *writer) recordWitnessed() {
 	mark := w.witnessed.Load()
-	if mark != nil && !w.node.away() {
+	if mark != nil && !w.node.away() && w.node.unchecked.Load() == nil {
 		if err := w.node.amendIdentity(func(id *identity) { id.Mark = id.Max(*mark) }); err != nil {
 			w.cfg.Logger.Warn("could not record the witness", "error", err)
 		}
@@ -166,6 +167,12 @@ func (n *Node) compareWitness(stored discovery.Witness, damaged bool) error {
 	case stored.Precedes(id.Mark):
 		return fmt.Errorf("%v has been replaced by %w: %s. Put the newer objects back. If they are lost for good, delete the objects under %s, "+
 			"start the writers, and run `keelson audit`", n.cfg.Place, errOlderCopy, behind, layout.WitnessPrefix)
+	}
+	if stored.ID == "" && !n.away() { // The next start would find this run's witness, and take its word.
+		n.vouched.Store(0)
+		if err := n.amendIdentity(func(id *identity) { id.Index = 0 }); err != nil {
+			return err
+		}
 	}
 	n.uncompared.Store(nil)
 	return nil

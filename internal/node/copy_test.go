@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -141,15 +143,36 @@ func TestNoWriterStartsOnAnOlderCopyInTheSamePlace(t *testing.T) {
 	c.checkSaved()
 }
 
-// A copy from just before a crash passes in the same way.
 func TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway(t *testing.T) {
 	need.Long(t)
-	_, early := replacedByAnOlderCopy(t)
-	witnesses, err := discovery.AllWitnesses(t.Context(), machine.System(), early.bucket)
-	early.must(err)
-	for _, witness := range witnesses {
-		early.must(early.bucket.Delete(t.Context(), []string{layout.WitnessKey(witness.Writer)}))
+	for name, replace := range map[string]func(*testing.T) *cluster{"with no witness": olderCopyWithNoWitness, "from just before a crash": copyFromBeforeACrash} {
+		t.Run(name, func(t *testing.T) {
+			early := replace(t)
+			early.database.Executor = ownsAll{}
+			lacking := early.saved[len(early.saved)-1].String()
+			for range 2 { // Neither a new witness nor a clean stop ends the doubt.
+				early.stopAll()
+				early.startWriters(threeWriters...)
+				for name, n := range early.nodes {
+					early.await(name+" is ready or names the file", func() bool {
+						waiting := n.Status().Waiting
+						return waiting == "" || strings.Contains(waiting, lacking)
+					})
+					if n.Status().Waiting == "" || n.ConfirmEpoch(t.Context()) == nil {
+						t.Fatal("it serves on a copy that lacks a saved file")
+					}
+				}
+			}
+			early.uploadSaved()
+			early.awaitReady()
+			early.must(early.nodes["w1"].ConfirmEpoch(t.Context()))
+		})
 	}
+}
+
+func TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile(t *testing.T) {
+	need.Long(t)
+	early := olderCopyWithNoWitness(t)
 	early.startWriters(threeWriters...)
 	var served error
 	if early.serves(early.nodes["w1"]) {
@@ -158,16 +181,45 @@ func TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway(t *testing.T) 
 	known.Bug(t, served)
 }
 
+// ownsAll is an executor for a cluster in which no job falls due.
+type ownsAll struct{ model.Streamer }
+
+func (ownsAll) Owns(model.File) bool       { return true }
+func (ownsAll) Abilities() model.Abilities { return model.Abilities{} }
+
+func olderCopyWithNoWitness(t *testing.T) *cluster {
+	_, early := replacedByAnOlderCopy(t)
+	early.must(early.bucket.Delete(t.Context(), early.keys(layout.WitnessPrefix)))
+	return early
+}
+
+// copyFromBeforeACrash puts back the identities from before the copy, since a crash records no mark.
+func copyFromBeforeACrash(t *testing.T) *cluster {
+	c := newSettledCluster(t)
+	for _, name := range threeWriters {
+		path := filepath.Join(c.dir, name, "identity.json")
+		identity, err := os.ReadFile(path)
+		c.must(err)
+		defer func() { c.must(os.WriteFile(path, identity, 0o600)) }()
+	}
+	return c.stopAfterACopy()
+}
+
 // replacedByAnOlderCopy returns a cluster that has stopped, and the same on a copy that lacks its last file.
 func replacedByAnOlderCopy(t *testing.T) (c, early *cluster) {
 	c = newSettledCluster(t)
+	return c, c.stopAfterACopy()
+}
+
+func (c *cluster) stopAfterACopy() (early *cluster) {
 	c.uploadSaved()
 	early = c.copyBucket()
 	c.save("w1")
 	c.uploadSaved()
+	c.checkSaved()
 	c.stopAll()
-	early.place, early.sockets = c.place, c.sockets
-	return c, early
+	early.place, early.sockets, early.saved = c.place, c.sockets, c.saved
+	return early
 }
 
 func (c *cluster) serves(n *member) bool {

@@ -40,6 +40,14 @@ func (n *Node) ConfirmEpoch(ctx context.Context) error {
 	if n.checkNotBehind(ctx) != nil { // On an older copy, keepWitness ends the process.
 		return model.Refuse(model.Unreachable, "%s has restarted, and its bucket has not yet shown that it is no older copy", n.cfg.Name)
 	}
+	return n.awaitPlace(ctx)
+}
+
+// awaitPlace returns nil once the bucket has shown that it is the one in which new objects belong.
+func (n *Node) awaitPlace(ctx context.Context) error {
+	if err := n.awaitRecent(ctx); err != nil {
+		return model.Refuse(model.Unreachable, "%s has restarted, and has not found the objects of its newest files: %v", n.cfg.Name, err)
+	}
 	return n.awaitMove(ctx)
 }
 
@@ -115,8 +123,10 @@ func (w *writer) publishEpoch(core *voter.Core) {
 
 // awaitsBucket says why a writer whose bucket answers is not ready, though its Core is. Without the bucket it serves what it can.
 func (w *writer) awaitsBucket() string {
-	switch {
+	switch log := w.node.unchecked.Load(); {
 	case !w.node.confirmed():
+	case log != nil && log.waiting != "" && !w.bucketFails.Load():
+		return log.waiting
 	case w.node.moving():
 		return "recording the move to another bucket, which must show most writers at work and have every file"
 	case !w.wasReady && !w.bucketFails.Load():

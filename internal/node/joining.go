@@ -42,6 +42,11 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		return id, false, err
 	}
 	n.uncompared.Store(nil)
+	n.unchecked.Store(nil)
+	if id.Role == model.Writer && id.Bucket != "" && !n.away() { // A move has a search of its own.
+		n.vouched.Store(id.Index)
+		n.unchecked.Store(&unchecked{})
+	}
 	status := epochStatus{Status: epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}, id: new(id)}
 	if id.Role == model.Writer && n.away() {
 		status.Place = epoch.Arrived

@@ -49,6 +49,9 @@ type Node struct {
 	epoch atomic.Pointer[epochStatus]
 	// uncompared is the identity of a writer that has yet to compare its bucket with what it has witnessed, or nil.
 	uncompared atomic.Pointer[identity]
+	// vouched is the index up to which the witness has shown that the bucket is no older copy. unchecked is nil once the objects have shown the rest.
+	vouched   atomic.Uint64
+	unchecked atomic.Pointer[unchecked]
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]
 	// converts is set on a writer that takes part in a conversion. Only takePart uses it.

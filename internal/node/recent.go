@@ -1,0 +1,110 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The mark of a directory vouches for its bucket only up to an index. A copy from just before a crash passes that, and
+// so does one with no witness. But the log names the later files, and an object is uploaded before its file is committed.
+// So a writer that starts looks for the objects of the newest ones, and uploads nothing until it has found them.
+//
+// It does not exit, since an object that is lost for good looks the same, and only a running cluster can drop its file.
+
+// recentFiles is more than one, since uploads do not end in the order of their commits.
+const recentFiles = 8
+
+var errLogNotApplied = errors.New("it has yet to apply its log")
+
+// unchecked is a log for whose newest files the bucket has yet to show the objects.
+type unchecked struct {
+	// last is where it ended at the start, or nil until it has been opened.
+	last *model.Position
+	// waiting says why the writer is not ready. It is empty while the bucket gives no answer.
+	waiting string
+}
+
+// keepCheckingRecent returns once checkRecent has passed.
+func (w *writer) keepCheckingRecent(ctx context.Context) {
+	for w.node.uncompared.Load() != nil && !w.bucketFails.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
+		continue // The first write of the witness compares that, with no further call.
+	}
+	for {
+		pause := timers.Witness / 2
+		err := w.node.checkRecent(ctx)
+		if errors.Is(err, errLogNotApplied) {
+			pause = timers.Tick
+		}
+		if err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// awaitRecent is checkRecent with time for an election.
+func (n *Node) awaitRecent(ctx context.Context) error {
+	for began := n.cfg.Runtime.Now(); ; {
+		err := n.checkRecent(ctx)
+		if !errors.Is(err, errLogNotApplied) || n.cfg.Runtime.Now().Sub(began) >= movePatience || n.cfg.Runtime.Sleep(ctx, timers.Tick) != nil {
+			return err
+		}
+	}
+}
+
+// checkRecent returns nil once the bucket has shown the objects of the newest files in the log that this writer started with.
+func (n *Node) checkRecent(ctx context.Context) error {
+	log := n.unchecked.Load()
+	if log == nil {
+		return nil
+	}
+	view := n.cfg.Replica.View()
+	if log.last == nil || view == nil || trust.Newer(*log.last, view.Position()) {
+		return errLogNotApplied
+	}
+	var absent []model.File
+	err := n.checkNotBehind(ctx)
+	if err == nil {
+		absent, err = n.objectSearch().ask(ctx, newestFiles(view, n.vouched.Load(), log.last.Index, n.maintainer.owns))
+	}
+	left := &unchecked{last: log.last}
+	switch {
+	case err != nil:
+	case len(absent) == 0:
+		n.unchecked.Store(nil)
+		return nil
+	default:
+		err = fmt.Errorf("%v may be %w: it lacks %q of table %q. Put the newer objects back. If they are lost for good, run `keelson audit`",
+			n.cfg.Place, errOlderCopy, model.ObjectKey(absent[0].Key), absent[0].Table)
+		left.waiting = err.Error()
+	}
+	n.unchecked.CompareAndSwap(log, left)
+	return err
+}
+
+// newestFiles returns the last recentFiles of the executor's that were added after one index and through another.
+// No commit shows that another program's file has an object.
+func newestFiles(view *state.View, after, through uint64, owns func(model.File) bool) (files []model.File) {
+	newestFirst := func(a, b model.File) int { return cmp.Compare(b.Index, a.Index) }
+	// It goes back in growing steps, so as not to read a large catalog whole.
+	for end, step := through, uint64(recentFiles); owns != nil && end > after && len(files) < recentFiles; step *= 8 {
+		start := end - min(step, end-after)
+		for file := range view.Catalog().AddedAfter(start) {
+			if file.Index > end || !owns(file) {
+				continue
+			}
+			place, _ := slices.BinarySearchFunc(files, file, newestFirst)
+			files = slices.Insert(files, place, file)
+			files = files[:min(len(files), recentFiles)]
+		}
+		end = start
+	}
+	return files
+}
