@@ -16,7 +16,10 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -187,4 +190,40 @@ func TestAnOldNodeThatRunsOnThroughAConversionDoesNoHarm(t *testing.T) {
 		w.checkDone()
 		c.checkNothingSetAside()
 	})
+}
+
+func TestAConversionWaitsForTheTakeBackOfTheThirdRelease(t *testing.T) {
+	b := buildsFrom(t, localtest.Releases()[level.Three-level.One])
+	t.Parallel()
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
+	writer := c.Nodes(model.Writer)[0]
+	byTheRelease := func(args ...string) {
+		t.Helper()
+		run(t, c.Environ(), append([]string{b.released}, args...)...).expect(t, 0)
+	}
+	c.awaitCheckpoint(level.Three)
+	points := readings(hoursAgo(1), 5)
+	c.write("wind", points)
+	writer.Kill()
+	c.check(writer.Wipe())
+	byTheRelease("restore", "--yes", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL)
+	c.check(c.Start(c.ctx()))
+
+	writer.Kill()
+	run(t, c.Environ(), slices.Concat([]string{b.current}, writer.Argv()[1:], []string{"--convert"})...).expect(t, 1, "is unchanged", "take-back")
+	c.check(c.Start(c.ctx()))
+	byTheRelease("take-back", "--yes", "--url", writer.URL())
+	byTheRelease("job", "release-sweep", "--url", writer.URL())
+	c.eventually("a checkpoint has the release", func(ctx context.Context) error {
+		newest, err := checkpoint.Load(ctx, machine.System(), c.objects(), 2)
+		if err == nil && newest.View().Jobs().Sweep().Held {
+			return errors.New("the sweep is held")
+		}
+		return err
+	})
+	writer.Kill()
+	toConvert(b, writer)
+	c.check(c.Start(c.ctx()))
+	c.awaitLevel(level.Newest)
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 }

@@ -49,6 +49,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 
 ## Maintenance
 
+- [Fields that need no level](fields-without-a-level.md): What may a build store before an upgrade is finished?
 - [The fence](fence.md): How is a former leader kept from the bucket?
 - [The takeover](takeover.md): How does a new leader begin maintenance in few round trips?
 - [Rollup windows](rollup-windows.md): How is due work recorded?

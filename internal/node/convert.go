@@ -45,7 +45,11 @@ func (n *Node) checkDirectoryLevel(ctx context.Context, id identity) error {
 			at = max(at, claim.Level)
 		}
 	}
-	if err := cmp.Or(n.checkLevel(at), n.checkRoomToConvert(id)); err != nil {
+	err := cmp.Or(n.checkLevel(at), n.checkRoomToConvert(id))
+	if err == nil {
+		err = n.checkTakenBack(ctx, at, id.Epoch)
+	}
+	if err != nil {
 		return fmt.Errorf("%s is unchanged; %w", n.dir.path, err)
 	}
 	return nil

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -109,9 +108,16 @@ func TestNoConversionStrandsThePointsThatAwaitATakeBack(t *testing.T) {
 	c.put("_keelson/restores/2.json", []byte(`{"start": {"epoch": 2}, "unlisted": [{"key": "rows"}]}`))
 	c.put("rows", []byte("rows"))
 	c.converts = true
-	var stranded error
-	if c.serves(c.start("w1", model.Writer)) {
-		stranded = errors.New("it has converted the cluster")
+	writer := c.start("w1", model.Writer)
+	if c.serves(writer) {
+		t.Fatal("it has converted the cluster")
 	}
-	known.Bug(t, stranded)
+	if err := <-writer.ended; !strings.Contains(fmt.Sprint(err), "take-back") {
+		t.Errorf("it ended with %v", err)
+	}
+	c.stopAll()
+	c.must(c.bucket.Delete(t.Context(), []string{"rows"}))
+	if !c.serves(c.start("w1", model.Writer)) {
+		t.Error("it refuses, though nothing is left to take back")
+	}
 }

@@ -70,7 +70,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			n.doubtBucket(id.Bucket == "")
 			return id, fresh, err
 		}
-		if errors.Is(err, discovery.ErrVersion) || errors.Is(err, bucket.ErrUnfit) || errors.Is(err, errUnconverted) && id.Role == model.Writer {
+		if errors.Is(err, discovery.ErrVersion) || errors.Is(err, bucket.ErrUnfit) || errors.Is(err, errAwaitsTakeBack) || errors.Is(err, errUnconverted) && id.Role == model.Writer {
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
@@ -169,6 +169,9 @@ func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Cla
 		Level: level.Newest,
 	}, func(claim discovery.Claim) error { return n.checkMayFound(ctx, claim) })
 	if err := cmp.Or(err, n.checkLevel(claim.Level)); err != nil {
+		return claim, err
+	}
+	if err := n.checkTakenBack(ctx, claim.Level, claim.Epoch); err != nil {
 		return claim, err
 	}
 	if claim.Founder == id.ID {

@@ -8,6 +8,9 @@
 
 **Fix.** The objects that an older restore left count until the sweep is released, so that command asks first.
 
-**Left open.** The conversion does not refuse. That release's take-back commits new files under new ids, so nothing shows whether it has run, and a refusal would also stop the clusters that have run it.
+The conversion now refuses too, and changes nothing, while such an object exists and the newest checkpoint holds the sweep. That was first thought impossible, since nothing shows whether that release's take-back has run.
+But its runbook ends with the release of the sweep, which does show, and its take-back is safe to repeat.
 
-**Test.** `TestTheObjectsThatTheThirdReleaseMayNotHaveTakenBackAreCounted`.
+**Cost.** A cluster that has run its take-back must also release the sweep first. A restored cluster at level 3 needs the bucket for its conversion.
+
+**Tests.** `TestTheObjectsThatTheThirdReleaseMayNotHaveTakenBackAreCounted`, `TestNoConversionStrandsThePointsThatAwaitATakeBack`, and with that release `TestAConversionWaitsForTheTakeBackOfTheThirdRelease`.
