@@ -20,7 +20,8 @@ func canReplaceHead(view *state.View) bool { return view.Level() >= level.Five }
 //
 // That may have named a later term, a restore, or entries that this log has lost. So this leader first saves a new
 // entry, which it cannot after a later term. It then waits for the archive, which takes none after a restore's
-// fence, and none from a log that was rolled back.
+// fence, and none from a log that was rolled back. An archive that waits for a checkpoint, which needs the head, shows
+// both by its end. If a restore fences it after either proof, only one of the two can create the head.
 func (f *fence) doWithoutHead(ctx context.Context) error {
 	view := f.Replica.View()
 	if !canReplaceHead(view) {
@@ -28,7 +29,11 @@ func (f *fence) doWithoutHead(ctx context.Context) error {
 	}
 	id := ulid.MustNew(ulid.Timestamp(view.Clock().Present()), f.Runtime)
 	at, err := f.term.Propose(ctx, state.EncodeMark(id))
-	if err == nil {
+	switch {
+	case err != nil:
+	case f.term.ArchiveNeedsCheckpoint():
+		err = f.term.CheckArchiveEnd(ctx)
+	default:
 		err = f.term.AwaitArchived(ctx, at.Index)
 	}
 	if err != nil {

@@ -1,11 +1,9 @@
 package maintenance
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -40,10 +38,8 @@ func TestALostHeadIsReplacedWhileTheArchiveWaitsForACheckpoint(t *testing.T) {
 		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
 		c.elect(waiting)
 		c.sleep(checkpointInterval + 2*lastingHoldup)
-		var wrong error
 		if c.view().Jobs().Checkpoint() == nil {
-			wrong = errors.New("the head, the archive and the checkpoint wait for each other")
+			t.Error("the head, the archive and the checkpoint wait for each other")
 		}
-		known.Bug(t, wrong)
 	})
 }

@@ -77,6 +77,8 @@ type Term interface {
 	AwaitArchived(ctx context.Context, index uint64) error
 	// ArchiveNeedsCheckpoint reports whether the archive cannot go on until a new checkpoint has landed.
 	ArchiveNeedsCheckpoint() bool
+	// CheckArchiveEnd returns nil if the bucket shows just now that the archive has no fence, and nothing that this log lacks.
+	CheckArchiveEnd(ctx context.Context) error
 	// Behind says why this node is not doing work that is due, or with "" that it is again. Each call
 	// holds until the next.
 	Behind(reason string)

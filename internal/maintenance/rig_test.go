@@ -418,6 +418,14 @@ func (n *node) AwaitArchived(ctx context.Context, _ uint64) error {
 	}
 	return nil
 }
+
+func (n *node) CheckArchiveEnd(context.Context) error {
+	if n.unarchived {
+		return errors.New("it is another log's")
+	}
+	return nil
+}
+
 func (n *node) ArchiveNeedsCheckpoint() bool {
 	return n.archiveWaits && n.c.view().Jobs().Checkpoint() == nil
 }

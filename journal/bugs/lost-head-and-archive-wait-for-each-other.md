@@ -6,8 +6,9 @@
 
 **Cause.** A new head needs the archive to vouch for the log. The archive waited for a checkpoint to go on from, and a checkpoint needs the head.
 
-**Fix.** None has been tried. An archive that cannot be extended gives no evidence, so the head needs another.
+**Fix.** A new segment showed two things: that the chain has no fence, and that its end is of this log. Reading the end shows both. So while the archive waits for a checkpoint, the leader saves its new entry, and then
+wants the chain to end with the last segment that it knows as its own, and the claim to name its epoch. The first guess, that an archive which cannot be extended gives no evidence, was wrong.
 
 **Cost.** None.
 
-**Test.** `TestALostHeadIsReplacedWhileTheArchiveWaitsForACheckpoint`, which is expected to fail.
+**Tests.** `TestALostHeadIsReplacedWhileTheArchiveWaitsForACheckpoint`, and with a real writer `TestAHeadThatIsLostJustAfterARestoreIsReplaced` and `TestNoHeadIsReplacedBehindTheFenceOfAnEmptyArchive`.

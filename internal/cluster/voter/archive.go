@@ -198,6 +198,9 @@ func (c *Core) ArchiveEnd() uint64 {
 	return c.archive.End().Last.Index
 }
 
+// ArchiveCursor names the last segment that is known to be of this writer's history.
+func (c *Core) ArchiveCursor() archiving.Cursor { return c.archive.End() }
+
 // extension continues the chain from the log if that still reaches its end, and otherwise from the newest checkpoint.
 func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
 	if end.Number > 0 && end.Last.Index+1 >= c.log.First() {

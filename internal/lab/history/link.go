@@ -123,6 +123,7 @@ func (p proposer) Term() uint64 { return p.term }
 func (proposer) Behind(string)  {}
 
 func (proposer) AwaitArchived(context.Context, uint64) error { return nil }
+func (proposer) CheckArchiveEnd(context.Context) error       { return nil }
 func (proposer) ArchiveNeedsCheckpoint() bool                { return false }
 
 func (p proposer) Propose(ctx context.Context, command []byte) (model.Position, error) {
