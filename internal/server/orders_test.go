@@ -192,6 +192,16 @@ func TestAnOrderThatIsArchivedNeedsNoReceipt(t *testing.T) {
 	r.maintain("DropTable", fmt.Sprintf(`{"id":%q,"table":"t"}`, model.NewID()), http.StatusOK, `"index"`)
 }
 
+func TestAPolicyThatIsArchivedLeavesAReceiptToo(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })
+	r.maintain("SetRetention", `{"id":"ID","table":"t","keep":"3600s"}`, http.StatusOK)
+	receipts, _, err := store.List(t.Context(), model.OwnPrefix+"orders/", "")
+	if err != nil || len(receipts) != 1 {
+		t.Errorf("it has left the receipts %v: %v", receipts, err)
+	}
+}
+
 func TestAnErasureThatIsArchivedLeavesAReceiptToo(t *testing.T) {
 	store := bucket.NewMemory(time.Now)
 	r := startWith(t, roster.Found("test", 1, servertest.Founder, 1), func(cfg *Config) { cfg.Bucket = store })

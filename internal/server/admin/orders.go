@@ -66,7 +66,7 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 			return 0, fmt.Errorf("it is saved at index %d, but the bucket does not have it yet, so a restore could undo it; repeat it with the same id: %v", at.Index, unknown) //nolint:errorlint // it must not read as a refusal
 		}
 	}
-	if err == nil && needsReceipt(order) {
+	if err == nil {
 		s.leaveSpareReceipt(ctx, at.Index)
 	}
 	return at.Index, err

@@ -12,7 +12,7 @@ import (
 )
 
 // Level 4 has no archive. There, a receipt tells a restore of an order: it is a copy that is put into the bucket once the
-// order is saved, and before it is answered. With an archive only an erasure gets one. That leaves no data object, so
+// order is saved, and before it is answered. With an archive it is a spare. An order leaves no data object, so
 // nothing else would show a restore that the bucket has lost the newest segment.
 
 // receiptPatience lets an order get its error while the bucket hangs.
@@ -50,7 +50,7 @@ func (s *operator) leaveReceipt(ctx context.Context, index uint64) error {
 	return s.saveReceipt(ctx, index)
 }
 
-// leaveSpareReceipt is leaveReceipt for an erasure that the archive has, and which is therefore done even if this fails.
+// leaveSpareReceipt is leaveReceipt for an order that the archive has, and which is therefore done even if this fails.
 func (s *operator) leaveSpareReceipt(ctx context.Context, index uint64) {
 	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
 	defer cancel()

@@ -52,6 +52,9 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 	if err == nil && !slices.Equal(order.GetUndo().Indexes, undo.Indexes) {
 		err = model.Refuse(model.Invalid, "id %s was already used, at index %d, by an undo of other orders", undo.ID, order.Index)
 	}
+	if err == nil {
+		s.leaveSpareReceipt(ctx, order.Index)
+	}
 	return respond(undoResponse(view, order.GetIndex(), order.GetUndo()), err)
 }
 
