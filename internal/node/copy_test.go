@@ -185,7 +185,7 @@ func TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile(t *testing.
 type ownsAll struct{ model.Streamer }
 
 func (ownsAll) Owns(model.File) bool       { return true }
-func (ownsAll) Abilities() model.Abilities { return model.Abilities{} }
+func (ownsAll) Abilities() model.Abilities { return model.Abilities{Private: true} }
 
 func olderCopyWithNoWitness(t *testing.T) *cluster {
 	_, early := replacedByAnOlderCopy(t)

@@ -37,6 +37,8 @@ type maintainer struct {
 	running machine.Group
 	// owns is the executor's Owns, or nil.
 	owns func(model.File) bool
+	// private is the executor's Abilities.Private.
+	private bool
 	// unfit ends, with the cause, when the store is found to be.
 	unfit context.Context
 	fail  context.CancelCauseFunc
@@ -50,6 +52,7 @@ func newMaintainer(n *Node, database Database) *maintainer {
 	})}
 	if database.Executor != nil {
 		m.owns = database.Executor.Owns
+		m.private = database.Executor.Abilities().Private
 	}
 	m.unfit, m.fail = context.WithCancelCause(context.Background())
 	return m

@@ -16,6 +16,7 @@ import (
 // The mark of a directory vouches for its bucket only up to an index. A copy from just before a crash passes that, and
 // so does one with no witness. But the log names the later files, and an object is uploaded before its file is committed.
 // So a writer that starts looks for the objects of the newest ones, and uploads nothing until it has found them.
+// That takes an executor whose files are private, since no commit shows that another program's file has an object.
 //
 // It does not exit, since an object that is lost for good looks the same, and only a running cluster can drop its file.
 
@@ -90,11 +91,10 @@ func (n *Node) checkRecent(ctx context.Context) error {
 }
 
 // newestFiles returns the last recentFiles of the executor's that were added after one index and through another.
-// No commit shows that another program's file has an object.
 func newestFiles(view *state.View, after, through uint64, owns func(model.File) bool) (files []model.File) {
 	newestFirst := func(a, b model.File) int { return cmp.Compare(b.Index, a.Index) }
 	// It goes back in growing steps, so as not to read a large catalog whole.
-	for end, step := through, uint64(recentFiles); owns != nil && end > after && len(files) < recentFiles; step *= 8 {
+	for end, step := through, uint64(recentFiles); end > after && len(files) < recentFiles; step *= 8 {
 		start := end - min(step, end-after)
 		for file := range view.Catalog().AddedAfter(start) {
 			if file.Index > end || !owns(file) {

@@ -12,6 +12,7 @@ It does not advance its mark meanwhile, and it lowers the mark durably if it fin
 To exit, as after a move, was rejected. One lost object would then keep down the cluster that has to drop its file.
 
 **Left open.** Another program's commit is not checked against the bucket. A file of its that never had an object here, and one that the copy lacks, look the same, and the first must not stop ingest. Such programs upload by themselves anyway.
+The first attempt looked for all files that the executor owns. The simulator's clients commit such files with no object, and 20 of 284 seeds stalled. So only an executor with `Private` files, as the built-in one has, gets the check.
 
 **Cost.** After a crash, one round of up to 8 reads before the first upload. A restarted writer's uploads also wait, for up to 5 s each, until it has applied its whole log.
 
