@@ -13,7 +13,7 @@ A change needs a gate if an older build would misread its bytes, or reach anothe
 | `first` and `former_ids` in a pulse; `revoked` in a keepalive; `takes_chunks` | They are unknown protobuf fields. Chunks go only to a learner that asks for them. |
 | `_keelson/copies/` and `_keelson/seals/` | The release deletes no key there that lacks the form of its own. It does not follow a note, so it cannot read a moved original, as it never could. |
 
-The log's closing mark and the new fields of the state are gated to level 6.
+The log's closing mark and the new fields of the state are gated to level 6. The reading missed two twins that a tester then found, in [a restore to level 4](bugs/way-back-to-level-4-after-an-adoption.md) and in [adoption](bugs/mixed-codecs-adopted-before-the-finish.md).
 
 | Option | Verdict |
 |---|---|

@@ -25,6 +25,10 @@ func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, 
 		if err != nil {
 			return err
 		}
+		err = o.CheckCodecs(e.catalog.Level())
+		if err != nil {
+			return err
+		}
 		found, err = o.Describe(ctx, task.NonFiniteAsNull)
 		if err == nil && len(task.Erased) > 0 {
 			found.LacksErased, err = o.LacksErased(ctx, task.Erased)

@@ -210,3 +210,6 @@ func (o *Original) decode(ctx context.Context, group int, chunks []foreign.Chunk
 	defer held.Release()
 	return o.reader.step(ctx, o.Cores)(chunks, work)
 }
+
+// CheckCodecs is foreign.File.CheckCodecs.
+func (o *Original) CheckCodecs(level int) error { return o.reader.foreign.CheckCodecs(level) }
