@@ -2,7 +2,9 @@ package recovery_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -111,5 +114,30 @@ func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
 	r = r.restore(t, from(backup))
 	if r.shows(t, 1); len(r.report.Deletes) != 1 || r.report.Deletes[0].NotApplied == "" {
 		t.Errorf("the report names %+v", r.report.Deletes)
+	}
+}
+
+// The release of level 4 takes a state with a record of adoptions for a damaged one.
+func TestAStateThatIsKeptAtLevel4InheritsNoAdoption(t *testing.T) {
+	for _, handedOver := range []bool{false, true} {
+		r := newRuinAt(t, level.Four)
+		request := from(r.backUp(t))
+		request.KeepLevel = true
+		r.Apply(state.EncodeRaise(level.Newest))
+		r.Pass(time.Second)
+		files := r.adopts(t, model.Alias{Object: "old/f.parquet", ID: r.ID(), ETag: "e", Owned: handedOver})
+		if handedOver {
+			r.Commit(nil, files)
+			r.collects(t, files...)
+		} else {
+			r.erase(t, "wind", firstHour)
+		}
+		r.checkpoint(t)
+		r = r.restore(t, request)
+		var stored logpb.JobsState
+		r.State.View().Jobs().Bin.Store(&stored)
+		if stored.Adoptions != nil || !strings.Contains(fmt.Sprint(r.report.Caveats), "adopted") {
+			t.Errorf("handed over: %v; it stores %v, and says %q", handedOver, stored.Adoptions, r.report.Caveats)
+		}
 	}
 }

@@ -129,6 +129,9 @@ func (r *Restore) chooseLevel(keep bool) {
 	default:
 		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
 	}
+	if r.Level < level.Five && r.past.latest.Jobs().LastAdoption() != 0 {
+		r.addCaveat("Level %d forgets which originals were adopted. Those that were kept still have the rows of later deletes, and those that were handed over may yet be deleted.", r.Level)
+	}
 }
 
 // checkTables names a contradiction in the source. It refuses nothing, since the old cluster had the same, and may have no other state.
