@@ -148,7 +148,7 @@ func printAudit(out io.Writer, audit *api.Audit) {
 	}
 	if b.MissingHeldCount > 0 {
 		printFindings(out, "Absent objects that held backups need", b.MissingHeldCount, b.MissingHeld, printable)
-		fmt.Fprintln(out, "Put those back if you can. Otherwise take a new backup, and release the older ones.")
+		fmt.Fprintln(out, "One that is cut short counts as absent. Put those back if you can. Otherwise take a new backup, and release the older ones.")
 	}
 	printDrops(out, b)
 }

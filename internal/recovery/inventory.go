@@ -179,14 +179,17 @@ func divide(runtime machine.Runtime, files []model.File, width int, isThere func
 	return there, gone, nil
 }
 
-// AbsentHeld returns the keys that backups need and whose objects are absent. It takes a later view than the inventory's,
+// AbsentHeld returns the keys that backups need and whose objects are absent or cut short. It takes a later view than the inventory's,
 // since a hold may have ended during the listing.
 func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *state.View) (keys []string, _ error) {
 	var doubted []model.File
-	for key := range later.Jobs().Needed(jobs.Clock(later.Clock())) {
-		listed := v.find(key)
-		if listed != nil && listed.size == Absent {
-			doubted = append(doubted, model.File{Key: key})
+	for held := range later.Jobs().Needed(jobs.Clock(later.Clock())) {
+		switch listed := v.find(held.Key); {
+		case listed == nil:
+		case listed.size == Absent:
+			doubted = append(doubted, model.File{Key: held.Key})
+		case uint64(listed.size) < held.Burial.GetBytes():
+			keys = append(keys, model.ObjectKey(held.Key))
 		}
 	}
 	_, gone, err := askForCopies(ctx, v.runtime, store, doubted)

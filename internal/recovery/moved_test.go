@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -23,6 +24,21 @@ func TestAnInventoryNamesTheAbsentObjectsOfHeldBackups(t *testing.T) {
 	if !slices.Equal(absent, []string{held.Key}) {
 		t.Errorf("it names %q, want %q", absent, held.Key)
 	}
+}
+
+func TestAnInventoryNamesAHeldObjectThatIsCutShort(t *testing.T) {
+	if !namesAHeldObjectThatIsCutShort(t, level.Newest) {
+		t.Error("it does not name just that object")
+	}
+}
+
+func namesAHeldObjectThatIsCutShort(t *testing.T, of level.Level) bool {
+	r := newRuinAt(t, of)
+	cut, whole := r.save(t, at(1)), r.save(t, at(2))
+	r.hold(t, "backup")
+	r.Commit(nil, []model.File{cut, whole})
+	r.overwrite(t, cut.Key, func(body []byte) []byte { return body[:1] })
+	return slices.Equal(r.absentHeld(t), []string{cut.Key})
 }
 
 func (r ruin) absentHeld(t *testing.T) []string {

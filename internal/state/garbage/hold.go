@@ -69,11 +69,11 @@ func (v *Bin) HoldsBefore(index uint64, clock jobs.Clock) (holds []*logpb.Hold) 
 }
 
 // Needed yields the dead keys without which a backup that is still called whole would not be.
-func (v *Bin) Needed(clock jobs.Clock) iter.Seq[string] {
-	return func(yield func(string) bool) {
+func (v *Bin) Needed(clock jobs.Clock) iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
 		for t := range v.marked(clock) {
 			needs := func(h hold) bool { return !h.Late && Stands(h.Hold, clock.Now+1) && fallsUnder(t.Burial, h.Hold) }
-			if slices.ContainsFunc(v.holds, needs) && !yield(t.Key) {
+			if slices.ContainsFunc(v.holds, needs) && !yield(t) {
 				return
 			}
 		}

@@ -159,6 +159,9 @@ func (s *State) Bury(files []model.File, env jobs.Env) {
 		burial := burialIn(files[i].Table, env)
 		if len(s.holds) > 0 && files[i].Index <= newest {
 			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest, Table: burial.GetTable(), Index: burial.GetIndex()}
+			if env.Level >= level.Six {
+				burial.Bytes = files[i].Bytes
+			}
 		}
 		if model.IsKept(files[i].Key) || model.IsAlias(files[i].Key) && env.Level >= level.Six {
 			burial.Original = keptOriginal(&files[i], env.Lost)

@@ -177,7 +177,9 @@ type Burial struct {
 	// From level 5: a collection has tried to delete it.
 	Attempted bool `protobuf:"varint,72,opt,name=attempted,proto3" json:"attempted,omitempty"`
 	// Set for an adopted file whose original is kept.
-	Original      *KeptOriginal `protobuf:"bytes,140,opt,name=original,proto3" json:"original,omitempty"`
+	Original *KeptOriginal `protobuf:"bytes,140,opt,name=original,proto3" json:"original,omitempty"`
+	// From level 6: the size of a file that a hold kept when it left the catalog.
+	Bytes         uint64 `protobuf:"varint,520,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Burial) GetOriginal() *KeptOriginal {
 		return x.Original
 	}
 	return nil
+}
+
+func (x *Burial) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // KeptOriginal says which deletes may have rows in an original: those after the index seen that overlap its times.
@@ -714,7 +723,7 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x02by\x18\n" +
 	" \x01(\tR\x02by\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x12\n" +
-	"\x04lost\x18\f \x01(\bR\x04lost\"\xdb\x01\n" +
+	"\x04lost\x18\f \x01(\bR\x04lost\"\xf2\x01\n" +
 	"\x06Burial\x12\x1b\n" +
 	"\theld_from\x18\x01 \x01(\x04R\bheldFrom\x12\x17\n" +
 	"\aheld_to\x18\x02 \x01(\x04R\x06heldTo\x12\x16\n" +
@@ -722,7 +731,8 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x05table\x18F \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18G \x01(\x04R\x05index\x12\x1c\n" +
 	"\tattempted\x18H \x01(\bR\tattempted\x129\n" +
-	"\boriginal\x18\x8c\x01 \x01(\v2\x1c.keelson.log.v1.KeptOriginalR\boriginal\"l\n" +
+	"\boriginal\x18\x8c\x01 \x01(\v2\x1c.keelson.log.v1.KeptOriginalR\boriginal\x12\x15\n" +
+	"\x05bytes\x18\x88\x04 \x01(\x04R\x05bytes\"l\n" +
 	"\fKeptOriginal\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x12\n" +
