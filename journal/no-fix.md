@@ -36,11 +36,26 @@ From its first node on, a write is ordered by when it arrived.
 A DELETE can be made conditional on its own object's ETag, but not on another object, such as the head. Rewriting each live object at a change of term would give it a new ETag,
 at the cost of the whole bucket. So the fence is turned around: a DELETE only ever names a key that can never be live again.
 
+## A plain commit and the loss of every disk
+
+The bucket is down, all writers are up, and a plain commit arrives. In one history the bucket returns, and P4, as the last release promises it, demands that the commit was confirmed meanwhile. In the other every disk is then lost,
+and a confirmed commit is gone, since nothing else could hold it. The writers see the same in both, so no default keeps both.
+
+To make waiting for the archive the default is one line, and [was tried](restore-evidence.md#what-stays). Two of the four regression cases that were run on it stopped, since three writers saved nothing without the bucket.
+To wait only while the bucket answers would end the loss of the last 0.4 s but not that of an outage, and takes a commit [from 17 to 113 ms](archive.md). That was not built. `--archive-commits` makes the other choice.
+
+## A backup that is killed after its last byte
+
+A backup's file and its hold are on two machines. The node hears nothing after some last message. In one history the command has died just before it published its file, and in the other just after. The hold must go in the first, and stand in the second.
+A confirmation only moves that instant. A hold that lapses without one would leave a checked file whose objects get deleted, which is worse than objects that stay too long.
+
 ## Writers that run on through a restore
 
 A strong quorum is cut off from the bucket, and from an operator who takes it for dead and restores. A restore writes only to the bucket, so all that these writers hear is the same as in an outage of that, in which they must save.
 Writers that have [restarted or stood still](bugs/hung-writer-vouches.md) cannot tell either, and wait for the bucket. A majority whose machines were frozen, with clocks that do not count that time, has not stood still
 for all that it knows. It sees what it would if the others had just restarted.
+
+To confirm only while an entry of the last 40 s is archived [was built](epoch.md). It stopped plain commits in every longer outage of the bucket, and still lost 1,517 commits of a quorum that ran on.
 
 ## Taking back an earlier release's write
 
