@@ -10,5 +10,4 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
 | The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
-| Restore | Below level 3, a rollup of a rollup that was made from erased rows just after their delete may stay after a restore, unnamed. Read in the code. | [Nothing tells it from a later one](bugs/old-delete-misses-a-window-that-a-restore-froze.md) |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |

@@ -78,7 +78,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 			return err
 		}
 		r.Undone = append(r.Undone, r.past.dropUndone()...)
-		r.Deletes = append(r.Deletes, r.past.deletes()...)
+		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.past.deletes())
 		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}
 	for _, index := range undo {

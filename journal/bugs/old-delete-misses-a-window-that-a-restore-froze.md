@@ -13,6 +13,15 @@ since those kept their rows. It names the rollup if it spares such a window, or 
 
 **Cost.** No old level records whether a rollup keeps tags, so a delete by tag that is taken to such a window comes with a caveat.
 
-**What is left.** If the backup has a newer file of the window that was still made from erased rows, as a rollup of a rollup can for a moment, nothing tells it from one that was made after the delete. It stays, and is not named.
+## A delete that the backup had obeyed
 
-**Tests.** `TestBelowLevel3ARepeatedDeleteReachesAWindowThatTheRestoreFroze` plays the seed. The others are in `internal/storage/recovery/frozen_test.go`.
+A rollup of a rollup that was made from erased rows was listed here as a suspicion. A model reproduced it with the released program's state, and found it wider: since restores raise their source first, even the first tier kept the erased rows, and nothing named them.
+
+**Cause.** The backup came after the delete had finished in the raw table, and before the windows were made again. The restore lacked a raw file, and froze them.
+
+**Fix.** For each delete that such a source remembers, the restore orders it on the first tier's windows that still waited for it and now freeze. From there it reaches the tiers above.
+If the tier has a newer file there, or the delete was of a shard, the windows may count points that it did not erase. They then stay, and the restore names them.
+
+**Cost.** None. A delete that the source no longer remembers is not found.
+
+**Test.** `TestARestoreCarriesAnOldDeleteIntoTheWindowsThatItFreezes`.

@@ -141,3 +141,11 @@ func TestALatePointDoesNotRemakeAWidenedWindowFromAPart(t *testing.T) {
 		t.Errorf("once the raw rows have gone too, the window counts %v", sight.Points)
 	}
 }
+
+func TestARestoreCarriesAnOldDeleteIntoTheWindowsThatItFreezes(t *testing.T) {
+	sight := finalSight(t, "level 2\nrollup raw mid 1s 0s\nwrite raw a@-8s b@-8s\nsettle\npause raw mid\ndelete raw -1h 1h turbine=a\n"+
+		"rollup mid t1 4s 0s\nsleep 5s\nbackup\nresume raw mid\nsettle\nraise\nrestore old raw 0\nresume raw mid\nsettle")
+	if len(sight.Points) != 1 {
+		t.Errorf("the upper rollup counts %v", sight.Points)
+	}
+}

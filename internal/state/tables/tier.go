@@ -257,3 +257,14 @@ func (r *Tier) InputIndex(span model.Span) (index uint64) {
 	}
 	return index
 }
+
+// WaitingSince yields the parts of a span that wait for a change from an index on.
+func (r *Tier) WaitingSince(span model.Span, index uint64) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		for waiting := range r.dirty.Within(span) {
+			if waiting.Index >= index && !yield(spans.Clip(waiting.Span, span)) {
+				return
+			}
+		}
+	}
+}
