@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -100,5 +99,13 @@ func TestAnOriginalWasNotAdoptedBeforeUnderOtherTags(t *testing.T) {
 	c := start(t, local.Config{Writers: 1})
 	c.upload("old/site=a/f.parquet", c.parquetOf(readings(hoursAgo(3), 10)))
 	c.adopt("wind", "old", "--yes").expect(t, 0)
-	known.Bug(t, c.adopt("wind", "old", "--yes", "--tag", "site").is(3, "Adopted before: 0"))
+	adoptAgain := func() {
+		c.adopt("wind", "old", "--yes", "--tag", "site").expect(t, 3, "Adopted before: 0", "--time at --tag turbine")
+		c.adopt("wind", "old", "--yes", "--ignore", "power").expect(t, 3, "Adopted before: 0")
+		c.adopt("wind", "old", "--yes", "--ignore", "absent", "--time-unit", "s").expect(t, 0, "Adopted before: 1")
+		c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")
+	}
+	adoptAgain()
+	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(1)), "is removed")
+	adoptAgain()
 }

@@ -163,7 +163,7 @@ func TestWhatDuckDBWroteIsAdoptedErasedAndUndoneWhileLeadersDie(t *testing.T) {
 	m.killLeader()
 	m.expectAll()
 
-	m.try("adopt", "wind", "old/wind/", "--time", "time", "--tag", "site", "--tag", "turbine", "--yes").expect(t, 0, "Adopted 0 files")
+	m.try("adopt", "wind", "old/wind/", "--time", "time", "--tag", "site", "--tag", "turbine", "--delete-originals", "--yes").expect(t, 0, "Adopted 0 files")
 	m.expectAll()
 	m.checkRunsOnceAfter(undone.Index) // The undo has discarded what landed in these tables since the mistake.
 	m.keelson("audit")

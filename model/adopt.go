@@ -22,6 +22,9 @@ type OriginalTask struct {
 	NonFiniteAsNull bool
 	// Erased holds the deletes that may have taken rows of the object during an earlier adoption, perhaps under another mapping.
 	Erased []Delete
+	// NullIsValue names the tags for which the table has, from level 5, the value of a folder "name=NULL". An object in which that
+	// folder means no value would give the same series another name, and is refused.
+	NullIsValue []string
 	// Sample is never set.
 	//
 	// Deprecated: a Locator shows whether the mapping fits every row.
@@ -66,4 +69,12 @@ type SpanChecker interface {
 	DoubtsSpan(*File) bool
 	// CheckSpan returns an error unless the Span holds every row.
 	CheckSpan(context.Context, Objects, *File) error
+}
+
+// MappingKeeper is an Adopter that can tell how a file was adopted. An object then counts as adopted before only in a run that
+// would read the same points from it. A file whose span it doubts is taken to be from level 5.
+type MappingKeeper interface {
+	SpanChecker
+	// MappingOf reports false unless the meta is that of an Original.
+	MappingOf(meta []byte) (Mapping, bool)
 }

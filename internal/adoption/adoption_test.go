@@ -152,7 +152,7 @@ func TestARunThatIsOvertakenAddsNothingTwice(t *testing.T) {
 		r := newRig(t, 5)
 		r.beforeCommit = func() {
 			if r.expect(true, 5, 0); removed {
-				r.log.Commit(nil, r.files())
+				r.rewrite()
 			}
 		}
 		r.expect(true, 0, 5)
@@ -194,9 +194,9 @@ func TestAKeyWhoseRowsLiveOnIsNotAdoptedAgain(t *testing.T) {
 		r.expect(owned, 1, 0)
 		r.rewrite()
 		r.log.Pass(time.Minute)
-		r.expect(false, 0, 1)
+		r.expect(owned, 0, 1)
 		if r.upload("old/0000", "0"); owned {
-			r.expect(false, 0, 0, "condemned")
+			r.expect(false, 0, 0, "WILL BE DELETED")
 			continue
 		}
 		r.expect(false, 0, 1)
@@ -223,7 +223,7 @@ func TestAnOlderVersionIsNotAdoptedOnceTheNewerIsDeleted(t *testing.T) {
 		modified int64
 		want     outcome
 	}{{1, 900, refused}, {2, 990, adoptedBefore}, {3, 1000, adoptable}} {
-		if got := c.judge(sighting{o.version == c.content, true, time.Unix(o.modified, 0)}); got.outcome != o.want {
+		if got := c.judge(sighting{o.version == c.content, true, time.Unix(o.modified, 0), false}); got.outcome != o.want {
 			t.Errorf("version %d: got %v, want %v", o.version, got, o.want)
 		}
 	}

@@ -15,6 +15,8 @@ type claim struct {
 	file     model.ID
 	standing standing
 	home     home
+	// owned is set if the original was handed over.
+	owned bool
 }
 
 // A standing says what has become of a file. Of several claims on a key, the first in this order that has an objection decides.
@@ -61,6 +63,8 @@ type sighting struct {
 	same      bool
 	versioned bool
 	modified  time.Time
+	// owned is set if the run would hand it over.
+	owned bool
 }
 
 const orIsCopy = "; if it is a copy of the adopted bytes, as after a move of the bucket, `keelson audit` recognizes it"
@@ -78,10 +82,14 @@ func (c claim) judge(o sighting) verdict {
 		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: `keelson undo` the drop now, or copy it to another key")
 	case c.standing == held:
 		return refusal("a backup lists it as kept, so it cannot be handed over until that backup has ended or been released")
-	case c.standing == condemnedKey && (!o.same || o.modified.Unix() > adopted+1), c.standing == condemnedVersion && !o.versioned:
-		return refusal("its key was handed over with --delete-originals and has been condemned, so a late delete may still reach it: upload it under another key")
+	case c.standing == condemnedKey && !o.same, c.standing == condemnedVersion && !o.versioned:
+		return refusal("its key was handed over with --delete-originals and has been condemned, so a late delete may still reach it: if its rows are new, upload it under another key" + orIsCopy)
 	case o.same && c.standing == unaccounted:
 		return refusal("it was adopted once, and its rows may since have expired, or been deleted or lost: if you want them back, " + copyAndRepeat)
+	case o.same && c.home == thisTable && c.owned && !o.owned:
+		return refusal("the table has its rows, but it was handed over with --delete-originals, so it WILL BE DELETED: to keep the file, copy it out of the folder")
+	case o.same && c.home == thisTable && !c.owned && o.owned:
+		return refusal("the table has its rows, but it was adopted as kept, and cannot be handed over afterwards")
 	case o.same:
 		return c.home.judge()
 	case c.standing == condemnedVersion && o.modified.Unix() < adopted:
@@ -100,7 +108,7 @@ func (c claim) judge(o sighting) verdict {
 func (h home) judge() verdict {
 	switch h {
 	case noTable:
-		return refusal("it was handed over with --delete-originals, so it may yet be deleted, and the table is not known to have its rows: if it lacks them, as after a restore, copy it to another key, and adopt it there")
+		return refusal("it was handed over with --delete-originals, so it may yet be deleted, and the table is not known to have its rows: if it lacks them, as after a restore, " + copyAndRepeat)
 	case otherTable:
 		return refusal("it has been adopted into another table, which has its rows")
 	default:

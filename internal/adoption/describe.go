@@ -26,6 +26,7 @@ func (r *run) describe(ctx context.Context, c *candidate) error {
 func (r *run) readValues(ctx context.Context, c *candidate, reader *objectReader) error {
 	task := reader.task
 	task.Erased = r.known.erasedFrom(c.Key)
+	task.NullIsValue = r.known.tagsWithNullAsValue()
 	err := r.read(ctx, c.listed, c.Size, func() (err error) {
 		c.original, err = r.Executor.DescribeOriginal(ctx, reader, task)
 		return err

@@ -24,6 +24,8 @@ type known struct {
 	// owned is set if the run hands its objects over.
 	owned bool
 	seed  maphash.Seed
+	// mappings is guarded by mu.
+	mappings mappings
 
 	mu     sync.Mutex
 	claims []claim // by key
@@ -41,6 +43,7 @@ type known struct {
 
 func newKnown(view *state.View, a *Adoption) *known {
 	k := &known{prefix: a.Prefix, table: a.Table, owned: a.Owned, seed: maphash.MakeSeed(), copies: map[model.ID]bucket.Copy{}}
+	k.mappings = newMappings(a)
 	dead, _ := view.Jobs().DeadKeys()
 	for key := range dead {
 		if !model.IsAlias(key) {
@@ -90,6 +93,7 @@ func (k *known) learn(view *state.View) {
 	before := len(k.claims)
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)
+		k.mappings.note(file.Key, file.Table, file.Meta)
 	}
 	past := pastOf(view)
 	for t := range view.Jobs().Released() {
@@ -109,18 +113,21 @@ func (k *known) learn(view *state.View) {
 func (k *known) addReleased(t garbage.Tombstone, past past) {
 	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
 	alias, _ := model.ParseAlias(t.Key)
-	if !strings.HasPrefix(alias.Object, k.prefix) {
+	if !strings.HasPrefix(alias.Object, k.prefix) && !hasNullFolder(alias.Object) {
 		return
 	}
+	isDropped := past.dropAfter(table, alias.Rank) != never
 	if original != nil && past.isSpent(table, alias.Rank, spans.Of(original)) {
 		k.spent[alias.ID] = true
+	} else if !isDropped && !original.GetLost() {
+		k.mappings.note(t.Key, table, original.GetMeta())
 	}
 	switch {
-	case alias.Owned && original.GetLost():
+	case alias.Owned && original.GetLost(), alias.Owned && original != nil && !isDropped && past.mayHaveLost(table, alias.Rank, spans.Of(original)):
 		k.add(t.Key, "", condemnedKey)
 	case alias.Owned:
 		k.add(t.Key, table, condemnedKey)
-		if past.dropAfter(table, alias.Rank) != never {
+		if isDropped {
 			k.add(t.Key, table, dropped)
 		}
 	default:
@@ -157,7 +164,7 @@ func (k *known) add(key, table string, s standing) {
 		s = liveForGood
 	}
 	if strings.HasPrefix(alias.Object, k.prefix) {
-		k.claims = append(k.claims, claim{k.hash(alias.Object), k.hash(content), alias.ID, s, k.homeOf(table)})
+		k.claims = append(k.claims, claim{k.hash(alias.Object), k.hash(content), alias.ID, s, k.homeOf(table), alias.Owned})
 		k.highestRank = max(k.highestRank, alias.Rank)
 	}
 }
@@ -235,7 +242,11 @@ func (k *known) judge(c *candidate) verdict {
 		if claim.standing == condemnedVersion && c.original.Rows == 0 { // It has not been read yet.
 			continue
 		}
-		if v := claim.judge(sighting{k.isSame(claim, c), c.versionID != "", c.Modified}); v.outcome != adoptable {
+		v := claim.judge(sighting{k.isSame(claim, c), c.versionID != "", c.Modified, k.owned})
+		if v.outcome == adoptedBefore {
+			return k.judgeMapping(claim.file, c)
+		}
+		if v.outcome != adoptable {
 			return v
 		}
 	}

@@ -21,7 +21,7 @@ func (r *rig) order(order *logpb.Order) {
 func TestAMergedOriginalWasNotAdoptedBeforeIntoAnotherTable(t *testing.T) {
 	r := newRig(t, 1)
 	r.expect(true, 1, 0)
-	r.log.Commit(nil, r.files())
+	r.rewrite()
 	a := r.adoption(true)
 	a.Table = "other"
 	r.expectOf(a, 0, 0, "another table")

@@ -96,6 +96,9 @@ func (r *run) screenByClaims(ctx context.Context, c *candidate) error {
 		}
 		c.verdict = r.known.judge(c)
 	}
+	if c.earlier != nil {
+		return r.compareMappings(ctx, c)
+	}
 	if c.outcome == adoptable {
 		c.verdict = r.validate(c)
 	}

@@ -23,6 +23,9 @@ type candidate struct {
 	// reading ends once it has been read, or need not be.
 	reading sync.WaitGroup
 
+	// earlier is the mapping with which the table has it, if that is not the run's.
+	earlier *model.Mapping
+
 	// These are set once it has been read. A failure is the bucket's, and ends the run.
 	original  model.Original
 	versionID string

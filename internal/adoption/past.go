@@ -17,22 +17,29 @@ const never = math.MaxUint64
 // past tells, by the deletes that a state remembers, what has become of the rows of a kept original that has left the catalog.
 type past struct {
 	view *state.View
-	// drops has, by table, the index of each finished delete that took all of it, and partial the others that reach adopted files.
-	drops   map[string][]uint64
-	partial map[string][]*logpb.RowDelete
+	// drops has, by table, the index of each finished drop or delete that took all of it.
+	drops map[string][]uint64
+	// deletes has those that reach adopted files, and are not shown to be drops. Their rows must not return.
+	deletes map[string][]*logpb.RowDelete
 	// forgotten is an index after which every delete is remembered.
 	forgotten uint64
 	cutoffs   map[string]int64
 }
 
 func pastOf(view *state.View) past {
-	p := past{view: view, drops: map[string][]uint64{}, partial: map[string][]*logpb.RowDelete{}, cutoffs: map[string]int64{}}
+	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, cutoffs: map[string]int64{}}
+	isDrop := map[string]bool{} // Only its order tells a drop from a delete of all time.
+	for order := range view.Jobs().Orders() {
+		if id := order.GetDrop(); id != nil {
+			isDrop[string(id)] = true
+		}
+	}
 	for erasure := range view.Jobs().Erasures() {
 		d, table := erasure.Delete, erasure.Table
-		switch {
-		case !garbage.Empties(d) && d.GetShard() == "":
-			p.partial[table] = append(p.partial[table], d)
-		case garbage.Empties(d) && erasure.Finished != 0:
+		if !isDrop[string(d.Id)] && d.GetShard() == "" {
+			p.deletes[table] = append(p.deletes[table], d)
+		}
+		if garbage.Empties(d) && erasure.Finished != 0 {
 			p.drops[table] = append(p.drops[table], d.Index)
 		}
 		if view.Jobs().ForgottenErasures() > 0 {
@@ -65,11 +72,9 @@ func (p past) standingOf(table string, rank uint64, original *logpb.KeptOriginal
 	return unaccounted
 }
 
-// accountsFor reports whether a table has rows within a span, or is not meant to keep any. Nothing says which file has an
-// original's rows, so any loss in the part that the retention keeps counts against it.
+// accountsFor reports whether a table has rows within a span, or is not meant to keep any.
 func (p past) accountsFor(table string, rank uint64, span model.Span) bool {
-	retained := model.Span{Min: max(span.Min, p.cutoffOf(table)), Max: span.Max}
-	if retained.Min <= retained.Max && p.view.Jobs().Table(table).HasLostRows(retained) {
+	if p.mayHaveLost(table, rank, span) {
 		return false
 	}
 	for range p.view.Files(model.Selection{Table: table, Span: span}) {
@@ -78,10 +83,17 @@ func (p past) accountsFor(table string, rank uint64, span model.Span) bool {
 	return p.isSpent(table, rank, span)
 }
 
+// mayHaveLost reports whether rows of an original may have left a table other than by a delete. Nothing says which file has
+// them, so any loss in the part that the retention keeps counts, and so does any file that a client has removed there.
+func (p past) mayHaveLost(table string, rank uint64, span model.Span) bool {
+	t, retained := p.view.Jobs().Table(table), model.Span{Min: max(span.Min, p.cutoffOf(table)), Max: span.Max}
+	return retained.Min <= retained.Max && (t.HasLostRows(retained) || t.ClientRemoved(retained, rank))
+}
+
 // isSpent reports whether the retention or one delete has taken all of a span.
 func (p past) isSpent(table string, rank uint64, span model.Span) bool {
 	tookAll := func(d *logpb.RowDelete) bool { return d.Index > rank && len(d.Tags) == 0 && spans.Of(d).Covers(span) }
-	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.partial[table], tookAll)
+	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.deletes[table], tookAll)
 }
 
 func (p past) cutoffOf(table string) int64 {
@@ -94,8 +106,8 @@ func (p past) cutoffOf(table string) int64 {
 // deletesFrom returns those that may have taken rows of an original: they came between its adoption and the drop of its table.
 func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []*logpb.RowDelete) {
 	drop := p.dropAfter(table, original.GetSeen())
-	for _, d := range p.partial[table] {
-		if rank < d.Index && d.Index < drop && spans.Of(d).Overlaps(spans.Of(original)) {
+	for _, d := range p.deletes[table] {
+		if rank < d.Index && d.Index <= drop && spans.Of(d).Overlaps(spans.Of(original)) {
 			deletes = append(deletes, d)
 		}
 	}

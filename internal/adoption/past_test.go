@@ -1,21 +1,29 @@
 package adoption
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/api"
-	open "github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// rewrite replaces the table's files with one of the time 0, as a merge would.
+// rewrite replaces the table's files with one of the time 0, by a merge if it has any.
 func (r *rig) rewrite() {
-	r.log.Commit([]model.File{r.log.File("t", "s", model.Span{})}, r.files())
+	merged, result := r.log.File("t", "s", model.Span{}), &logpb.JobResult{}
+	if len(r.files()) == 0 {
+		r.log.Commit([]model.File{merged}, nil)
+		return
+	}
+	for _, file := range r.files() {
+		result.Rewritten = append(result.Rewritten, jobs.InputOf(file))
+	}
+	result.Outputs = []*logpb.JobResult_Output{{Key: merged.Key, Shard: r.files()[0].Shard, Rows: 1, Bytes: 1}}
+	job := &logpb.Job{Id: r.log.ID().Bytes(), Kind: jobs.Compaction, Table: "t", Shard: r.files()[0].Shard, MaxTime: 9, Outputs: []string{merged.Key}}
+	result.ReadIndex = r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
+	r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: result}}})
 }
 
 // takeAll gives an order that takes every file of the table, and carries it out.
@@ -119,15 +127,57 @@ func TestWhatACommitHasRemovedAmongOtherRowsWasNotAdoptedBefore(t *testing.T) {
 	r.expect(false, 1, 0)
 	r.log.Commit(nil, r.files())
 	r.log.Commit([]model.File{r.log.File("t", "other", model.Span{})}, nil)
-	var wrong error
-	err := r.adoption(false).Run(t.Context(), func(batch *api.AdoptResponse) error {
-		if batch.Known > 0 {
-			wrong = errors.New("it counts as adopted before")
+	r.expect(false, 0, 0, "adopted once")
+}
+
+func TestWhatACommitHasRemovedAfterARewriteWasNotAdoptedBefore(t *testing.T) {
+	for owned, refusal := range map[bool]string{false: "adopted once", true: "not known to have its rows"} {
+		r := newRig(t, 1)
+		r.expect(owned, 1, 0)
+		r.rewrite()
+		rewritten, later := r.files(), r.log.File("t", "other", model.Span{Min: 5, Max: 6})
+		r.log.Commit([]model.File{r.log.File("t", "other", model.Span{}), later}, nil)
+		r.log.Commit(nil, []model.File{later})
+		r.expect(owned, 0, 1)
+		r.log.Commit(nil, rewritten)
+		r.expect(owned, 0, 0, refusal)
+		for at := range int64(200) { // More than are remembered one by one.
+			file := r.log.File("t", "other", model.Span{Min: 10 + at, Max: 10 + at})
+			r.log.Commit([]model.File{file}, nil)
+			r.log.Commit(nil, []model.File{file})
 		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
+		r.expect(owned, 0, 0, refusal)
 	}
-	open.Bug(t, wrong)
+}
+
+func TestTheRowsOfADeleteOfAllTimeDoNotReturn(t *testing.T) {
+	r, all := newRig(t, 1), model.AllTime()
+	r.expect(false, 1, 0)
+	r.takeAll(&logpb.Order{Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.log.ID().Bytes(), MinTime: all.Min, MaxTime: all.Max}}})
+	r.expect(false, 0, 0, "would return")
+	r.drop()
+	r.expect(false, 0, 0, "would return")
+}
+
+// A move of the bucket gives each object a new time, as putting its bytes back does here.
+func TestACopyOfAMergedOriginalWasAdoptedBefore(t *testing.T) {
+	r := newRig(t, 1)
+	r.expect(true, 1, 0)
+	r.rewrite()
+	r.log.Pass(time.Minute)
+	r.upload("old/0000", "0")
+	r.expect(true, 0, 1)
+	r.upload("old/0000", "1")
+	r.expect(true, 0, 0, "if its rows are new")
+}
+
+func TestAnOriginalWasNotAdoptedBeforeWithAnotherFate(t *testing.T) {
+	for owned, refusal := range map[bool]string{false: "as kept", true: "WILL BE DELETED"} {
+		r := newRig(t, 1)
+		r.expect(owned, 1, 0)
+		r.expect(!owned, 0, 0, refusal)
+		r.rewrite()
+		r.expect(!owned, 0, 0, refusal)
+		r.expect(owned, 0, 1)
+	}
 }

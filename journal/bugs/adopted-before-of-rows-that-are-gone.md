@@ -13,3 +13,6 @@
 **A second fix.** Other rows within its span passed for its own, since nothing records which file holds the rows of a merged original. But a table records the times at which it has lost rows. An original is now refused if those reach the part of its span that the retention keeps, even if the loss was another file's.
 
 **Test.** `TestWhatItsTableLacksWasNotAdoptedBefore`, `TestWhatItsTableHasLostAmongOtherRowsWasNotAdoptedBefore`, `TestAnOriginalThatHasExpiredAmongOtherRowsWasNotAdoptedBefore`, `TestAForgottenDropGivesNoAdoptedBefore`, `TestTheRowsOfAForgottenDeleteDoNotReturn`.
+
+**A third fix.** Another program's commit could remove an original, or the file that its rows had been copied to, and left no trace. From level 6 a table records the times and the index of each such commit, once it may concern adopted rows. It keeps 64, and then joins the oldest. A swap counts too, since nothing says that it keeps the rows. What left the catalog at level 5 is [refused anyway](adopted-before-with-other-flags.md).
+`TestWhatACommitHasRemovedAmongOtherRowsWasNotAdoptedBefore` and `TestWhatACommitHasRemovedAfterARewriteWasNotAdoptedBefore` failed without it.

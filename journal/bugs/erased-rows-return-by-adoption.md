@@ -11,3 +11,5 @@
 **Cost.** A drop and a new adoption no longer take back a mistaken delete. A copy under another key does. So does `backups copy`, which exists for that; no delete is `erased` while a backup holds its rows.
 
 **Test.** `TestARepeatedDeleteWaitsForTheOriginalsOfALostHistory`, `TestOnlyItsTagsShowThatAnOriginalLacksErasedRows`.
+
+**A twin,** from a model's lead. A delete of all time has the same record as a drop, so the next adoption brought all its rows back. Now only a remembered order to drop frees an original, at either level. The cluster remembers 10,000 orders, after which a dropped original needs a copy too. `TestTheRowsOfADeleteOfAllTimeDoNotReturn` failed without it.

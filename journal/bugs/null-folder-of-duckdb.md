@@ -11,3 +11,5 @@
 **Cost.** A file that the last release adopted keeps the value, since its rollups and deletes have it. A node of that release reads it so in any file, so [a new one waits for level 6](two-releases-read-a-null-folder.md).
 
 **Test.** `TestOnlyAnOlderDuckDBSpellsANullFolderAsNULL`.
+
+**What this fix broke,** from a model's lead. A table that had `site=NULL` as a value from level 5 got no site from the same folder at level 6, so one series became two. Such a file is now refused while the table has rows from a folder of that name which were adopted unchecked, or have no record. A drop and a new adoption give one series. The test is `TestANullFolderIsOneSeriesAcrossAnUpgrade`.

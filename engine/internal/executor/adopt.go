@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	_ model.Locator     = (*Executor)(nil)
-	_ model.SpanChecker = (*Executor)(nil)
+	_ model.Locator       = (*Executor)(nil)
+	_ model.MappingKeeper = (*Executor)(nil)
 )
 
 // A delete must be able to copy an original within one job.
@@ -21,7 +21,7 @@ const mostOriginalBytes, mostOriginalRows = 4 << 30, 250_000_000
 // DescribeOriginal reads all of the object but its ignored columns.
 func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Original, err error) {
 	err = e.readOriginal(ctx, objects, fileOf(task), func(o *parquetfile.Original) (err error) {
-		err = o.CheckLevel(e.catalog.Level())
+		err = o.CheckNullFolders(e.catalog.Level(), task.NullIsValue)
 		if err != nil {
 			return err
 		}
@@ -51,6 +51,9 @@ func (e *Executor) OutlineOriginal(ctx context.Context, objects model.Objects, t
 func (e *Executor) PlacesOfOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask, grain model.Grain, take func([]model.Place)) error {
 	return e.readOriginal(ctx, objects, fileOf(task), func(o *parquetfile.Original) error { return o.Places(ctx, grain, take) })
 }
+
+// MappingOf implements model.MappingKeeper.
+func (e *Executor) MappingOf(meta []byte) (model.Mapping, bool) { return foreign.MappingOf(meta) }
 
 // DoubtsSpan implements model.SpanChecker.
 func (e *Executor) DoubtsSpan(file *model.File) bool { return foreign.IsUnchecked(file.Meta) }

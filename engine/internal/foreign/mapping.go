@@ -44,6 +44,12 @@ func Meta(m model.Mapping) []byte {
 	return []byte(metaPrefix + values.Encode())
 }
 
+// MappingOf is the inverse of Meta.
+func MappingOf(meta []byte) (model.Mapping, bool) {
+	m, err := parseMeta(meta)
+	return m.Mapping, IsMeta(meta) && err == nil
+}
+
 // AddTo completes a meta, once every column of every group has been checked.
 func (f *Findings) AddTo(meta []byte) []byte {
 	meta = slices.Clone(meta)

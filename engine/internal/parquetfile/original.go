@@ -48,10 +48,17 @@ func (o *Original) Open(ctx context.Context, file *model.File) error {
 // Rows is what the footer states.
 func (o *Original) Rows() uint64 { return o.reader.Rows() }
 
-// CheckLevel returns an error unless every node that a cluster of that level may have finds the same series in it.
-func (o *Original) CheckLevel(level int) error {
+// CheckNullFolders returns an error unless every node that a cluster of that level may have finds the same series in it, and
+// they are named as in the table's earlier files. The tags are those of model.OriginalTask.NullIsValue.
+func (o *Original) CheckNullFolders(level int, nullIsValue []string) error {
 	const nullFolderLevel = 6
 	disputed := o.reader.foreign.DisputedTags
+	for _, tag := range disputed {
+		if slices.Contains(nullIsValue, tag) {
+			return fmt.Errorf("its folder spells a null of the tag %q as NULL, which an earlier release has put into this table as a value, so one series would become two: "+
+				"at level %d, drop the table and adopt all of its files again, but first copy to other keys any that were handed over", tag, nullFolderLevel)
+		}
+	}
 	if len(disputed) == 0 || level >= nullFolderLevel {
 		return nil
 	}

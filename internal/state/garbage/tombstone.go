@@ -165,6 +165,9 @@ func (s *State) Bury(files []model.File, env jobs.Env) {
 		}
 		if model.IsKept(files[i].Key) || model.IsAlias(files[i].Key) && env.Level >= level.Six {
 			burial.Original = keptOriginal(&files[i], env.Lost)
+			if env.Level >= level.Six {
+				burial.Original.Meta = files[i].Meta
+			}
 		}
 		s.buryKey(files[i].Key, burial, env.Clock)
 	}

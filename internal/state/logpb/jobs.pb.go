@@ -2834,7 +2834,11 @@ type TableRecord struct {
 	Announced        [][]byte       `protobuf:"bytes,141,rep,name=announced,proto3" json:"announced,omitempty"`
 	Schema           *TableSchema   `protobuf:"bytes,110,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The index at which an undo last replaced the table's history.
-	Switched      uint64 `protobuf:"varint,130,opt,name=switched,proto3" json:"switched,omitempty"`
+	Switched uint64 `protobuf:"varint,130,opt,name=switched,proto3" json:"switched,omitempty"`
+	// From level 6: a job has copied rows of an adopted file into another.
+	RewroteOriginals bool `protobuf:"varint,440,opt,name=rewrote_originals,json=rewroteOriginals,proto3" json:"rewrote_originals,omitempty"`
+	// From level 6: where, and at which index, clients have removed files that may have held adopted rows.
+	Removals      []*Stretch `protobuf:"bytes,441,rep,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3007,6 +3011,20 @@ func (x *TableRecord) GetSwitched() uint64 {
 		return x.Switched
 	}
 	return 0
+}
+
+func (x *TableRecord) GetRewroteOriginals() bool {
+	if x != nil {
+		return x.RewroteOriginals
+	}
+	return false
+}
+
+func (x *TableRecord) GetRemovals() []*Stretch {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
 }
 
 // TableSchema is a model.Schema.
@@ -5481,7 +5499,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbd\x06\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xa1\a\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -5503,7 +5521,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\rforeign_since\x18[ \x01(\x04R\fforeignSince\x12\x1d\n" +
 	"\tannounced\x18\x8d\x01 \x03(\fR\tannounced\x123\n" +
 	"\x06schema\x18n \x01(\v2\x1b.keelson.log.v1.TableSchemaR\x06schema\x12\x1b\n" +
-	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\"\xd4\x01\n" +
+	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\x12,\n" +
+	"\x11rewrote_originals\x18\xb8\x03 \x01(\bR\x10rewroteOriginals\x124\n" +
+	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +
@@ -5777,51 +5797,52 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	26,  // 65: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
 	24,  // 66: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
 	22,  // 67: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	5,   // 68: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 69: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	26,  // 70: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 71: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	26,  // 72: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 73: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	26,  // 74: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	26,  // 75: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	26,  // 76: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	26,  // 77: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	26,  // 78: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	26,  // 79: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	26,  // 80: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 81: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 82: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 83: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 84: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 85: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 86: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 87: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 88: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	44,  // 89: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	45,  // 90: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	46,  // 91: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	43,  // 92: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 93: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	47,  // 94: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	49,  // 95: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	57,  // 96: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 97: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 98: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 99: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 100: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 101: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 102: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	48,  // 103: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	48,  // 104: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	48,  // 105: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	48,  // 106: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 107: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	26,  // 68: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	5,   // 69: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	8,   // 70: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	26,  // 71: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	7,   // 72: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	26,  // 73: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 74: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	26,  // 75: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	26,  // 76: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	26,  // 77: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	26,  // 78: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	26,  // 79: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	26,  // 80: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	26,  // 81: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	8,   // 82: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 83: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 84: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 85: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 86: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	26,  // 87: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 88: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 89: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	44,  // 90: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	45,  // 91: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	46,  // 92: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	43,  // 93: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 94: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	47,  // 95: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	49,  // 96: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	57,  // 97: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	12,  // 98: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	6,   // 99: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	21,  // 100: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 101: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	23,  // 102: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 103: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	48,  // 104: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	48,  // 105: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	48,  // 106: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	48,  // 107: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 108: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

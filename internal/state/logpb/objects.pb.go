@@ -277,7 +277,9 @@ type KeptOriginal struct {
 	MaxTime int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	Seen    uint64                 `protobuf:"varint,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Its file was given up as lost, so its rows live on nowhere.
-	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// From level 6: its file's, which says how its columns were read.
+	Meta          []byte `protobuf:"bytes,5,opt,name=meta,proto3" json:"meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *KeptOriginal) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *KeptOriginal) GetMeta() []byte {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
 }
 
 // Adoptions is there once a cluster has adopted a file, which needs level 5.
@@ -732,12 +741,13 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x05index\x18G \x01(\x04R\x05index\x12\x1c\n" +
 	"\tattempted\x18H \x01(\bR\tattempted\x129\n" +
 	"\boriginal\x18\x8c\x01 \x01(\v2\x1c.keelson.log.v1.KeptOriginalR\boriginal\x12\x15\n" +
-	"\x05bytes\x18\x88\x04 \x01(\x04R\x05bytes\"l\n" +
+	"\x05bytes\x18\x88\x04 \x01(\x04R\x05bytes\"\x80\x01\n" +
 	"\fKeptOriginal\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\x04R\x04seen\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"5\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x12\n" +
+	"\x04meta\x18\x05 \x01(\fR\x04meta\"5\n" +
 	"\tAdoptions\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\">\n" +

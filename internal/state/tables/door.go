@@ -203,6 +203,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		for i := range files {
 			s.markAbove(&files[i], env)
 		}
+		s.noteRemoval(name, files, env)
 		s.tidy(name, env)
 	}
 	s.lose(lost, env)

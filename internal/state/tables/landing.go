@@ -92,6 +92,9 @@ func (s *State) swap(add, remove []model.File, env jobs.Env) error {
 		s.changedFiles(add, remove, env)
 		s.noteOutputs(add)
 	}
+	if len(add) > 0 {
+		s.noteRewritten(remove)
+	}
 	return nil
 }
 

@@ -110,6 +110,7 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		s.jobs.ForgetPolicy(jobs.Retention, table, "")
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.ForeignSince, t.announced = nil, "", "", false, 0, nil
+		t.rewroteOriginals, t.removals = false, nil
 		s.setSchema(table, nil)
 		s.forgetUnmerged(table)
 		t.dropped = !s.trusting

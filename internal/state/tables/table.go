@@ -47,6 +47,9 @@ type Table struct {
 	awaitsTakeBack bool
 	reserved       []reservation
 	progress       progress
+	// rewroteOriginals and removals are for adoptions. See removals.go.
+	rewroteOriginals bool
+	removals         []*logpb.Stretch
 }
 
 // blank stands for every table that maintenance knows nothing about.
@@ -118,11 +121,11 @@ func (s *State) tidy(name string, env jobs.Env) {
 		return
 	}
 	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors &&
-		t.ForeignSince == 0 && len(t.announced) == 0 && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0
+		t.ForeignSince == 0 && len(t.announced) == 0 && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0 && len(t.removals) == 0
 	if t.Rollup == nil && !unused {
 		return
 	}
-	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0) && hasFiles(env.Catalog, name, model.AllTime()) {
+	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals) && hasFiles(env.Catalog, name, model.AllTime()) {
 		return
 	}
 	if s.unlink(name, env); unused {
