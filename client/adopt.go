@@ -18,9 +18,21 @@ const adoptPause = 500 * time.Millisecond
 
 // Adopt adds another program's objects to a table, and reports each batch once it is saved. If a writer fails, another
 // goes on behind the last batch. It gives up once nothing has been reported for 30 s of failures. It passes over a writer
-// that does not check what it adopts.
+// that does not check what it adopts. It returns a refusal only if it has saved nothing.
 func (c *Client) Adopt(ctx context.Context, request *api.AdoptRequest, report func(*api.AdoptResponse)) error {
-	request = proto.CloneOf(request)
+	saved := false
+	err := c.adopt(ctx, proto.CloneOf(request), func(batch *api.AdoptResponse) {
+		saved = !request.DryRun // The writer saves ahead of what it reports.
+		report(batch)
+	})
+	if saved {
+		return retry.InPart(err)
+	}
+	return err
+}
+
+// adopt advances the request with each batch.
+func (c *Client) adopt(ctx context.Context, request *api.AdoptRequest, report func(*api.AdoptResponse)) error {
 	for advanced, finished := time.Now(), false; !finished; {
 		err := c.beginTurns(true).try(ctx, true, 0, func(routed context.Context) error {
 			stream, err := c.adoption.AdoptChecked(routed, connect.NewRequest(request))

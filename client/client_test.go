@@ -47,6 +47,7 @@ type fake struct {
 	api.UnimplementedCatalogServiceHandler
 	api.UnimplementedMaintenanceServiceHandler
 	api.UnimplementedClusterServiceHandler
+	api.UnimplementedAdoptionServiceHandler
 	url string
 	// applied, if set, is the index that it has reached and stays at.
 	applied uint64
@@ -66,6 +67,7 @@ func node(t *testing.T, replies ...reply) *fake {
 	mux.Handle(api.NewCatalogServiceHandler(f))
 	mux.Handle(api.NewMaintenanceServiceHandler(f))
 	mux.Handle(api.NewClusterServiceHandler(f))
+	mux.Handle(api.NewAdoptionServiceHandler(f))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -450,5 +452,56 @@ func TestAListingStartsAgainAtItsOnlyURL(t *testing.T) {
 	listing, err := connectTo(t, balancer).List(t.Context(), model.Selection{}, model.Freshness{})
 	if err != nil || len(listing.Files) != 2 {
 		t.Errorf("got %+v, %v", listing, err)
+	}
+}
+
+func TestARepeatLearnsTheRefusalThatAFailingNodeHid(t *testing.T) {
+	calls := map[string]func(*client.Client) error{
+		"Commit": func(c *client.Client) error {
+			_, err := c.Commit(t.Context(), model.Change{})
+			return err
+		},
+		"Delete": func(c *client.Client) error {
+			_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{}))
+			return err
+		},
+	}
+	for method, call := range calls {
+		c := connectTo(t, node(t, dies), node(t, refuses(model.Conflict)))
+		if err := call(c); outcomeOf(err) != unknown || !strings.Contains(err.Error(), "refused: conflict") {
+			t.Errorf("the first %s got %s: %v", method, outcomeOf(err), err)
+		}
+		// Delete sends no second copy however slow the answer is, so it shows where the next call begins.
+		if err := calls["Delete"](c); outcomeOf(err) != model.Conflict {
+			t.Errorf("the call after %s got %s: %v", method, outcomeOf(err), err)
+		}
+	}
+}
+
+func TestAFailingNodeHidesNoRefusalOfARead(t *testing.T) {
+	c := connectTo(t, node(t, dies), node(t, refuses(model.Invalid)))
+	_, err := c.List(t.Context(), model.Selection{}, model.Freshness{})
+	if outcomeOf(err) != model.Invalid {
+		t.Errorf("got %s: %v", outcomeOf(err), err)
+	}
+}
+
+// AdoptChecked reports one batch to a run that starts at the beginning, and then replies.
+func (f *fake) AdoptChecked(ctx context.Context, req *connect.Request[api.AdoptRequest], stream *connect.ServerStream[api.AdoptResponse]) error {
+	if req.Msg.After == "" {
+		if err := stream.Send(&api.AdoptResponse{Adopted: 1, Cursor: "a"}); err != nil {
+			return err
+		}
+	}
+	return f.answer(ctx, req.Msg.After)
+}
+
+func TestAnAdoptionThatHasSavedABatchEndsInNoRefusal(t *testing.T) {
+	for dryRun, want := range map[bool]model.Reason{false: unknown, true: model.Precondition} {
+		c := connectTo(t, node(t, refuses(model.Precondition)))
+		err := c.Adopt(t.Context(), &api.AdoptRequest{DryRun: dryRun}, func(*api.AdoptResponse) {})
+		if outcomeOf(err) != want {
+			t.Errorf("with a dry run %v, got %s: %v", dryRun, outcomeOf(err), err)
+		}
 	}
 }

@@ -25,12 +25,13 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 	}
 	ctx, cancel := context.WithCancel(ctx) // withdraws the attempts that are still queued
 	defer cancel()
-	request := api.CommitRequestOf(change)
+	// An attempt can outlive the call, so it shares no memory with the caller.
+	request := proto.CloneOf(api.CommitRequestOf(change))
 	r := race{
 		turns:   c.beginTurns(true),
 		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), waits: c.waiting.expects(change), answers: make(chan answer, maxRacing)},
 	}
-	r.attempt.learn = func() { c.waiting.note(change) }
+	r.attempt.learn = func() { c.waiting.note(request) }
 	return r.run(ctx)
 }
 
@@ -76,7 +77,7 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 				return a.at, nil
 			}
 			r.waiting = slices.DeleteFunc(r.waiting, func(n *node) bool { return n == a.node })
-			r.failed(a.err)
+			r.failed(a.node, a.err)
 			switch {
 			case !r.Exhausted(ctx):
 				again.Reset(r.Pause())

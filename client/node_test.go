@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"net/url"
 	"slices"
 	"sync"
@@ -11,8 +12,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -217,4 +220,51 @@ func TestEveryRequestThatWaitsForAnIndexCanLeaveANodeThatLacksIt(t *testing.T) {
 			t.Errorf("%T is taken to wait for index %d", request, got)
 		}
 	}
+}
+
+// lateReader looks at each change only after a second, as a connection that is slow to open does.
+type lateReader struct {
+	api.CatalogServiceClient
+	got chan *api.CommitRequest
+}
+
+func (l lateReader) Commit(_ context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
+	time.Sleep(time.Second)
+	l.got <- proto.CloneOf(req.Msg)
+	return connect.NewResponse(&api.CommitResponse{}), nil
+}
+
+func TestAChangeMayBeReusedOnceItsCommitHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader := lateReader{got: make(chan *api.CommitRequest, 1)}
+		c := &Client{}
+		c.changes.Store(&route{nodes: []*node{{catalog: reader}}})
+		change := model.Change{AsOf: 1, Add: []model.File{{Meta: []byte("first")}}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if _, err := c.Commit(ctx, change); err == nil {
+			t.Fatal("the commit has outlasted its context")
+		}
+		copy(change.Add[0].Meta, "other")
+		if meta := (<-reader.got).Add[0].Meta; string(meta) != "first" {
+			t.Errorf("the node got the meta %q", meta)
+		}
+	})
+}
+
+func TestALongCallIsRetriedForTheWholeLimitAfterItsFirstFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{given: &route{nodes: []*node{{}, {}}}}
+		var failed time.Time
+		err := c.try(t.Context(), 0, func(context.Context) error {
+			if failed.IsZero() {
+				time.Sleep(2 * retry.Limit)
+				failed = time.Now()
+			}
+			return io.ErrUnexpectedEOF
+		})
+		if retried := time.Since(failed); err == nil || retried < retry.Limit || retried > retry.Limit+time.Second {
+			t.Errorf("it was retried for %v, and ended with %v", retried, err)
+		}
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -89,7 +88,7 @@ func (c *Client) Watch(ctx context.Context, table string, afterIndex uint64) ite
 	return func(yield func(model.Event, error) bool) {
 		request := &api.WatchRequest{Table: table, AfterIndex: afterIndex}
 		// After a break it begins at the next node, since the last may accept a watch that it cannot serve.
-		for t, stopped := c.beginTurns(false), false; !stopped; t.Tally = retry.Begin(len(t.route.nodes)) {
+		for t, stopped := c.beginTurns(false), false; !stopped; {
 			err := t.try(ctx, true, 0, func(ctx context.Context) error {
 				return c.stream(ctx, request, func(e model.Event) bool {
 					stopped = !yield(e, nil)

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 )
 
@@ -15,9 +16,10 @@ func (c *Client) try(ctx context.Context, minIndex uint64, attempt func(context.
 	return c.beginTurns(false).try(ctx, true, minIndex, attempt)
 }
 
-// try ends a call that is not repeatable at its first doubt.
+// try ends a call that is not repeatable at its first doubt. The time for retries begins at the first failure,
+// since a sound attempt at an adoption, an undo or an audit can take minutes.
 func (t *turns) try(ctx context.Context, repeatable bool, minIndex uint64, attempt func(context.Context) error) error {
-	for {
+	for failing := false; ; {
 		n := t.take()
 		ahead, err := t.route.unlessBehind(ctx, n, minIndex, attempt)
 		if ahead >= 0 {
@@ -28,7 +30,13 @@ func (t *turns) try(ctx context.Context, repeatable bool, minIndex uint64, attem
 			t.answered(n)
 			return nil
 		}
-		t.failed(err)
+		if !failing {
+			t.Tally, failing = retry.Begin(len(t.route.nodes)), true
+		}
+		t.failed(n, err)
+		if !t.change && retry.Definite(err) { // An unanswered read leaves nothing in doubt.
+			return api.RefusalIn(err)
+		}
 		if err := t.Wait(ctx, repeatable); err != nil {
 			return err
 		}

@@ -69,6 +69,8 @@ func (c *Client) addWriters(addresses string) {
 type turns struct {
 	retry.Tally
 	route *route
+	// change is set if an attempt may be applied.
+	change bool
 	// first is the node at which the call started.
 	first, next int
 	// latest is where a longer route may appear. It is nil for a read, and once the call has taken
@@ -77,7 +79,7 @@ type turns struct {
 }
 
 func (c *Client) beginTurns(change bool) *turns {
-	t := &turns{route: c.given}
+	t := &turns{route: c.given, change: change}
 	if change {
 		t.route, t.latest = c.changes.Load(), &c.changes
 	}
@@ -94,8 +96,12 @@ func (t *turns) take() *node {
 }
 
 // failed records a failed attempt, and starts a new round if its answer named the writers.
-func (t *turns) failed(err error) {
+// A definite refusal is an answer too: a repeat that began at the failing node again would be in doubt again.
+func (t *turns) failed(n *node, err error) {
 	t.Add(err)
+	if retry.Definite(err) {
+		t.answered(n)
+	}
 	if t.latest != nil && t.latest.Load() != t.route {
 		t.route, t.latest = t.latest.Load(), nil
 		t.next %= len(t.route.nodes)

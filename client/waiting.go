@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,8 +31,8 @@ func (w *waitingTables) expects(change model.Change) bool {
 
 // note takes a change that waits. Only one that adds to a single table shows whose files the executor owns: a paged
 // reader says of any removal that it waits.
-func (w *waitingTables) note(change model.Change) {
-	elsewhere := func(f model.File) bool { return f.Table != change.Add[0].Table }
+func (w *waitingTables) note(change *api.CommitRequest) {
+	elsewhere := func(f *api.File) bool { return f.Table != change.Add[0].Table }
 	if len(change.Add) == 0 || len(change.Remove) > 0 || slices.ContainsFunc(change.Add, elsewhere) {
 		return
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -58,7 +59,7 @@ type Adoption struct {
 	NonFiniteAsNull bool
 }
 
-// Run reports each page once it has been saved and archived.
+// Run reports each page once it has been saved and archived. It returns a refusal only if it has saved nothing.
 func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) error) error {
 	view, err := a.Node.ReadWhole(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
@@ -78,7 +79,11 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if err := r.recheck(ctx, view, objects); err != nil {
 		return err
 	}
-	return r.adopt(ctx, objects, report)
+	err = r.adopt(ctx, objects, report)
+	if r.saved {
+		return retry.InPart(err)
+	}
+	return err
 }
 
 func (a *Adoption) newRun(view *state.View) *run {
@@ -159,6 +164,8 @@ type run struct {
 	unmatched []string
 	// remarked holds the remarks that have been reported.
 	remarked map[string]bool
+	// saved is set once a change of the run may have been applied.
+	saved bool
 	// readsVersions is set once the store has let an object be read by its version id.
 	readsVersions atomic.Bool
 }

@@ -119,6 +119,7 @@ func (r *run) attempt(ctx context.Context, batch []*candidate) (uint64, error) {
 		return 0, bucketFailure(err)
 	}
 	at, err := r.Node.CommitAdoption(ctx, change)
+	r.saved = r.saved || model.ReasonOf(err) == ""
 	if err == nil {
 		r.known.saved(at.Index)
 	}

@@ -110,7 +110,8 @@ func (t *Tally) Err() error {
 	case t.refusal == nil:
 		return t.doubt
 	default:
-		return fmt.Errorf("%w (another attempt was refused: %s)", t.doubt, t.refusal.Message)
+		doubt := api.ErrorOf(t.doubt) // Only the text inside a coded error is passed on.
+		return connect.NewError(doubt.Code(), fmt.Errorf("%w (another attempt was refused: %s)", doubt.Unwrap(), t.refusal.Message))
 	}
 }
 
@@ -141,6 +142,20 @@ func Do(ctx context.Context, repeatable func() bool, attempt func() error) error
 			return err
 		}
 	}
+}
+
+// InPart returns the error of a call of which a part may have been applied. That is never a refusal.
+func InPart(err error) error {
+	if refusal := api.RefusalIn(err); refusal != nil {
+		return fmt.Errorf("%s (a part may have been saved)", refusal.Message)
+	}
+	return err
+}
+
+// Definite reports whether an error is a refusal of the request itself, which any sound node would give.
+func Definite(err error) bool {
+	refusal := api.RefusalIn(err)
+	return refusal != nil && refusal.Reason != model.Unauthenticated && !particularToNode(refusal.Reason)
 }
 
 func particularToNode(reason model.Reason) bool {
