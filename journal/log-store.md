@@ -107,5 +107,5 @@ If the marks' page is lost and the first batch is whole, the batches speak for t
 bit from whole. A stale page of another segment fooled that at first: the place is the checksum's seed, so a place that differs in one bit looks like a
 flip in the first four bytes. It does so in every sector of the page, and a real flip in one.
 
-Two faults together can still do harm. Damage of several bits to the last batch, after a power cut that lost its mark, reads as a torn write. And `Open` writes that
-batch again in place, so a second power cut just then could spoil it.
+Two faults together can still do harm. Damage of several bits to the last batch, after a power cut that lost its mark, reads as a torn write. And `Open` wrote that
+batch again in place, so a second power cut just then could spoil it. [That is fixed](bugs/spoiled-last-batch.md).

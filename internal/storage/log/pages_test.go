@@ -81,3 +81,38 @@ func TestTheSurplusBoundsALogOfSmallBatches(t *testing.T) {
 		t.Errorf("the log has %d segments", segments)
 	}
 }
+
+// The first cut loses the mark of the last batch. The second comes as the log opens, and spoils all that is being written.
+func TestASecondPowerCutSpoilsNoSyncedBatch(t *testing.T) {
+	files, records := disk.NewMemory(), []Record{write(1, 1, 1, 60), write(1, 2, 2, 60)}
+	create(t, paged(files), records...)
+	files = files.AfterPowerCut(disk.KeepNothing{})
+	if _, err := read(paged(spoilingDisk{files})); err == nil {
+		t.Fatal("the log has opened with no sync")
+	}
+	got, err := read(paged(files.Clone()))
+	if err != nil || !holds(got, sum(records...), 0) {
+		t.Errorf("got %s, %v", describe(got), err)
+	}
+}
+
+// spoilingDisk writes noise, and loses its power at the first sync of a file.
+type spoilingDisk struct{ disk.FS }
+
+type spoilingFile struct{ disk.File }
+
+func (d spoilingDisk) Create(path string) (disk.File, error) {
+	file, err := d.FS.Create(path)
+	return spoilingFile{file}, err
+}
+
+func (d spoilingDisk) Open(path string) (disk.File, error) {
+	file, err := d.FS.Open(path)
+	return spoilingFile{file}, err
+}
+
+func (f spoilingFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.File.WriteAt(bytes.Repeat([]byte{0xA5}, len(data)), offset)
+}
+
+func (spoilingFile) Sync() error { return errors.New("the power has failed") }

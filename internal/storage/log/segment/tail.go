@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -45,13 +46,15 @@ func (d Dir) createTail(n number) (*tail, error) {
 // What no sync is known to have covered is written again: after a failed sync, Linux still serves
 // the data from its cache, but no later sync writes it.
 func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
-	file, err := d.FS.Open(d.segmentPath(n))
+	if p.end > p.mark.end && disk.CheckRoom(d.FS, d.Path, 2*int64(p.end)) == nil {
+		return d.replaceTail(n, segment, p)
+	}
+	t, err := d.openTail(n, p)
 	if err != nil {
 		return nil, err
 	}
-	t := &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot, closing: p.sealed()}
 	p.mark.closing = p.mark.closing && t.closing // If its batch was torn, the segment goes on.
-	if err = errors.Join(t.rewriteMarks(p), file.Truncate(int64(p.end))); err == nil {
+	if err = errors.Join(t.rewriteMarks(p), t.file.Truncate(int64(p.end))); err == nil {
 		err = t.writeAndSync(segment[p.mark.end:p.end], p.mark.end)
 	}
 	if err == nil && p.end > p.mark.end {
@@ -61,9 +64,30 @@ func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
 		err = t.vouch()
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, t.file.Close())
 	}
 	return t, nil
+}
+
+// replaceTail is reopenTail by way of a copy. A batch beyond the mark may have been acknowledged, and a
+// power cut while it is written in place would leave it looking torn.
+func (d Dir) replaceTail(n number, segment []byte, p parsed) (*tail, error) {
+	if err := disk.WriteFile(d.FS, d.segmentPath(n), bytes.NewReader(segment[:p.end])); err != nil {
+		return nil, err
+	}
+	t, err := d.openTail(n, p)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.advanceMark(); err != nil {
+		return nil, errors.Join(err, t.file.Close())
+	}
+	return t, nil
+}
+
+func (d Dir) openTail(n number, p parsed) (*tail, error) {
+	file, err := d.FS.Open(d.segmentPath(n))
+	return &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot, closing: p.sealed()}, err
 }
 
 // rewriteMarks leaves alone the marks of an empty segment, which no batch could stand in for.
