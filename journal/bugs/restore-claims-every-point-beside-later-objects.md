@@ -18,10 +18,12 @@ the write is confirmed, every writer dies, and the bucket loses the segment. The
 | Let each answer wait for a second object | It adds a write to every answer, and a store that loses its last second loses both. |
 | **Name the objects, and claim nothing** | Chosen. |
 
+To doubt the rollups was built later, and makes the test below pass. But `TestEveryConfirmedPointIsBackAfterEveryDiskIsLostUnderLoad` then fails when its kill falls among uploads, as in one of four runs with other moments: 50 objects were
+left, and its rollups never became whole. To doubt only those objects' windows would fail it too, since they are the windows under load. That trades a promise in an ordinary disaster for one on a store that has lost a confirmed object, so it was taken out.
 The others were ruled out by argument.
 
 An order leaves no data object. So a delete or a drop now puts a copy of itself under `_keelson/orders/` between its segment and its answer, at the cost of one write. A copy beyond the archive's end proves a loss.
-The restore then refuses, and with `--to` repeats the delete (`TestADeleteOutlivesTheLossOfASegmentThatNoWitnessHasSeen`). The loss of a last segment with only other orders, such as a policy, is still not noticed.
+The restore then refuses, and with `--to` repeats the delete (`TestADeleteOutlivesTheLossOfASegmentThatNoWitnessHasSeen`). Every other order and each undo now leaves such a copy too, so a lost policy is noticed as well (`TestAPolicyThatIsArchivedLeavesAReceiptToo`).
 
 **Cost.** After a crash under load, the restore prints the longer text and `everyPoint` is false. `lossless` still says only that nothing in the archive is given up.
 
