@@ -43,7 +43,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	n.uncompared.Store(nil)
 	n.unchecked.Store(nil)
-	if id.Role == model.Writer && n.maintainer.private && id.Bucket != "" && !n.away() { // A move has a search of its own.
+	if id.Role == model.Writer && n.maintainer.private && id.Epoch != 0 && !n.away() { // A move has a search of its own.
 		n.vouched.Store(id.Index)
 		n.unchecked.Store(&unchecked{})
 	}

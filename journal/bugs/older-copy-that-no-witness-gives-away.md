@@ -16,4 +16,4 @@ The first attempt looked for all files that the executor owns. The simulator's c
 
 **Cost.** After a crash, one round of up to 8 reads before the first upload. A restarted writer's uploads also wait, for up to 5 s each, until it has applied its whole log.
 
-**Tests.** `TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway`. Its first form, with no executor, is now `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile`, and is expected to fail.
+**Tests.** `TestWritersOnACopyWithNoWitnessTakePointsOnceItsLostFilesAreDropped` on real processes, which found that the first fix passed over a writer that had only just joined, and `TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway`. Its first form, with no executor, is now `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile`, and is expected to fail.
