@@ -436,3 +436,14 @@ func TestTheArchiveIsTrimmedToItsOldestCheckpointAndKeepsItsOrders(t *testing.T)
 		t.Errorf("the order's segment should have gone and left one copy of it; there are %v, %v", copies, err)
 	}
 }
+
+func TestAHeadThatIsLostInAnOutageWhichTheLogDoesNotOutlastIsReplaced(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
+	s.Send(leader, s.NewWrite()).Succeeds(time.Second)
+	setBucket(false, s.Nodes...)
+	s.Run(time.Minute)
+	s.Forget(layout.HeadKey)
+	setBucket(true, s.Nodes...)
+	saved := s.Commit(leader).Succeeds(promised)
+	s.Await("the archive goes on", promised, func() bool { return s.Archived().Last.Index >= saved.Index })
+}
