@@ -107,7 +107,8 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.arrivals = &relay.Arrivals{Now: n.service.Now}
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
-		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), Traffic: traffic{n.store, n.transfers}, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), SurveyBucket: n.transfers.As(transfer.Query),
+		Traffic: traffic{n.store, n.transfers}, Credentials: credentials, Logger: c.Logger,
 		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))

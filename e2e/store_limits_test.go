@@ -123,6 +123,21 @@ func TestRollupsGoOnAtACapOnVersions(t *testing.T) {
 	}
 }
 
+func TestRollupsGoOnAtACapOnVersionsThatCannotBeDeleted(t *testing.T) {
+	c, rig := startOnALimitedStore(t)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInternalServerError, Match: func(r fault.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.Key, "_keelson/head") // Any other key still has room.
+	}})
+	c.write("wind", readings(hoursAgo(2), 90))
+	known.Bug(t, c.soon(func(context.Context) error {
+		if len(c.files("wind_1m")) == 0 {
+			return errors.New("no rollup has landed")
+		}
+		return nil
+	}))
+}
+
 func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
 	c, rig := startOnALimitedStore(t)
 	deleteOldVersions := capVersions(rig)

@@ -20,6 +20,19 @@ It was weighed once more after the undo's deadline had become a promise, and tha
 A full bucket takes no segment. In one history the shorter retention was meant, and the objects must go. In the other it was a slip, the quota is raised a day later, and the undo must find them. The writers see the same in both.
 Only a new kind of order, which gives up its undo and the fence against a restore, could tell them apart. Nothing was built.
 
+### Making room with what no history needs
+
+A leader may delete the segments from before the oldest checkpoint with no fence, so that was tried next, from outside. Three real writers ran on a store that counts bytes exactly, with a grace of 20 s. The quota was reached, the retention was shortened, and the store was given 96 KB of room. That is the size of the whole log, and so more than a leader could free.
+
+| Ingest | What took the room | Expired objects left after 45 s |
+|---|---|---|
+| Goes on | 87 KB of new files, and 9 KB of log | 20 of 20 |
+| Stopped | 74 KB of checkpoints, and 16 KB of log | 0 of 20 |
+
+So the fence need not be weakened: a little room is enough, if nothing else takes it. But the room must last for a whole grace, which is 45 times as long by default, and the log is trimmed every minute or so, so little of it is ever spare. That leaves a ballast of unknown size, and a mode in which every writer and compactor holds its uploads. It was not built. The runbook now says to stop ingest.
+
+The gate before an expiry could go, since the gate before the collection also stops a cluster that has ended. `TestRetentionGoesOnInAFullBucket` would then pass, as it looks only at the catalog. That would free no byte, so it was not done.
+
 ## A cap on the versions of a key
 
 The witnesses, the ledger and the head are fixed keys, because the fence and the ledger rest on `If-Match` of one key. S3 cannot tie a write of one key to another, so moving to a new key needs a sealed hand-over that every release and every restore would have to follow.

@@ -42,3 +42,13 @@ Two things were missed at first. A delete that stays may have finished before th
 It holds only what is certain, since a false alarm would refuse an undo. That a table and its rollup count the same is not among it: the catalog does not say where in a file's span its rows lie.
 The first version took a file to be as of an index no later than its own. The model refuted that at once: a file that a delete has found clean keeps its index.
 An ordinary restore does not ask it. That state is the cluster's own, by its hash, and to refuse it would leave the operator with nothing.
+
+## Two refusals that stay
+
+Both change nothing, and each has a way out. These fixes were argued, and not built.
+
+**A rollup that has made windows and then been cleared.** To keep the old history's windows is wrong if they lack the rows that return. To make them again needs a rollup that is cleared and yet works, and about thirty rules go by "cleared", among them those for deletes, retention and late points.
+It would also count points that came after the clearing, so it would not give the history without the mistake. Undoing the clearing too gives the same windows under rules that are tested.
+
+**Records of over 8 MiB.** The switch holds each later delete, since all are pending again. To stage those ahead would put megabytes into the undo's record, which each touch copies. To compress the entry would pass the test, whose tags are one letter, and only move the limit.
+Either would leave thousands of deletes pending at once, whose lists no budget covers yet, and so turn a refusal into a writer that passes its memory. That has to be mended first. The refusal now [keeps the objects for a day](bugs/failed-undo-loses-its-objects.md), for `restore --undo`.

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -271,4 +272,27 @@ func TestAnUndoThatTheBucketFailsCanBeMadeForADay(t *testing.T) {
 			t.Errorf("after %v, an attempt that came too late holds up deletion", fault)
 		}
 	}
+}
+
+func TestAnUndoCanBeMadeOnceALostSegmentIsPutBack(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.archive(t)
+	segments, _, err := r.store.List(t.Context(), layout.LogPrefix, "")
+	check(t, err)
+	body, _, err := r.store.Get(t.Context(), segments[0].Key)
+	check(t, err)
+	r.save(t, at(5))
+	r.archive(t)
+	r.lose(t, segments[0].Key)
+	if _, err := r.undoOf(t, nil, mistake).Run(t.Context()); model.ReasonOf(err) != model.Precondition {
+		t.Fatalf("got %v", err)
+	}
+	r.Pass(time.Minute)
+	r.Pass(time.Minute)
+	r.Pass(time.Hour)
+	if !r.keepsObjectsOf(t, mistake) {
+		t.Fatal("it is too late")
+	}
+	must(r.store.Create(t.Context(), segments[0].Key, body))
+	r.undo(t, mistake)
 }

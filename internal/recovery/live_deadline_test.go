@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // isInGrace fails unless the offer of an undo agrees with the tombstones.
@@ -92,5 +93,23 @@ func TestTimeStaysStoppedThroughALongOutageAtLevel5(t *testing.T) {
 	r.Apply(state.Tick{Wall: r.Now.Add(10 * time.Hour)}.Encode(level.Five))
 	if !r.State.View().NeedsTimeStopped() {
 		t.Error("the grace runs on")
+	}
+}
+
+func TestADeadlineStandsAfterTheGraceIsShortened(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.nearDeadline(5 * time.Minute)
+	var shown time.Time
+	for r.isInGrace(t, mistake) {
+		r.Now = r.Now.Add(time.Second)
+		r.Apply(state.Tick{Wall: r.Now, Elapsed: time.Second, Settings: roster.Settings{Grace: time.Second}}.Encode(r.State.Level()))
+		for order, standing := range r.State.View().Standings() {
+			if order.Index == mistake && shown.IsZero() {
+				shown = time.Unix(0, standing.Until)
+			}
+		}
+	}
+	if early := r.Now.Sub(shown); early < 0 || early > time.Minute {
+		t.Errorf("the history has shown a deadline that is %v too early", early)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -90,11 +89,12 @@ func (l *lease) giveUp(ctx context.Context, failure error) {
 	_, _ = l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_GiveUp{GiveUp: true}}) // Otherwise the lease runs out.
 }
 
-// extendDeadline gives the operator time to mend the cause of a failure. It passes over a refusal that would only be
-// repeated, and a caller who has left, since that is how an undo is called off.
+// extendDeadline gives the operator time to mend the cause of a failure. It passes over a refusal of the orders
+// that were named, and a caller who has left, since that is how an undo is called off.
 func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure error) {
-	mendable := slices.Contains([]model.Reason{"", model.Unreachable, model.Overloaded}, model.ReasonOf(failure)) || errors.Is(failure, errOutrun)
-	if !mendable || ctx.Err() != nil || view.Level() < level.Six {
+	_, dependent := errors.AsType[dependenceError](failure)
+	wrongOrders := dependent || model.ReasonOf(failure) == model.NotFound || checkUndoable(view, u.Indexes) != nil
+	if wrongOrders || ctx.Err() != nil || view.Level() < level.Six {
 		return
 	}
 	ctx, cancel := u.Runtime.WithTimeout(context.WithoutCancel(ctx), tables.UndoLease)

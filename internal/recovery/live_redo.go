@@ -119,10 +119,19 @@ func (r *liveRedo) check() error {
 	all := slices.Clone(r.request.Indexes)
 	for _, conflict := range refused.Conflicts {
 		if all = append(all, conflict.Index); !state.IsUndoable(conflict.Order) {
-			return model.Refuse(model.Precondition, "%v\nTo give those up too, stop the writers and name each index to `keelson restore --undo`. Otherwise %s", refused, useBackup)
+			return refuseDependent("%v\nTo give those up too, stop the writers and name each index to `keelson restore --undo`. Otherwise %s", refused, useBackup)
 		}
 	}
-	return model.Refuse(model.Precondition, "%v\nTo take those back too, run `keelson undo %s`", refused, strings.Trim(fmt.Sprint(all), "[]"))
+	return refuseDependent("%v\nTo take those back too, run `keelson undo %s`", refused, strings.Trim(fmt.Sprint(all), "[]"))
+}
+
+// dependenceError refuses an undo for the later commands that depend on its orders.
+type dependenceError struct{ error }
+
+func (e dependenceError) Unwrap() error { return e.error }
+
+func refuseDependent(format string, args ...any) error {
+	return dependenceError{model.Refuse(model.Precondition, format, args...)}
 }
 
 // describe fills in what the redo has left out so far.

@@ -105,10 +105,10 @@ func (v *View) plainGraceEnd(order *logpb.Order) int64 {
 		}
 		return 0
 	}
-	left := int64(min(grace, v.graces.leftTo(order.Stamp, v.clock))) // The grace may have stood still.
+	left := min(order.Grace, int64(v.graces.leftTo(order.Stamp, v.clock))) // The grace may have stood still.
 	kept := spans.Plus(order.Stamp, int64(grace+longestLead)) - v.clock.Now
 	switch {
-	case v.clock.Wall < promised && kept > 0:
+	case v.clock.Wall < promised && kept > 0 && left <= int64(grace): // A shorter setting does not cut a countdown.
 		return min(promised, spans.Plus(v.clock.Wall, max(kept, left)))
 	case left > 0:
 		return spans.Plus(v.clock.Wall, left)

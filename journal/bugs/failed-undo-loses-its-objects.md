@@ -6,7 +6,7 @@
 
 **Cause.** The watch of the bucket took a denial for no outage. And a failed attempt left only a minute, whatever had made it fail.
 
-**Fix.** A denied listing stops the grace as any other failure does. But a watch can only guess at what an undo needs: a policy may deny one folder, and memory is no matter of the bucket. So the failure itself is now recorded. From level 6, a writer whose undo fails for the bucket, for memory or for a lagging node commits an extension of a day for its orders. `history` shows it, and it ends with the undo. An order whose deadline has passed gets none.
+**Fix.** A denied listing stops the grace as any other failure does. But a watch can only guess at what an undo needs: a policy may deny one folder, and memory is no matter of the bucket. So the failure itself is now recorded. From level 6, a writer whose undo fails commits an extension of a day for its orders, unless the orders themselves are what is refused. The first form listed the causes that count, and missed a lost segment and a missing original. `history` shows it, and it ends with the undo. An order whose deadline has passed gets none.
 
 An orphan that an undo lists for the first time used to count as lost once its grace had passed. It now does only once a collection has covered it, as with any other object.
 
@@ -14,4 +14,6 @@ An orphan that an undo lists for the first time used to count as lost once its g
 
 **Cost.** After such a failure, all deletion waits for the undo, or for a day. `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
 
-**Test.** `TestListingsThatAreDeniedStopTheGrace`, `TestAnUndoThatTheBucketFailsCanBeMadeForADay` and `TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects`.
+On real processes with a grace of 10 s, an undo was denied the packs of its checkpoint, and the leader was killed. It brought back all 600 rows 170 s later, and deletion then went on.
+
+**Test.** `TestListingsThatAreDeniedStopTheGrace`, `TestAnUndoCanBeMadeOnceALostSegmentIsPutBack`, `TestAnUndoThatTheBucketFailsCanBeMadeForADay` and `TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects`.

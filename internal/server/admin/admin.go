@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/tidewell-grid/keelson/internal/node/service"
@@ -13,10 +14,12 @@ import (
 
 // Config is what the services stand on.
 type Config struct {
-	Node    *service.Service
-	Bucket  bucket.Store
-	Monitor *health.Monitor
-	Writers peers.Writers
+	Node   *service.Service
+	Bucket bucket.Store
+	// SurveyBucket is for the many reads of the history of orders, which must not go ahead of queries. It defaults to Bucket.
+	SurveyBucket bucket.Store
+	Monitor      *health.Monitor
+	Writers      peers.Writers
 	// Relayed is set on a reader or compactor that has credentials, which can save no order in its own name.
 	Relayed bool
 	Logger  *slog.Logger
@@ -39,8 +42,9 @@ type Cluster struct {
 // Maintenance implements api.MaintenanceServiceHandler.
 type Maintenance struct {
 	*operator
-	writers peers.Writers
-	survey  *archive.Survey
+	writers  peers.Writers
+	survey   *archive.Survey
+	surveyed bucket.Store
 }
 
 // Recovery implements api.RecoveryServiceHandler.
@@ -53,5 +57,5 @@ type Recovery struct {
 // New returns the services of one node.
 func New(cfg Config) (Cluster, Maintenance, Recovery) {
 	o := &operator{node: cfg.Node, store: cfg.Bucket, logger: cfg.Logger, relayed: cfg.Relayed}
-	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers, new(archive.Survey)}, Recovery{o, make(chan struct{}, 1)}
+	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers, new(archive.Survey), cmp.Or(cfg.SurveyBucket, cfg.Bucket)}, Recovery{o, make(chan struct{}, 1)}
 }

@@ -69,7 +69,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 
 // firstRedoable goes by as much as the bucket shows in half of the caller's time.
 func (s Maintenance) firstRedoable(ctx context.Context, view *state.View) uint64 {
-	if s.store == nil || view.OldestUndoable() == 0 {
+	if s.surveyed == nil || view.OldestUndoable() == 0 {
 		return 0
 	}
 	patience := retry.Limit
@@ -78,7 +78,7 @@ func (s Maintenance) firstRedoable(ctx context.Context, view *state.View) uint64
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience/2)
 	defer cancel()
-	store := bucket.Methods{Client: impatient{bucket.ClientOf(s.store)}}
+	store := bucket.Methods{Client: impatient{bucket.ClientOf(s.surveyed)}}
 	first, _ := recovery.FirstRedoable(ctx, machine.System(), store, view, s.survey)
 	return first
 }
