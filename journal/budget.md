@@ -173,3 +173,14 @@ Three other tests of memory failed in that same run, and the crowded machine was
 **One pause is no overload.** A writer sheds ingest when it has lost 18% of the last two seconds to pauses. A freeze counted in full, so a writer that woke with idle cores refused points for up to 3.4 s.
 Leaving out the worst recent pause was tried first. But a long pause also erases the memory of the one before, so a writer that ran for 0.2 s in every 10 never shed. Counting 0.3 s of each pause at most failed too: the fault test of 2 s pauses in every 5 saw nothing shed.
 Now a pause of over 0.3 s is left out if there was none in the 10 s before it, and all others count in full.
+
+## Two suspicions that did not show
+
+A reviewer (a model) suspected both of passing `--memory`. They ran on real writers of 256 MiB, on three crowded cores, after [the fixes for a flood](bugs/flood-passes-the-limit.md).
+
+| Load | Peak, MiB |
+|---|---|
+| Two tiers of rollups over 990 fields, in four shapes: 1 to 6 tables, 10 to 2,500 series, 2 to 60 minutes | 196 to 233. With 2,500 series the second tier took 214 s. |
+| For 40 s, 24 clients that hang up on large writes and queries, while the lead is moved 41 times under a rollup of 480,000 series | 238 and 240 |
+
+An abandoned call of the engine keeps its reservation until it returns, and a write keeps its charge after its client has left. An embedding program's executor is charged only for what it reserves.

@@ -23,7 +23,7 @@ type foreignRow struct {
 	RPM     *int64   `parquet:"rpm"`
 }
 
-func adopt(t enginetest.Failer, n *fakeNode, rows []foreignRow, options ...parquet.WriterOption) {
+func adopt[Row any](t enginetest.Failer, n *fakeNode, rows []Row, options ...parquet.WriterOption) {
 	var body bytes.Buffer
 	if err := parquet.Write(&body, rows, options...); err != nil {
 		t.Fatalf("writing: %v", err)

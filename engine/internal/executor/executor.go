@@ -33,15 +33,21 @@ type Executor struct {
 	pileBytes int64
 	// stripedBytes is the size from which sums are kept by stripe.
 	stripedBytes int64
+	// partBytes is reading.Reader.PartBytes. It never changes, since sums remember by number the groups that they have counted.
+	partBytes int64
 }
 
 // New returns an executor for the tables of a catalog.
 func New(c host.Catalog) *Executor {
-	return &Executor{catalog: c, resources: c.Resources(), indexes: tally.NewIndexes(), pileBytes: mostPileBytes, stripedBytes: stripedBytes}
+	const partsAtOnce, leastPartBytes = 3, 8 << 20
+	partBytes := max(c.Resources().Memory(model.RowGroupMemory).Size()/partsAtOnce, leastPartBytes)
+	return &Executor{catalog: c, resources: c.Resources(), indexes: tally.NewIndexes(), pileBytes: mostPileBytes, stripedBytes: stripedBytes, partBytes: partBytes}
 }
 
 func (e *Executor) summingReader(objects model.Objects, ahead int64) reading.Reader {
-	return reading.NewReader(e.resources, model.RollupWork, objects, ahead)
+	reader := reading.NewReader(e.resources, model.RollupWork, objects, ahead)
+	reader.PartBytes = e.partBytes
+	return reader
 }
 
 // Owns implements model.Executor.

@@ -1,27 +1,38 @@
 package executor
 
 import (
+	"context"
+	"crypto/rand"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // deleteFromOriginal has the least writer rewrite an original, whose row groups have so many rows, without its first row.
-func deleteFromOriginal(t *testing.T, rows []foreignRow, perGroup int) error {
+func deleteFromOriginal[Row any](t *testing.T, rows []Row, perGroup, outputs int) error {
 	n := newFakeNode()
 	adopt(t, n, rows, parquet.MaxRowsPerRowGroup(int64(perGroup)))
 	n.Index++
 	n.Files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Index: n.Index}}
 	withHeap(n, leastRoom)
 	var sink model.Outputs
-	task := model.RewriteTask{Inputs: n.Files, Consecutive: true, Budget: model.Budget{Files: 16}}
+	task := model.RewriteTask{Inputs: n.Files, Consecutive: true, Budget: model.Budget{Files: outputs}}
 	account, err := n.Executor.StreamRewrite(t.Context(), n, task, &sink)
 	if err == nil && len(account.Deleted) == 0 {
 		t.Fatal("no row was deleted")
+	}
+	for _, output := range sink.All() {
+		if storedCopies*len(output.Body) > leastRoom {
+			t.Fatalf("it held an output of %d MiB", len(output.Body)>>20)
+		}
 	}
 	return err
 }
@@ -33,11 +44,100 @@ func TestASmallWriterDeletesFromAVeryLargeRowGroup(t *testing.T) {
 	for i := range rows {
 		rows[i] = foreignRow{Time: int64(i), Turbine: "t1", KW: &kw}
 	}
-	if err := deleteFromOriginal(t, rows, len(rows)/20); err != nil {
+	if err := deleteFromOriginal(t, rows, len(rows)/20, 16); err != nil {
 		t.Fatal(err)
 	}
-	err := deleteFromOriginal(t, rows, len(rows))
-	if err != nil && !strings.Contains(err.Error(), "MiB for work") {
+	if err := deleteFromOriginal(t, rows, len(rows), 16); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// textPiles is a destination that notes the size of the piles that it is given.
+type textPiles struct{ bytes, rows, text int }
+
+func (l *textPiles) orderOf(pile *points.Pile, within model.Span) points.Order {
+	l.bytes = max(l.bytes, pile.Size())
+	return points.Order{Within: within}
+}
+
+func (l *textPiles) write(_ context.Context, sorted *points.Sorted) error {
+	for part := range sorted.Stretches(func(model.Stripes) int { return 0 }) {
+		rows := sorted.Slice(part.Run)
+		l.rows += len(rows.Times)
+		for _, c := range rows.Columns {
+			l.text += len(strings.Join(c.Texts, ""))
+		}
+	}
+	return nil
+}
+
+type configRow struct {
+	Time    int64  `parquet:"at,timestamp(nanosecond)"`
+	Turbine string `parquet:"turbine"`
+	Config  string `parquet:"config,dict"`
+}
+
+const configBytes = 40 * 26
+
+// configs returns rows that take turns with some texts, each of which a file stores once.
+func configs(count, texts int) []configRow {
+	rows := make([]configRow, count)
+	for i := range rows {
+		rows[i] = configRow{int64(i), fmt.Sprint(i % 3), rows[i%texts].Config}
+		for len(rows[i].Config) < configBytes {
+			rows[i].Config += rand.Text()
+		}
+	}
+	return rows
+}
+
+func TestTheTextsOfADictionaryArePiledInSteps(t *testing.T) {
+	t.Parallel()
+	const rows, memory = 20_000, 1 << 20
+	n := newFakeNode()
+	for files := 1; files <= 2; files++ { // The second overwrites the first.
+		adopt(t, n, configs(rows, 7))
+		var got textPiles
+		if err := n.Executor.newRewrite(n, n.Files, model.Budget{Memory: memory}).copyTo(t.Context(), &got); err != nil {
+			t.Fatal(err)
+		}
+		if got.bytes > 2*memory || got.rows != rows || got.text != rows*configBytes {
+			t.Errorf("%d files: %+v", files, got)
+		}
+	}
+}
+
+func TestTimestampFieldsAreCountedAsTheStringsThatTheyBecome(t *testing.T) {
+	t.Parallel()
+	type row struct {
+		Time    int64  `parquet:"at,timestamp(nanosecond)"`
+		Turbine string `parquet:"turbine"`
+		Seen    int64  `parquet:"seen,timestamp(nanosecond)"`
+	}
+	n, rows := newFakeNode(), make([]row, 10_000)
+	for i := range rows {
+		rows[i] = row{int64(i), "t1", int64(i)}
+	}
+	adopt(t, n, rows)
+	file, err := reading.Open(t.Context(), n, &n.Files[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	var v points.Vectors
+	if err := file.Group(0, parquetfile.Projection{}).Read(t.Context(), &v); err != nil {
+		t.Fatal(err)
+	}
+	const besidesText = 8 + 8 + 4 + 8 + 16 // The time, version, tag, cell and string of a row.
+	if estimate, _ := file.DecodedBytes(); int(estimate) < v.TextBytes()+besidesText*len(rows) {
+		t.Errorf("%d bytes of text are taken for %v in all", v.TextBytes(), estimate)
+	}
+}
+
+// The engine's files have no dictionary for a field, and these texts repeat too far apart to compress.
+func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
+	t.Parallel()
+	err := deleteFromOriginal(t, configs(100_000, 10_000), 100_000, 1) // The file is small, so its job has one key.
+	if err != nil && !strings.Contains(err.Error(), "more memory") {
 		t.Fatal(err)
 	}
 	known.Bug(t, err)

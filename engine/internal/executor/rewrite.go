@@ -40,7 +40,9 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 		return account, err
 	}
 	_, inTurn := shapeOf(task)
-	held, err := r.reserve(ctx, memory, found.extent, storedCopies*bytesOf(task.Inputs)/uint64(inTurn))
+	stored := storedCopies * bytesOf(task.Inputs) / uint64(inTurn)
+	sink = boundOutputs(sink, memory, stored)
+	held, err := r.reserve(ctx, memory, found.extent, stored)
 	if err != nil {
 		return account, err
 	}
@@ -72,6 +74,7 @@ func (e *Executor) newRewrite(objects model.Objects, inputs []model.File, budget
 	// A visit may wait for the bucket, so its row group is part of the rewrite's own memory.
 	r.reader = reading.Reader{
 		Objects: objects, Cores: cores.Serial(&r.turn), Ahead: min(int64(r.memory/2), leastPileBytes), Footers: e.resources.Memory(model.FooterMemory),
+		PartBytes: e.partBytes,
 	}
 	for i := range inputs {
 		r.files = append(r.files, &inputs[i])
@@ -165,16 +168,23 @@ func (r *rewrite) makePass(ctx context.Context) error {
 }
 
 // add piles up a group. Series that are spelled out may take far more than the group, so those come in steps.
+// So do the texts of a dictionary, which the group holds once and the pile for each row.
 func (p *passing) add(ctx context.Context, g *reading.Group, version uint64) error {
-	for rest := g.Runs; len(rest) > 0; {
-		if rest = p.pickStep(g, rest); p.spelled {
+	rest, repeatsTexts := g.Runs, g.TextBytes() > max(g.EstimatedBytes(), p.stepBytes())
+	if repeatsTexts {
+		rest = cutByText(g, p.stepBytes())
+	}
+	for len(rest) > 0 {
+		left := p.pickStep(g, rest, repeatsTexts)
+		if p.spelled {
 			p.pile.Spell()
 		} else if p.pile.WouldSpell(&g.Vectors, p.runs) {
 			if err := p.beginSpelling(ctx, g); err != nil {
 				return err
 			}
-			return p.add(ctx, g, version)
+			continue
 		}
+		rest = left
 		if p.pile.Add(&g.Vectors, p.runs, version); p.pile.Size() < p.limit {
 			continue
 		}
@@ -187,6 +197,23 @@ func (p *passing) add(ctx context.Context, g *reading.Group, version uint64) err
 		}
 	}
 	return nil
+}
+
+func (r *rewrite) stepBytes() int { return r.memory / 8 }
+
+// cutByText returns a group's runs, cut wherever they have come to so much text.
+func cutByText(g *reading.Group, most int) (runs []reading.Run) {
+	for _, run := range g.Runs {
+		text := 0
+		for row := run.From; row < run.To; row++ {
+			text += g.FieldTextBytes(points.Run{From: row, To: row + 1})
+			if text >= most || row+1 == run.To {
+				runs = append(runs, reading.Run{From: run.From, To: row + 1})
+				run.From, text = row+1, 0
+			}
+		}
+	}
+	return runs
 }
 
 // beginSpelling gets rid of the rows in the pile, which would all be spelled out at once.
@@ -203,9 +230,9 @@ func (p *passing) beginSpelling(ctx context.Context, g *reading.Group) error {
 }
 
 // pickStep sets the runs to add next, and returns those that are left.
-func (p *passing) pickStep(g *reading.Group, runs []reading.Run) []reading.Run {
+func (p *passing) pickStep(g *reading.Group, runs []reading.Run, repeatsTexts bool) []reading.Run {
 	p.runs = p.runs[:0]
-	for text := 0; len(runs) > 0 && text <= p.memory/8; runs = runs[1:] {
+	for text := 0; len(runs) > 0 && text <= p.stepBytes(); runs = runs[1:] {
 		if p.spelled || p.splits > 0 {
 			p.spelling = g.AppendSeries(p.spelling[:0], runs[0].From)
 		}
@@ -214,6 +241,9 @@ func (p *passing) pickStep(g *reading.Group, runs []reading.Run) []reading.Run {
 		}
 		if p.runs = points.AppendRun(p.runs, points.Run(runs[0])); p.spelled {
 			text += len(p.spelling)
+		}
+		if repeatsTexts {
+			text += g.FieldTextBytes(points.Run(runs[0]))
 		}
 	}
 	return runs

@@ -32,6 +32,7 @@ type File struct {
 	Unmatched []string
 
 	footer *parquet.File
+	span   model.Span
 	// keys counts the time and the tags.
 	keys int
 	rank uint64
@@ -64,7 +65,7 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{rank: alias.Rank, tagsBounded: meta.tagsBounded, filled: meta.filled}
+	f := &File{span: file.Span, rank: alias.Rank, tagsBounded: meta.tagsBounded, filled: meta.filled}
 	if f.footer, err = parquet.OpenFile(footer, int64(file.Bytes), parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), sparkCodecs); err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func Open(footer io.ReaderAt, file *model.File) (_ *File, err error) {
 		_, isFolder := folders[name]
 		return isFolder || f.footer.Root().Column(name) != nil
 	})
-	return f, f.findGroups(file.Span)
+	return f, f.Divide(groupBytes)
 }
 
 // HasMetadata reports whether the footer has a key.

@@ -19,8 +19,14 @@ import (
 // groupBytes bounds what a Group decodes to. Other programs write row groups of gigabytes.
 var groupBytes int64 = 128 << 20
 
-// cellBytes is what a value takes once it is decoded, besides its text.
-const cellBytes = 12
+const (
+	// cellBytes is what a value takes once it is decoded, besides its text.
+	cellBytes = 12
+	// A row takes sortedRowBytes more as it is put in order, and a string stringBytes besides its text.
+	sortedRowBytes, stringBytes = 32, 32
+	// spelledBytes is the text of a field that is stored as a time or a UUID.
+	spelledBytes = 40
+)
 
 // Group is a stored row group, or some neighbouring rows of one that is large.
 type Group struct {
@@ -34,14 +40,16 @@ type Group struct {
 	stored parquet.RowGroup
 	first  int64
 	trust  *trust
+	// partBytes, if set, takes the place of groupBytes.
+	partBytes int64
 }
 
 // Chunk is a column of a Group. That of a folder's tag has no bytes.
 type Chunk struct {
-	// Start and End are offsets in the object. In a very large row group, rest more bytes follow, which are fetched as they are read.
-	Start, End int64
-	rest       int64
-	// Unpacked and Values are estimates: its size once it is not compressed, and the rows in which it is not null.
+	// Start and End are offsets in the object. In a very large row group, rest more bytes follow, which are fetched in pieces as they are read.
+	Start, End  int64
+	rest, piece int64
+	// Unpacked and Values are estimates: its size once it is not compressed, with what decoding adds beyond cellBytes, and the rows in which it is not null.
 	Unpacked int64
 	Values   int
 	// Least and Most bound a tag's values, unless they are empty. Those of a stored tag count only if BoundsHold.
@@ -51,16 +59,19 @@ type Chunk struct {
 // Source returns what holds a chunk's bytes, at the offsets that they have in the object.
 type Source func(Chunk) (io.ReaderAt, error)
 
-func (f *File) findGroups(whole model.Span) error {
+// Divide makes the Groups anew, each of up to about so many bytes. It must come before any other use of the file.
+func (f *File) Divide(partBytes int64) error {
 	var rows int64
+	f.Groups = nil
 	for i, stored := range f.footer.RowGroups() {
 		if rows += stored.NumRows(); stored.NumRows() == 0 {
 			continue
 		}
-		g, err := f.groupOf(stored, &f.footer.Metadata().RowGroups[i], whole)
+		g, err := f.groupOf(stored, &f.footer.Metadata().RowGroups[i], f.span)
 		if err != nil {
 			return err
 		}
+		g.partBytes = min(partBytes, groupBytes)
 		f.Groups = append(f.Groups, g.divided()...)
 	}
 	if rows != f.footer.NumRows() {
@@ -88,6 +99,7 @@ func (f *File) groupOf(stored parquet.RowGroup, described *format.RowGroup, whol
 		if err != nil {
 			return g, fmt.Errorf("column %q: %w", c.Name, err)
 		}
+		g.Chunks[i].Unpacked += g.addedBytes(c) * int64(g.Chunks[i].Values)
 		if _, isString := annotationOf(g.chunk(c).Type()).(*format.StringType); isString && c.Kind == 0 {
 			if least, most, ok := g.chunk(c).Bounds(); ok {
 				g.Chunks[i].Least, g.Chunks[i].Most = string(least.ByteArray()), string(most.ByteArray())
@@ -95,6 +107,19 @@ func (f *File) groupOf(stored parquet.RowGroup, described *format.RowGroup, whol
 		}
 	}
 	return g, g.bound(&f.Columns[0])
+}
+
+// addedBytes returns what a column's values each take in memory that the footer does not show.
+func (g *Group) addedBytes(c *Column) int64 {
+	switch {
+	case c.place == 0:
+		return sortedRowBytes
+	case c.Kind != points.Text:
+		return 0
+	case g.chunk(c).Type().Kind() == parquet.ByteArray:
+		return stringBytes
+	}
+	return stringBytes + spelledBytes
 }
 
 func (f *File) chunkOf(described *format.ColumnChunk, rows int) (Chunk, error) {
@@ -164,14 +189,15 @@ func (g *Group) bound(times *Column) error {
 	return nil
 }
 
-// divided cuts a stored row group into equal ones of up to about groupBytes.
+// divided cuts a stored row group into equal ones that are small enough.
 func (g *Group) divided() (groups []Group) {
 	var bytes int64
 	for _, c := range g.Chunks {
 		bytes += max(c.Unpacked, cellBytes*int64(g.Rows))
 	}
-	g.limitFetch()
-	count := min(bytes/groupBytes+1, int64(g.Rows))
+	partBytes := cmp.Or(g.partBytes, groupBytes)
+	g.limitFetch(partBytes)
+	count := min(bytes/partBytes+1, int64(g.Rows))
 	for i := range g.Chunks {
 		c := &g.Chunks[i]
 		c.Unpacked, c.Values = c.Unpacked/count, (c.Values+int(count)-1)/int(count)

@@ -52,6 +52,22 @@ func parseAdopted(o object, file *model.File) (_ *Reader, err error) {
 	for _, c := range r.foreign.Columns[1:] {
 		r.columns = append(r.columns, column{c.Name, cmp.Or(fieldRoles[c.Kind].name, tagRole)})
 	}
+	r.listAdoptedGroups()
+	return r, nil
+}
+
+// Divide has the row groups of an adopted file read in parts of up to about so many bytes. It must come before any other use.
+func (r *Reader) Divide(partBytes int64) error {
+	if r.foreign == nil {
+		return nil
+	}
+	err := r.foreign.Divide(partBytes)
+	r.listAdoptedGroups()
+	return err
+}
+
+func (r *Reader) listAdoptedGroups() {
+	r.groups = nil
 	for _, g := range r.foreign.Groups {
 		group := rowGroup{span: g.Span, rows: g.Rows, chunks: make([]chunk, len(g.Chunks))}
 		for i, c := range g.Chunks {
@@ -59,7 +75,6 @@ func parseAdopted(o object, file *model.File) (_ *Reader, err error) {
 		}
 		r.groups = append(r.groups, group)
 	}
-	return r, nil
 }
 
 func (o *object) fetchForeignFooter(ctx context.Context, size int64) error {

@@ -85,7 +85,8 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 			p.Versions = append(p.Versions, version)
 		}
 	}
-	var places []uint32 // of each of the source's rows in the pile, plus one
+	within := hullOf(runs)
+	var places []uint32 // of each of those rows in the pile, plus one
 	for i := range v.Columns {
 		c := &v.Columns[i]
 		if len(c.Bits) == len(v.Times) && c.Kind != Text {
@@ -93,9 +94,9 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 			continue
 		}
 		if places == nil {
-			places = placesOf(runs, first, len(v.Times))
+			places = placesOf(runs, first, within)
 		}
-		p.addCells(c, places, rowsIn(runs) < len(v.Times))
+		p.addCells(c, within, places, rowsIn(runs) < len(v.Times))
 	}
 	p.Times = appendRuns(p.Times, v.Times, runs)
 }
@@ -142,12 +143,20 @@ func grow[T any](s []T, more int) []T {
 	return append(make([]T, 0, max(len(s)+more, 2*len(s))), s...)
 }
 
-func placesOf(runs []Run, first uint32, rows int) []uint32 {
-	places := make([]uint32, rows)
+func hullOf(runs []Run) Run {
+	hull := runs[0]
+	for _, r := range runs {
+		hull = Run{min(hull.From, r.From), max(hull.To, r.To)}
+	}
+	return hull
+}
+
+func placesOf(runs []Run, first uint32, within Run) []uint32 {
+	places := make([]uint32, within.To-within.From)
 	for _, r := range runs {
 		for row := r.From; row < r.To; row++ {
 			first++
-			places[row] = first
+			places[row-within.From] = first
 		}
 	}
 	return places
@@ -171,17 +180,17 @@ func (p *Pile) columnNumber(field string, kind Kind) int {
 }
 
 // addCells copies the texts of a part of some rows, each of which would otherwise keep its whole page.
-func (p *Pile) addCells(from *Column, places []uint32, part bool) {
+func (p *Pile) addCells(from *Column, within Run, places []uint32, part bool) {
 	var to *Column
-	for i, bits := range from.Bits {
-		place := places[from.Row(i)]
+	for i, end := from.CellAt(within.From), from.CellAt(within.To); i < end; i++ {
+		place := places[from.Row(i)-within.From]
 		if place == 0 {
 			continue
 		}
 		if to == nil {
 			to = p.column(from.Field, from.Kind)
 		}
-		if to.push(place-1, bits); from.Kind == Text && part {
+		if to.push(place-1, from.Bits[i]); from.Kind == Text && part {
 			p.pushText(to, strings.Clone(from.Texts[i]))
 		} else if from.Kind == Text {
 			p.pushText(to, from.Texts[i])

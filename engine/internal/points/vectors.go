@@ -274,3 +274,15 @@ func (v *Vectors) TextBytes() (bytes int) {
 	}
 	return bytes
 }
+
+// FieldTextBytes returns the bytes of some rows' strings.
+func (v *Vectors) FieldTextBytes(rows Run) (bytes int) {
+	for i := range v.Columns {
+		if c := &v.Columns[i]; len(c.Texts) > 0 {
+			for _, text := range c.Texts[c.CellAt(rows.From):c.CellAt(rows.To)] {
+				bytes += len(text)
+			}
+		}
+	}
+	return bytes
+}

@@ -58,12 +58,15 @@ type collector struct {
 	copies map[points.Series]map[string][]pointCopy
 	// wants, if set, picks the points.
 	wants func(series points.Series, field string, at int64) bool
+	// grow is called for its memory, of which it has yet to ask for uncharged bytes.
+	grow      func(bytes int64) error
+	uncharged int64
 }
 
 // collectPoints reads the points that are wanted, and calls grow for their memory.
 func collectPoints(ctx context.Context, l listed, grow func(bytes int64) error, wants func(points.Series, string, int64) bool) ([]SeriesPoints, error) {
-	c := collector{map[points.Series]map[string][]pointCopy{}, wants}
-	if err := l.inTurn(ctx, func(g *reading.Group) error { return grow(c.add(g, l.files[g.File].Index)) }); err != nil {
+	c := collector{copies: map[points.Series]map[string][]pointCopy{}, wants: wants, grow: grow}
+	if err := l.inTurn(ctx, func(g *reading.Group) error { return c.add(g, l.files[g.File].Index) }); err != nil {
 		return nil, err
 	}
 	found := make([]SeriesPoints, 0, len(c.copies))
@@ -78,8 +81,8 @@ func collectPoints(ctx context.Context, l listed, grow func(bytes int64) error, 
 	return found, ctx.Err()
 }
 
-// add takes a row group, whose rows have the given version unless they carry their own. It returns the memory that it took.
-func (c *collector) add(g *reading.Group, version uint64) (bytes int64) {
+// add takes a row group, whose rows have the given version unless they carry their own.
+func (c *collector) add(g *reading.Group, version uint64) error {
 	const copyBytes, seriesBytes = 72, 512
 	for _, run := range g.Runs {
 		series := points.Series(g.AppendSeries(nil, run.From))
@@ -99,19 +102,35 @@ func (c *collector) add(g *reading.Group, version uint64) (bytes int64) {
 				if len(g.Versions) > 0 {
 					version = g.Versions[row]
 				}
-				copies, bytes = append(copies, pointCopy{p, version}), bytes+copyBytes+int64(len(p.Text))
+				copies = append(copies, pointCopy{p, version})
+				c.uncharged += copyBytes + int64(len(p.Text))
+				// The texts of a dictionary may come to a thousand times their row group.
+				if err := c.chargeFrom(answerStep); err != nil {
+					return err
+				}
 			}
 			if len(copies) == 0 {
 				continue
 			}
 			if fields == nil {
-				fields, bytes = map[string][]pointCopy{}, bytes+seriesBytes+int64(len(series))
+				fields = map[string][]pointCopy{}
+				c.uncharged += seriesBytes + int64(len(series))
 				c.copies[series] = fields
 			}
 			fields[column.Field] = copies
 		}
 	}
-	return bytes
+	return c.chargeFrom(0)
+}
+
+// chargeFrom asks for the uncharged memory, if that is at least so much.
+func (c *collector) chargeFrom(least int64) error {
+	bytes := c.uncharged
+	if bytes < least {
+		return nil
+	}
+	c.uncharged = 0
+	return c.grow(bytes)
 }
 
 // latestCopies returns the points in order of time.

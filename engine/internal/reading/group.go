@@ -66,6 +66,9 @@ func (g *Group) AwaitTurn() error {
 	return g.core.Begin(g.ctx)
 }
 
+// EstimatedBytes returns the memory that its footer suggests, in which the text of a dictionary counts once.
+func (g *Group) EstimatedBytes() int { return int(min(g.stored.DecodedBytes(), MostGroupBytes)) }
+
 // LeaveCore is for a visit that has nothing left to do but wait.
 func (g *Group) LeaveCore() { g.core.End() }
 

@@ -42,6 +42,9 @@ type Reader struct {
 	Footers model.Memory
 	// RowGroups, if set, is the memory of those that are being visited. Their visits must then wait for nothing but their turn.
 	RowGroups model.Memory
+	// PartBytes, if set, is the size of the parts in which an adopted file's row groups are read. Their numbers depend on it.
+	// An *Access shares its footers, and so cannot have it.
+	PartBytes int64
 }
 
 // NewReader returns one that draws on a node's budget for a kind of work.
@@ -128,7 +131,7 @@ func Blame(file *model.File, err error) error {
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
 	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
-		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects,
+		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects, partBytes: r.PartBytes,
 		wide: semaphore.NewWeighted(ahead), tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
 	}
@@ -157,6 +160,7 @@ type pipeline struct {
 	cores              model.Cores
 	footers, rowGroups model.Memory
 	tails, chunks      window
+	partBytes          int64
 	tasks              *tasks.Group
 	// wide bounds the footers that are open ahead, and longer than their files' sizes suggested.
 	wide *semaphore.Weighted
@@ -243,6 +247,11 @@ func (p *pipeline) fetch(ctx context.Context) error {
 
 // prepare returns the numbers of the groups that have to be read, once the file is ready for that.
 func (p *pipeline) prepare(ctx context.Context, f *openFile) ([]int, error) {
+	if p.partBytes > 0 {
+		if err := f.reader.Divide(p.partBytes); err != nil {
+			return nil, err
+		}
+	}
 	if p.Opened != nil {
 		p.Opened(f.reader)
 	}
