@@ -160,3 +160,15 @@ func TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext(t *testing.T) {
 	}
 	t.Error("the damage is never found")
 }
+
+func TestAnUndoFreesTheTombstonesOfTheFilesThatReturn(t *testing.T) {
+	const files = 5000
+	r := newRuin(t)
+	r.undo(t, r.eraseMany(t, files, 16))
+	r.Pass(time.Minute)
+	var wrong error
+	if left := r.State.View().Jobs().TombstoneCount(); left >= files {
+		wrong = fmt.Errorf("the state holds %d tombstones beside the files", left)
+	}
+	known.Bug(t, wrong)
+}
