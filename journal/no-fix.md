@@ -100,7 +100,7 @@ A leader of the first release writes no ledger, and nothing that a later build d
 ## What an old level did not record
 
 At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
-points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows, so only those are refused whose mean is outside their bounds.
+points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows, so `Query` marks them, and refuses only those whose mean is outside their bounds. InfluxQL has no such mark, and [refuses their mean](bugs/mean-of-an-old-window.md).
 
 Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series. Another gave too wide a range, read that the rollup "never changes again" there,
 and has relied on it since. A third cleared the rollup first, to free raw rows and keep it. The order is the same, with or without tags.
@@ -201,11 +201,11 @@ A file of the first two releases has no checksum of its footer, and the catalog 
 
 A window that an earlier release made has kept its sum of floats in one double, and the rest is lost.
 
-The copy of a rollup that the last release made has the same bytes whether its windows are hours or days, if each has points only in its first hour. So a delete cannot know which windows it cuts. The common divisor of the starts was weighed as a guess, but it is 23 hours for one day in 23.
+The copy of a rollup that the last release made has the same bytes whether its windows are hours or days, if each has points only in its first hour. So a delete cannot know which windows it cuts, and [is refused](bugs/older-copy-of-a-rollup-is-cut.md). The common divisor of the starts was weighed as a guess, but it is 23 hours for one day in 23.
 
 At level 5, a delete that keeps a window changes nothing but the list of the last orders and erasures. Once those have moved on, the state is that of a history with no such delete. To search those lists in each query would refuse for a while, and then answer wrongly again. That was not built: the raise to level 6 searches them once.
 
-DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. That was not tried. The script does [use what the listing knows](bugs/points-sql-merges-points-of-one-microsecond.md).
+DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. The script does [use what the listing knows](bugs/points-sql-merges-points-of-one-microsecond.md).
 
 ## A store that is only rarely unfit
 

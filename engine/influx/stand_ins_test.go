@@ -1,6 +1,7 @@
 package influx_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -183,14 +184,24 @@ func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
 
 func TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts(t *testing.T) {
 	c := withOlderCopy(t)
-	_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
-		Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(6).UnixNano()),
-	}))
-	var wrong error
-	if err == nil {
-		wrong = c.failsToAnswer("SELECT count(kw) FROM copy", "copy [0 42]")
+	erase := func(from, to int64, cut string) error {
+		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(from), MaxTime: api.TimeOf(to), CutWindows: cut,
+		}))
+		return err
 	}
-	known.Bug(t, wrong)
+	morning, end := hour(6).UnixNano(), model.AllTime().Max
+	for _, err := range []error{
+		erase(0, morning, ""), erase(0, morning, "keep"), erase(morning, end, ""), erase(morning, end, "widen"),
+	} {
+		if api.RefusalIn(err) == nil {
+			t.Fatalf("a delete that may cut a window gives %v", err)
+		}
+	}
+	check(t, erase(morning, end, "keep"))
+	c.answers("SELECT count(kw) FROM copy", "copy [0 24]")
+	check(t, erase(0, morning, "widen"))
+	c.answers("SELECT count(kw) FROM copy", "")
 }
 
 func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {
@@ -239,4 +250,14 @@ func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
 	c.rollUp("wind", "wind_1d", day)
 	c.expire("wind", hour(72), hour(48))
 	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
+}
+
+func TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts(t *testing.T) {
+	c := withOlderCopy(t)
+	_, err := c.Query.Query(t.Context(), connect.NewRequest(&api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}))
+	var wrong error
+	if err == nil {
+		wrong = errors.New("a range that begins within the last window is answered without its points")
+	}
+	known.Bug(t, wrong)
 }

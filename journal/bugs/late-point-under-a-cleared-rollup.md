@@ -13,10 +13,10 @@ If the point comes first, the leader lets the window expire only as a whole. Tha
 | Rejected | Why |
 |---|---|
 | Add the late point to the frozen sums | It may overwrite a point that they count. |
-| Always expire by a cleared rollup's windows | Every table would keep rows longer for a rollup that may never be set again. |
+| Expire by a cleared rollup's windows at level 6 too | Every table would keep rows longer for a rollup that may never be set again. |
 | Refuse to set the rollup again | More points would expire uncounted while the operator waited. |
 
-**What this fix missed,** by a tester (a model). A point could land between the plan of an expiry and its landing, so from level 6 the landing is judged too (`TestAnExpiryThatALatePointHasPassedDoesNotLand`). Level 5 keeps that race.
+**What this fix missed,** by a tester (a model). A point could land between the plan of an expiry and its landing, so from level 6 the landing is judged too (`TestAnExpiryThatALatePointHasPassedDoesNotLand`). Level 5 cannot judge it, so there the leader never plans the expiry of a part of a window that a cleared rollup has made (`TestAnExpiryThatALatePointHasPassedDoesNotLandAtLevel5`). Those rows stay up to a window longer. A leader of an earlier release keeps the race.
 With two links cleared, only the lower was dirty, so the whole chain is now asked (`TestAMiddleTierKeepsAWindowThatWaitsForAPointFurtherDown`).
 
 **Cost.** A backfill under a cleared rollup's frozen windows needs that rollup to be dropped, or set and reopened. Rows beside a late point stay up to one window longer.

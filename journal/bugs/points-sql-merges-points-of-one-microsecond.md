@@ -10,4 +10,12 @@
 
 **Left.** In such files a retry and a near neighbour look alike to DuckDB. To fail there would fail every table that has had a retry.
 
+**Tried,** with DuckDB 1.5.1 on a file that has the times 1,001 and 1,002 ns:
+
+| Attempt | Result |
+|---|---|
+| `epoch_ns` of the column | 1,000 for both |
+| `read_parquet` with a `schema` that names `TIMESTAMP_NS` or `BIGINT` | It reads the zoned type first, and has no cast from that. |
+| The same file without the mark of UTC | Both times are right. But that helps no stored file, and every other program would take the times of new ones for local, so it was not built. |
+
 **Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`.

@@ -12,3 +12,5 @@ For the others the patterns are weighed from their syntax before the parse, and 
 **Cost.** Each pattern is parsed once more. Patterns that expand past 32 MiB are refused.
 
 **Tests.** `TestACallerThatMayNotReadGetsNoCoreNoMemoryAndNothingParsed`, `TestACostlyStatementIsAnsweredOrRefusedWithinTheNodesMemory`, `TestAVariableMayListEveryTurbineOfTheLargestFleet`.
+
+The last of those guards against a fix that refuses too much, so it cannot fail without the fix. It was seen to fail, with that refusal, in a build whose limit was 8 MiB and which gave a long text no allowance. It passed with either change alone.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -113,30 +112,4 @@ func TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros(t *testing.T) {
 			t.Errorf("%s: got %v and %v, want %d strings", field, rows, err, strings)
 		}
 	}
-}
-
-// InfluxQL refuses such a mean only if some other point shows that the field has had strings.
-func TestAMeanOfAnOldWindowTakesNoStringForZero(t *testing.T) {
-	n := newFakeNode()
-	n.MustWrite(t, "m f=0 1\nm f=10 2\nm f=\"on\" 3")
-	n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
-	n.Rules.RoundedUntil = 10
-	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer snapshot.Close()
-	groups, err := snapshot.Aggregate(t.Context(), Selector{Table: "old", Span: model.AllTime(), Fields: []string{"f"}}, Aggregation{Needs: Totals})
-	if err != nil {
-		t.Fatal(err)
-	}
-	row := groups[0].Fields.Of("f")[0]
-	if row.Inexact(true) == nil {
-		t.Error("it is not refused though the field is known to have strings")
-	}
-	var wrong error
-	if mean := row.Total() / float64(row.Count-row.Strings()); mean != 5 && row.Inexact(false) == nil {
-		wrong = fmt.Errorf("the mean is %v", mean)
-	}
-	known.Bug(t, wrong)
 }

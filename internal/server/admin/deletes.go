@@ -56,10 +56,14 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 // fitToCopy gives whole windows to a delete from the copy of a rollup. That is done before the log, so it holds at every level.
 func (s Maintenance) fitToCopy(ctx context.Context, order *logpb.Order) error {
 	view, d := s.node.Replica().View(), order.GetDelete()
-	if view == nil || !view.Jobs().Table(order.Table).IsCopyOfRollup() {
+	if view == nil {
 		return nil
 	}
 	listed, failure := s.node.Fetching(ctx, view, 1)
+	if !view.Jobs().Table(order.Table).IsCopyOfRollup() {
+		err := listed.Jobs().CheckDeleteFromOldCopy(order.Table, d, listed)
+		return cmp.Or(err, failure())
+	}
 	span, err := listed.Jobs().SpanInCopy(order.Table, d, listed)
 	d.MinTime, d.MaxTime = span.Min, span.Max
 	return cmp.Or(err, failure())

@@ -37,6 +37,7 @@ func (v *View) yieldsToNewTable(r *Tier, window model.Span) bool {
 }
 
 // DueSpans is ExpirableSpans, without the first part of a window that a cleared rollup has made and would make again.
+// Below level 6 only the leader asks, and a late point may pass its job. So there no such window expires in part.
 func (v *View) DueSpans(t *Table, files jobs.Lister, now int64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
 		for span := range v.ExpirableSpans(t, now) {
@@ -51,7 +52,7 @@ func (v *View) DueSpans(t *Table, files jobs.Lister, now int64) iter.Seq[model.S
 func (v *View) shortOfRevisions(t *Table, span model.Span, files jobs.Lister) model.Span {
 	for r := range v.RollupsOf(t.Name) {
 		last := spans.Window(span.Max, r.Window)
-		if !r.Cleared || last.Max == span.Max || !v.Waits(r, last) {
+		if !r.Cleared || last.Max == span.Max || v.level >= level.Six && !v.Waits(r, last) {
 			continue
 		}
 		if _, made := v.shows(files, r.Into, last); made {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -53,8 +52,18 @@ func TestAnExpiryThatALatePointHasPassedDoesNotLand(t *testing.T) {
 	}
 }
 
+// Level 5 would let it land, so the leader must plan none that a late point could pass.
 func TestAnExpiryThatALatePointHasPassedDoesNotLandAtLevel5(t *testing.T) {
-	known.Bug(t, overtakeExpiry(t, level.Five))
+	p := plannerAt(t, level.Five)
+	hour := spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	p.must(p.rollUp("raw", "hours", time.Hour))
+	p.add("raw", minute(hour, 0))
+	p.land("hours")
+	p.clearRollup("raw")
+	p.equal("the files that expire before their window ends", p.expire("raw", p.Now.Sub(time.Unix(0, minute(hour, 30).Min))), 0)
+	p.add("raw", minute(hour, 50))
+	p.equal("the frozen spans", len(p.coverage("hours").Frozen), 0)
+	p.equal("the files that expire with it", p.expire("raw", p.Now.Sub(time.Unix(0, minute(hour, 61).Min))), 2)
 }
 
 func TestAMiddleTierKeepsAWindowThatWaitsForAPointFurtherDown(t *testing.T) {

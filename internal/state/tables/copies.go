@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -31,6 +32,36 @@ func (v *View) SpanInCopy(table string, d *logpb.RowDelete, files jobs.Lister) (
 		}
 	}
 	return span, nil
+}
+
+// CheckDeleteFromOldCopy is for the copy of a rollup that an earlier release made, which does not say how long its windows are.
+// The log goes by their starts, so it keeps a window that the range's start cuts, and widens to one that its end cuts. The
+// caller must have asked for that.
+func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jobs.Lister) error {
+	if d.Shard != nil && *d.Shard != model.RollupShard || !v.isOldCopy(table, files) {
+		return nil
+	}
+	first := v.shown(files, table, model.AllTime()).Min
+	mayKeep, mayWiden := d.MinTime > first, first <= d.MaxTime && d.MaxTime < math.MaxInt64
+	if mayKeep && d.Cut != logpb.RowDelete_CUT_KEEP || mayWiden && d.Cut != logpb.RowDelete_CUT_WIDEN {
+		return model.Refuse(model.Precondition, "table %q is the copy of a rollup that an earlier release made, which does not say how long its windows are, so the range may cut one: "+
+			`make the copy again, or begin by %s and set cutWindows (--cut-windows) to "widen"`, table, spans.FormatTime(first))
+	}
+	return nil
+}
+
+// isOldCopy goes by the first file that shows rows, so that a delete from a raw table lists no others.
+func (v *View) isOldCopy(table string, files jobs.Lister) bool {
+	t := v.Table(table)
+	if t.Rollup != nil || t.IsCopyOfRollup() {
+		return false
+	}
+	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		if !t.HidesAll(&file) {
+			return file.Shard == model.RollupShard
+		}
+	}
+	return false
 }
 
 // checkNoCopy refuses raw rows for the copy of a rollup, whose windows may count them already.

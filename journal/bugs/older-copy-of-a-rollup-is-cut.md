@@ -1,0 +1,15 @@
+# A delete cut the windows of an older copy of a rollup
+
+**Found** by a model, and listed as a limit.
+
+**How it showed.** A delete of six hours took a whole day from a copy that the last release had made.
+
+**Cause.** Such a copy does not say how long its windows are, so the log goes by their starts.
+
+**Fix.** To go by the start keeps a window that the range's start cuts, and widens to one that its end cuts. A delete is now refused unless the caller has asked for just that, or its range has no such edge. That is checked before the log, so it holds at every level.
+
+**Cost.** A delete from the middle of such a copy is refused even if it gives whole windows.
+
+**Left.** The table is known for a copy by its first file, so one that has since been given raw rows may be missed. A query that begins in a file's last window does not list that file. To find it, every query of a raw table would have to list all earlier files.
+
+**Test.** `TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts` is expected to fail.
