@@ -33,9 +33,14 @@ func ChainOf(view *state.View, table string) []string {
 	return append([]string{table}, chainsOf(view).below(table)...)
 }
 
-// DeletesFrom returns the ids of those that a state has had on some tables.
-func DeletesFrom(view *state.View, tables []string) (ids [][]byte) {
-	for _, erasure := range erasuresOf(view, tables) {
+// DeletesFrom returns the ids of those that a state has had on a chain, or on any rollup that may have been made from it.
+// A restore may repeat those on the raw table.
+func DeletesFrom(view *state.View, chain []string) (ids [][]byte) {
+	mayBeRelated := func(table string) bool {
+		_, hasFiles := view.Catalog().Extent(table)
+		return !hasFiles || slices.Contains(chain, view.Jobs().Root(table))
+	}
+	for _, erasure := range erasuresOf(view, mayBeRelated) {
 		ids = append(ids, erasure.Delete.Id)
 	}
 	return ids
@@ -43,10 +48,10 @@ func DeletesFrom(view *state.View, tables []string) (ids [][]byte) {
 
 // erasuresOf includes the deletes that stand after a restore, or did until a drop. Those have an order and no erasure.
 // Once its order is forgotten, one takes the restore's index.
-func erasuresOf(view *state.View, tables []string) (all []*logpb.Erasure) {
+func erasuresOf(view *state.View, wanted func(table string) bool) (all []*logpb.Erasure) {
 	seen := map[string]bool{}
 	add := func(erasure *logpb.Erasure) {
-		if id := string(erasure.Delete.Id); !seen[id] && slices.Contains(tables, erasure.Table) {
+		if id := string(erasure.Delete.Id); !seen[id] && wanted(erasure.Table) {
 			seen[id], all = true, append(all, erasure)
 		}
 	}
@@ -59,7 +64,7 @@ func erasuresOf(view *state.View, tables []string) (all []*logpb.Erasure) {
 		}
 	}
 	for _, standing := range view.Jobs().StandingDeletes() {
-		if !seen[string(standing.Delete.Id)] && slices.Contains(tables, standing.Table) { // A reopen may have cut it into parts.
+		if !seen[string(standing.Delete.Id)] && wanted(standing.Table) { // A reopen may have cut it into parts.
 			all = append(all, erasureAt(view.Jobs().Forked(), standing.Table, standing.Delete))
 		}
 	}
@@ -79,7 +84,7 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	for _, id := range s.Earlier {
 		earlier[string(id)] = true
 	}
-	for _, erasure := range erasuresOf(now, s.Tables) {
+	for _, erasure := range erasuresOf(now, func(table string) bool { return slices.Contains(s.Tables, table) }) {
 		d := erasure.Delete
 		switch {
 		case d.Index <= s.Index || earlier[string(d.Id)]:

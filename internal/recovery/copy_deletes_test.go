@@ -55,3 +55,16 @@ func TestADeleteOfAShardTakesNoOtherFromTheCopyOfARollup(t *testing.T) {
 		t.Errorf("it repeats %v", got)
 	}
 }
+
+func TestACopyRepeatsNoEarlierDeleteThatARestoreTookBelowItsRollup(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	back := r.State.Position().Index
+	r.setRollup(t, "hours")
+	r.erase(t, "hours", firstHour)
+	source := r.sourceOf("wind")
+	r = r.restore(t, recovery.Request{To: back})
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
+		t.Errorf("it repeats %v", got)
+	}
+}
