@@ -9,7 +9,7 @@ A change needs a gate if an older build would misread its bytes, or reach anothe
 | `saved` in a segment's entries | It is an unknown protobuf field. The checksum is of the stored bytes, no build encodes a segment that it has read, and no replay reads the field. A writer that loses the race for a key takes the winner's bytes. |
 | A checksum at the end of an order's copy | It is an unknown protobuf field. |
 | The copy of an order before its segment is trimmed | The release merges orders by index and time, and its trim passes over a copy that exists. |
-| `countsOn` and `segment` in a witness; `epoch` in `boot.json`; `archives` in an errand; five fields and a checksum in a report | They are unknown JSON fields. This build takes the absence of each for "unknown". |
+| `countsOn` and `segment` in a witness; `epoch` in `boot.json`; `archives` in an errand; several fields and a checksum in a report | They are unknown JSON fields. This build takes the absence of each for "unknown". |
 | `first` and `former_ids` in a pulse; `revoked` in a keepalive; `takes_chunks` | They are unknown protobuf fields. Chunks go only to a learner that asks for them. |
 | `_keelson/copies/` and `_keelson/seals/` | The release deletes no key there that lacks the form of its own. It does not follow a note, so it cannot read a moved original, as it never could. |
 

@@ -36,6 +36,11 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		}
 	}
 	first.repeatAll(r.Deletes)
+	if r.Level >= level.Four {
+		for _, rows := range r.Reloaded {
+			s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
+		}
+	}
 	s.ExtendFork(r.Start.Index)
 	if r.ConfirmedTime.IsZero() {
 		return nil

@@ -25,3 +25,14 @@ func TestNoRollupIsWholeWithoutThePointsOfASegmentThatNoWitnessHasSeen(t *testin
 func TestAnInventoryNamesAHeldObjectThatIsCutShortAtLevel5(t *testing.T) {
 	known.Bug(t, errorIf(!namesAHeldObjectThatIsCutShort(t, level.Five), "it passes"))
 }
+
+func TestGoingBackPastAnExpiryAloneDoubtsNoRow(t *testing.T) {
+	r := newRuin(t)
+	raw := r.save(t, firstHour)
+	sums := r.rollUp(t, "hours", firstHour)
+	r.expire(t, sums)
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	r.expire(t, raw)
+	known.Bug(t, errorIf(len(r.restore(t, from(backup)).report.Doubted) > 0, "it doubts a time in which no point was given up"))
+}

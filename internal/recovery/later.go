@@ -101,6 +101,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		}
 	}
 	r.findDoubts()
+	r.Reloaded = r.reloadedRanges()
 	return nil
 }
 

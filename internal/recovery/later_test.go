@@ -340,3 +340,27 @@ func TestTheReportOfAnEarlierReleaseIsHeeded(t *testing.T) {
 		t.Errorf("the report is %+v", r.report)
 	}
 }
+
+func TestARepeatedDropEndsNoDoubtOfThePointsThatFollowedIt(t *testing.T) {
+	for _, keptRollup := range []bool{false, true} {
+		r := newRuin(t)
+		r.save(t, at(5*hour))
+		if keptRollup {
+			r.rollUp(t, "old", model.Span{Min: 5 * hour, Max: 6*hour - 1})
+			r.clearRollups(t)
+		}
+		r.checkpoint(t)
+		backup := r.backUp(t)
+		r.drop(t, "wind")
+		r.save(t, at(1))
+		r = r.restore(t, from(backup))
+		if keptRollup {
+			r.drop(t, "old")
+		}
+		r.save(t, at(2))
+		r.rollUp(t, "hours", firstHour)
+		if r.isWhole("hours", firstHour) {
+			t.Errorf("with a rollup that outlived the drop: %v; the window of a lost point is whole", keptRollup)
+		}
+	}
+}

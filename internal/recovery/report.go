@@ -67,6 +67,8 @@ type Report struct {
 	Eased []Eased `json:"eased,omitempty"`
 	// Unswept are the prefixes under which the source's sweep would delete, and the old cluster's no longer did.
 	Unswept []string `json:"unswept,omitempty"`
+	// Reloaded says where a table may have been given points after a drop that is repeated.
+	Reloaded []Range `json:"reloadedRanges,omitempty"`
 	// Doubted says where raw tables may lack points that were saved after the source, and DoubtsAll that any may anywhere.
 	// No rollup is called whole there, nor between the source and Start.
 	Doubted   []Range `json:"doubtedRanges,omitempty"`

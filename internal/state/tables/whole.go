@@ -53,6 +53,14 @@ func (s *State) markShort(r *Tier, span model.Span) {
 // HasLostRows reports whether a raw table has lost some within a span since its last drop, other than by a delete.
 func (t *Table) HasLostRows(span model.Span) bool { return !t.dropped && t.gone.Overlaps(span) }
 
+// LostRows returns the spans of which HasLostRows holds.
+func (t *Table) LostRows() []model.Span {
+	if t.dropped {
+		return nil
+	}
+	return slices.Collect(t.gone.Spans(model.AllTime()))
+}
+
 // markGone records that a raw table lacks saved points for good.
 func (s *State) markGone(table string, span model.Span) {
 	t := s.edit(table)

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+)
+
+// reloadedRanges returns where a table that was dropped after the source may have been given points since. The
+// repeat of that drop ends all doubt of the table, which is right only for the points before it.
+func (r *Restore) reloadedRanges() (ranges []Range) {
+	dropped := map[string]bool{}
+	for _, d := range r.Deletes {
+		if d.Drop && !d.Earlier && d.NotApplied != undoneByOperator {
+			dropped[d.Table] = true
+		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	latest, added := r.past.latest, hulls{}
+	present := max(r.Ended.Time.UnixNano(), r.now().UnixNano())
+	for _, table := range slices.Sorted(maps.Keys(dropped)) {
+		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
+			if !latest.Jobs().Table(table).HidesAll(&file) {
+				added.add(table, file.Span)
+			}
+		}
+		for _, span := range latest.Jobs().Table(table).LostRows() {
+			ranges = append(ranges, Range{table, instant(span.Min), instant(span.Max)})
+		}
+		if !r.Archived {
+			ranges = append(ranges, Range{table, r.Ended.Time, instant(present)})
+		}
+	}
+	ranges = slices.Concat(ranges, added.within(spans.Through(present)), r.addedAfter(present), r.missedBySlowClock())
+	return slices.DeleteFunc(ranges, func(rows Range) bool { return !dropped[rows.Table] })
+}
