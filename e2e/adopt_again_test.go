@@ -1,12 +1,15 @@
 package e2e_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -108,4 +111,22 @@ func TestAnOriginalWasNotAdoptedBeforeUnderOtherTags(t *testing.T) {
 	adoptAgain()
 	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(1)), "is removed")
 	adoptAgain()
+}
+
+func TestAMisreadOriginalWasNotAdoptedBeforeOnceItsRowsHaveGone(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	type row struct {
+		At      int64   `parquet:"at"`
+		Turbine string  `parquet:"turbine"`
+		Power   float64 `parquet:"power"`
+	}
+	var body bytes.Buffer
+	c.check(parquet.Write(&body, []row{{hoursAgo(3).Unix(), "north", 1}}))
+	c.upload("old/f.parquet", body.Bytes())
+	c.adopt("wind", "old", "--yes", "--time-unit", "ms").expect(t, 0)
+	c.keelson("delete", "wind", "--from", "1970-01-02", "--to", "1971-01-01", "--yes", "--wait")
+	c.adopt("wind", "old", "--yes", "--time-unit", "s").expect(t, 3, "Adopted before: 0", "--time-unit ms")
+	c.adopt("wind", "old", "--yes", "--time-unit", "ms").expect(t, 0, "Adopted before: 1")
 }

@@ -76,6 +76,10 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if err != nil {
 		return err
 	}
+	r.nullIsValue, err = r.findNullValues(ctx, view, objects)
+	if err != nil {
+		return err
+	}
 	if err := r.recheck(ctx, view, objects); err != nil {
 		return err
 	}
@@ -162,6 +166,8 @@ type run struct {
 	locator model.Locator
 	// unmatched holds the ignored names that no object of the folder has.
 	unmatched []string
+	// nullIsValue is as in model.OriginalTask.
+	nullIsValue []string
 	// remarked holds the remarks that have been reported.
 	remarked map[string]bool
 	// saved is set once a change of the run may have been applied.

@@ -26,7 +26,7 @@ func (r *run) describe(ctx context.Context, c *candidate) error {
 func (r *run) readValues(ctx context.Context, c *candidate, reader *objectReader) error {
 	task := reader.task
 	task.Erased = r.known.erasedFrom(c.Key)
-	task.NullIsValue = r.known.tagsWithNullAsValue()
+	task.NullIsValue = r.nullIsValue
 	err := r.read(ctx, c.listed, c.Size, func() (err error) {
 		c.original, err = r.Executor.DescribeOriginal(ctx, reader, task)
 		return err
@@ -115,6 +115,6 @@ func (r *run) validate(c *candidate) verdict {
 
 // fileOf gives the file a new id.
 func (r *run) fileOf(c *candidate, rank uint64) model.File {
-	alias := model.Alias{Object: c.Key, ID: model.NewIDAt(r.Node.Now()), ETag: c.ETag, VersionID: c.versionID, Rank: rank, Again: c.again, Owned: r.Owned}
+	alias := model.Alias{Object: c.Key, ID: r.known.mappings.stamp.on(model.NewIDAt(r.Node.Now())), ETag: c.ETag, VersionID: c.versionID, Rank: rank, Again: c.again, Owned: r.Owned}
 	return model.File{ID: alias.ID, Key: alias.Key(), Table: r.Table, Span: c.original.Span, Rows: c.original.Rows, Bytes: uint64(c.Size), Meta: c.original.Meta}
 }

@@ -24,7 +24,7 @@ type known struct {
 	// owned is set if the run hands its objects over.
 	owned bool
 	seed  maphash.Seed
-	// mappings is guarded by mu.
+	// Of mappings, only the map changes, under mu.
 	mappings mappings
 
 	mu     sync.Mutex
@@ -33,8 +33,8 @@ type known struct {
 	copies map[model.ID]bucket.Copy
 	// erased holds, by the hash of its key, the deletes that have taken rows of each freed original.
 	erased map[uint64][]*logpb.RowDelete
-	// spent holds the released files none of whose rows are meant to be left.
-	spent map[model.ID]bool
+	// spent holds the spans of the released files none of whose rows are meant to be left.
+	spent map[model.ID]model.Span
 	// through is an index up to which it has every adoption but the run's own.
 	through uint64
 	// last is the index of the last adoption that it has learnt of, and highestRank that of any claim.
@@ -89,7 +89,7 @@ func (k *known) outranks(rank uint64) bool {
 
 func (k *known) learn(view *state.View) {
 	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]*logpb.RowDelete{}
-	k.spent = map[model.ID]bool{}
+	k.spent = map[model.ID]model.Span{}
 	before := len(k.claims)
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)
@@ -113,13 +113,14 @@ func (k *known) learn(view *state.View) {
 func (k *known) addReleased(t garbage.Tombstone, past past) {
 	table, original := t.Burial.GetTable(), t.Burial.GetOriginal()
 	alias, _ := model.ParseAlias(t.Key)
-	if !strings.HasPrefix(alias.Object, k.prefix) && !hasNullFolder(alias.Object) {
+	if !strings.HasPrefix(alias.Object, k.prefix) {
 		return
 	}
 	isDropped := past.dropAfter(table, alias.Rank) != never
 	if original != nil && past.isSpent(table, alias.Rank, spans.Of(original)) {
-		k.spent[alias.ID] = true
-	} else if !isDropped && !original.GetLost() {
+		k.spent[alias.ID] = spans.Of(original)
+	}
+	if !isDropped && !original.GetLost() {
 		k.mappings.note(t.Key, table, original.GetMeta())
 	}
 	switch {
@@ -202,7 +203,8 @@ func (k *known) isInTable(key string) bool {
 	claims := k.claimsOn(key)
 	isDropped := func(c claim) bool { return c.standing == dropped }
 	livesOn := func(c claim) bool {
-		return c.home == thisTable && !k.spent[c.file] && slices.Contains([]standing{live, liveForGood, condemnedKey, condemnedVersion, kept}, c.standing)
+		_, isSpent := k.spent[c.file]
+		return c.home == thisTable && !isSpent && slices.Contains([]standing{live, liveForGood, condemnedKey, condemnedVersion, kept}, c.standing)
 	}
 	return slices.ContainsFunc(claims, livesOn) && !slices.ContainsFunc(claims, isDropped)
 }

@@ -96,6 +96,9 @@ func (r *run) screenByClaims(ctx context.Context, c *candidate) error {
 		}
 		c.verdict = r.known.judge(c)
 	}
+	if c.spent != nil {
+		return r.compareSpans(ctx, c)
+	}
 	if c.earlier != nil {
 		return r.compareMappings(ctx, c)
 	}

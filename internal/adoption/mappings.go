@@ -2,7 +2,9 @@ package adoption
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -18,46 +20,44 @@ type mappings struct {
 	keeper model.MappingKeeper
 	// others has that of each file in the folder, unless it is the run's. It is nil where it was not recorded.
 	others map[model.ID]*model.Mapping
-	// nullIsValue is as in model.OriginalTask.
-	nullIsValue []string
+	stamp  stamp
 }
 
 func newMappings(a *Adoption) mappings {
 	keeper, _ := guard.As[model.MappingKeeper](a.Executor)
-	return mappings{run: a, keeper: keeper, others: map[model.ID]*model.Mapping{}}
+	return mappings{run: a, keeper: keeper, others: map[model.ID]*model.Mapping{}, stamp: stampOf(a.Mapping)}
 }
 
-// note takes a file whose rows live on in a table.
+// A stamp is a checksum of a mapping. The id of an adopted file ends in it, since the id is all that level 5 keeps of a file
+// that has left the catalog. Six bytes of the id stay random, and the log refuses one that was used before.
+type stamp [4]byte
+
+func stampOf(m model.Mapping) (s stamp) {
+	text := fmt.Appendf(nil, "%q %d %q %q", m.Time, m.TimeUnit, slices.Sorted(slices.Values(m.Tags)), slices.Sorted(slices.Values(m.Ignored)))
+	binary.BigEndian.PutUint32(s[:], crc32.ChecksumIEEE(text))
+	return s
+}
+
+func (s stamp) on(id model.ID) model.ID {
+	copy(id[len(id)-len(s):], s[:])
+	return id
+}
+
+// note takes a file that was adopted into a table, which has not been dropped since.
 func (m *mappings) note(key, table string, meta []byte) {
 	if m.keeper == nil || table != m.run.Table {
 		return
 	}
 	alias, adopted := model.ParseAlias(key)
-	if !adopted || !strings.HasPrefix(alias.Object, m.run.Prefix) && !hasNullFolder(alias.Object) {
+	if !adopted || !strings.HasPrefix(alias.Object, m.run.Prefix) || m.stamp.on(alias.ID) == alias.ID {
 		return
 	}
 	mapping, recorded := m.keeper.MappingOf(meta)
 	switch {
 	case !recorded:
 		m.others[alias.ID] = nil
-	case !haveSameKeys(mapping, m.run.Mapping) || mapping.TimeUnit != m.run.Mapping.TimeUnit || len(inOnlyOne(mapping.Ignored, m.run.Mapping.Ignored)) > 0:
+	case stampOf(mapping) != m.stamp:
 		m.others[alias.ID] = &mapping
-	}
-	if !recorded || m.keeper.DoubtsSpan(&model.File{Meta: meta}) {
-		m.noteNullFolders(alias.Object)
-	}
-}
-
-const nullSuffix = "=NULL"
-
-func hasNullFolder(key string) bool { return strings.Contains(key, nullSuffix+"/") }
-
-// noteNullFolders takes the key of a file from level 5, at which NULL was a value like any other.
-func (m *mappings) noteNullFolders(key string) {
-	for folder := range strings.SplitSeq(key, "/") {
-		if tag, isNull := strings.CutSuffix(folder, nullSuffix); isNull && !slices.Contains(m.nullIsValue, tag) {
-			m.nullIsValue = append(m.nullIsValue, tag)
-		}
 	}
 }
 
@@ -67,12 +67,6 @@ func haveSameKeys(a, b model.Mapping) bool {
 
 func inOnlyOne(a, b []string) []string {
 	return slices.DeleteFunc(slices.Concat(a, b), func(name string) bool { return slices.Contains(a, name) && slices.Contains(b, name) })
-}
-
-func (k *known) tagsWithNullAsValue() []string {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.mappings.nullIsValue
 }
 
 const toReadOtherwise = "to read it otherwise, drop the table, but first copy to other keys any originals that were handed over, which a drop deletes"
@@ -86,7 +80,10 @@ func (k *known) judgeMapping(file model.ID, c *candidate) verdict {
 	case !differs:
 		return verdict{outcome: adoptedBefore}
 	case earlier == nil:
-		return refusal("it was adopted, and then rewritten below level 6, which did not record the time and the tags that it was read with: if they were right, leave it out of later runs; " + toReadOtherwise)
+		if span, isSpent := k.spent[file]; isSpent {
+			c.spent = &span
+		}
+		return refusal("it was adopted, and left the catalog below level 6, and nothing shows that it was read with this time and these tags: if it was, leave it out of later runs; " + toReadOtherwise)
 	}
 	c.earlier = earlier
 	return refusal(fmt.Sprintf("the table has it as it was adopted with `%s`; %s", flagsOf(*earlier), toReadOtherwise))
@@ -123,6 +120,23 @@ func (r *run) compareMappings(ctx context.Context, c *candidate) error {
 	}
 	hasColumn := func(name string) bool { return !slices.Contains(trial.Unmatched, name) }
 	if trial.outcome == adoptable && !slices.ContainsFunc(inOnlyOne(c.earlier.Ignored, r.Mapping.Ignored), hasColumn) {
+		c.verdict = verdict{outcome: adoptedBefore}
+	}
+	return nil
+}
+
+// compareSpans lets an object whose mapping is not known count as adopted before, if this run gives it only times at which
+// none of its rows are meant to be left.
+func (r *run) compareSpans(ctx context.Context, c *candidate) error {
+	locator, ok := r.Executor.(model.Locator)
+	if !ok {
+		return nil
+	}
+	trial := &outlined{listed: &listed{Object: c.Object}}
+	if err := r.outline(ctx, locator, trial, r.readerOf(c.listed)); err != nil {
+		return err
+	}
+	if trial.outcome == adoptable && c.spent.Covers(trial.Span) {
 		c.verdict = verdict{outcome: adoptedBefore}
 	}
 	return nil

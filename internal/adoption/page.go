@@ -25,6 +25,8 @@ type candidate struct {
 
 	// earlier is the mapping with which the table has it, if that is not the run's.
 	earlier *model.Mapping
+	// spent is the span that it had, if its mapping is not known and none of its rows are meant to be left.
+	spent *model.Span
 
 	// These are set once it has been read. A failure is the bucket's, and ends the run.
 	original  model.Original
