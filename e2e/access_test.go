@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,21 +59,13 @@ func (c cluster) addRogue(role model.Role) (rogue *local.Node, own string) {
 	return rogue, own
 }
 
-// A busy machine costs a term now and then. An election that the rogues cause would come each time.
+// Of two writers neither can depose the other, so the pauses of a busy machine cost no term.
 func TestALearnersCredentialChangesNothing(t *testing.T) {
-	c := start(t, local.Config{Writers: 3, TLS: true})
+	c := start(t, local.Config{Writers: 2, TLS: true})
 	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1"))
-	for range 3 {
-		if keepsItsLeaderAmongRogues(t, c) {
-			return
-		}
-	}
-	t.Error("the lead has moved each time")
-}
-
-// keepsItsLeaderAmongRogues fails the test if anything but the leader changes, or that does by an order.
-func keepsItsLeaderAmongRogues(t *testing.T, c cluster) bool {
 	leader := c.leader()
+	before, err := leader.Status(c.ctx())
+	c.check(err)
 	for _, role := range []model.Role{model.Reader, model.Compactor} {
 		rogue, own := c.addRogue(role)
 		admin, err := identity.Load(filepath.Join(own, identity.AdminDir))
@@ -110,11 +101,10 @@ func keepsItsLeaderAmongRogues(t *testing.T, c cluster) bool {
 	status, err := leader.Status(c.ctx())
 	c.check(err)
 	files := c.files("wind", leader)
-	transferred := slices.ContainsFunc(status.Terms, func(term *api.Term) bool { return term.Reason == "transfer" })
-	if transferred || len(local.Voters(status)) != 3 || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
+	moved := status.Leader != leader.Name || status.Term != before.Term
+	if moved || len(local.Voters(status)) != 2 || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
 		t.Errorf("something changed: %v, files %v", status, files)
 	}
-	return status.Leader == leader.Name
 }
 
 func TestChangesSentToAReaderReachAWriter(t *testing.T) {

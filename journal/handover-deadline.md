@@ -47,4 +47,4 @@ Three of package voter's scripts failed in some:
 
 Of the simulator's own, `AStarvedHostSoonCostsNoTerm` lost one more term in 1 of 38 such runs, and `ThrottlingKeepsTheRequestsWithinTheirBudget` passed its budget in 1.
 
-None is fixed. To name the failing seeds would break with the next change of timing, so each reports just that miss through `known.InSomeSeeds`, and fails if over half of its seeds do. A tester (a model) called that easier than before, so a script's own seeds must pass again.
+None is fixed. To name the failing seeds would break with the next change of timing, so each reports just that miss through `known.InSomeSeeds`, and fails if over half of its seeds do. A tester (a model) called that easier than before, so a script's own seeds must pass again. Each now also has [a bound of its own](eased-tests.md).

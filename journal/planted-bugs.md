@@ -124,6 +124,13 @@ keep an unsynced write, and in another the change of voters was not yet synced w
 The long tests now compile every plant, and run the scripts that it names. To search seeds for each would take hours. The first such run found five of 46 plants that their scripts let pass:
 
 - "The newest witness speaks for all" is also shown by the archive now, so the plant takes that out too.
-- "A vote counts for any process of the candidate" is caught in only some seeds, so each script gets up to twelve.
-- Three passed in four seeds, and no longer name a script: "deleting before the intent is archived", "a sole writer vouches for itself" and "an old disk is set aside though the majority needs it".
-  Why was not traced, and their seeds were not searched again. Their scripts are `NothingIsDeletedWhileTheArchiveLacksItsIntent`, `ACopyOfASoleFoundersDiskCannotGoOnAlone` and `AnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp`.
+- The other four were first given twelve seeds, or lost their scripts. In each a second guard had come to cover the script's case. The scripts now also play a case that only the planted rule guards, and each caught its plant in 12 of 12 seeds. So a script again gets only its own seeds.
+
+| Plant | What covered it | The script's new case |
+|---|---|---|
+| Deleting before the intent is archived | No collection opens while the archive has been failing since before the removal. | The archive fails once the intent is proposed. |
+| A sole writer vouches for itself | `Alone` holds only until the cluster has formed, and a cluster of one forms at once. | The copy is of a founder that waits for two peers. |
+| An old disk is set aside though the majority needs it | The old disk itself waits to hear the third writer. | The third is up, and cut off only from the leader. |
+| A vote counts for any process of the candidate | The voter wrote the ledger for the leader, which stopped the copy. | The voter has no bucket meanwhile. |
+
+The last script also failed 3 of 12 seeds with no plant, and one of those had counted as its catch. It powered the leader off before the voter was known to have all that the old disk had acknowledged. It now waits for that.

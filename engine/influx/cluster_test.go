@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -101,12 +102,14 @@ func (s server) writeTo(parameters string, lines ...string) {
 	}
 }
 
-// offer sends a write again while the server is busy, as a client does.
+var busy = regexp.MustCompile("too busy to start|is overloaded|more files to upload than the bucket takes")
+
+// offer sends a write again while the server is busy, as a client does. Any other failure is returned.
 func (s server) offer(path, body string) (r reply) {
 	s.t.Helper()
 	eventually(s.t, func(context.Context) error {
 		r = s.send(http.MethodPost, path, body)
-		if r.status == http.StatusServiceUnavailable {
+		if r.status >= http.StatusTooManyRequests && busy.MatchString(r.body) {
 			return errors.New(r.body)
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -390,5 +391,28 @@ func TestAJobThatHasPassedTheGateWaitsForNoLaterSwap(t *testing.T) {
 		c.equal("its wait", time.Since(began), gatherWait+bucketTrip)
 		l.tasks.Wait()
 		c.equal("the later job's wait", time.Since(began), gatherWait+2*bucketTrip)
+	})
+}
+
+// So many refusals use up the budget for repeats, and these seals must not wait for it to refill.
+func TestATakeoversSealsAreRepeatedWithoutRation(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const tables, refusals = 8, 80
+		for i := range tables {
+			c.rollUp(fmt.Sprint("raw", i), fmt.Sprint("sums", i), time.Minute)
+			c.write(fmt.Sprint("raw", i), point(-10*time.Minute, "a", 1))
+		}
+		old := c.elect(on("create data/sums", hang))
+		time.Sleep(time.Second)
+		old.stop()
+
+		var seals atomic.Int64
+		c.elect(on("create data/sums", func(_ context.Context, call func() error) error {
+			if seals.Add(1) <= refusals {
+				return bucket.ErrThrottled
+			}
+			return call()
+		}))
+		c.until("a rollup lands", 5*time.Second, func() bool { return len(c.runs(jobs.Rollup)) > 0 })
 	})
 }

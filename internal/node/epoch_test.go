@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -550,8 +549,8 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 	}
 }
 
-// moveToASlowBucket returns the time until the first save, which must not be over ten calls.
-func moveToASlowBucket(t *testing.T, delay time.Duration) time.Duration {
+// moveToASlowBucket demands the first save within ten calls.
+func moveToASlowBucket(t *testing.T, delay time.Duration) {
 	c := newSettledCluster(t)
 	c.stopAll()
 	moved := c.copyBucket()
@@ -563,23 +562,12 @@ func moveToASlowBucket(t *testing.T, delay time.Duration) time.Duration {
 	if took > 10*delay {
 		t.Errorf("no change was saved for %v, which is over ten calls", took)
 	}
-	return took
 }
 
 // At this speed the first save is not always late, so only the ceiling is held.
 func TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls(t *testing.T) {
 	need.Long(t)
 	moveToASlowBucket(t, 1500*time.Millisecond)
-}
-
-// A move is recorded only after an election and a further write of the witness, and changes wait for that.
-func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
-	need.Long(t)
-	var late error
-	if took := moveToASlowBucket(t, 2*time.Second); took > 10*time.Second {
-		late = errors.New("no change was saved for " + took.String())
-	}
-	known.Bug(t, late)
 }
 
 func TestADamagedWitnessStopsNoMove(t *testing.T) {

@@ -247,6 +247,42 @@ func TestTheUsualRestoreNamesALostObjectAndKeepsItsFile(t *testing.T) {
 	}
 }
 
+// unlistable fails a listing of the whole bucket.
+type unlistable struct{ bucket.Store }
+
+func (u unlistable) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	if prefix == "" {
+		return nil, false, errThrottled
+	}
+	return u.Store.List(ctx, prefix, after)
+}
+
+func TestNoRestoreGoesOnWithoutListingTheBucket(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	r.leaveWitness(t)
+	for _, endpoint := range []string{"", "http://mirror"} {
+		watch := recovery.Watch{Place: bucket.Place{Location: placeOf("prod").Location, Endpoint: endpoint}, Ask: nothingListens}
+		_, err := recovery.Plan(t.Context(), watching(unlistable{r.store}, watch), toTheEnd)
+		if !errors.Is(err, errThrottled) {
+			t.Errorf("at %q: %v", endpoint, err)
+		}
+	}
+}
+
+func TestARestoreAtAnotherEndpointRefusesToLackAnObject(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	r.leaveWitness(t)
+	r.lose(t, r.save(t, at(1)).Key)
+	r.archive(t)
+	watch := recovery.Watch{Place: bucket.Place{Location: placeOf("prod").Location, Endpoint: "http://mirror"}, Ask: nothingListens}
+	_, err := recovery.Plan(t.Context(), watching(r.store, watch), toTheEnd)
+	if len(refusal[*recovery.AbsentError](t, err).Files) != 1 {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestABucketWithAnArchiveAndNoWitnessCountsAsACopy(t *testing.T) {
 	r := newRuin(t)
 	r.checkpoint(t)

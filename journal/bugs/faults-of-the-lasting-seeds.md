@@ -71,5 +71,6 @@ The failure and its record, the two trials, the election, the seals and the seco
 | ce68ef2 | 1,000 from 943,000,000 | A rollup took 10.3 s behind two faulty leaders. Another took 13.4 s, which [is fixed](busy-followers-keep-a-bad-bucket-in-the-lead.md). |
 | e654b57 | 200 from 950,000,000 | None |
 | 5962339, with the three changes up to a6ba74e | 1,300 from 952,000,000 | None |
+| Before [the review of the eased tests](../eased-tests.md) | 1,625 from 977,000,000 | Three, which that page describes. Each is a known issue. |
 
-Before the last row, about one lasting seed in 750 had a late rollup. One clean sweep is too short to show that the rate has fallen, and two faulty leaders can still cause one. None of these sweeps saw a loss or a wrong answer.
+About one lasting seed in 750 fails, most often with a late rollup. None of these sweeps saw a loss or a wrong answer.

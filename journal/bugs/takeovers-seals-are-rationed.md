@@ -7,4 +7,4 @@
 **Fix.** Those seals are now of the archive's class, which goes first and whose repeats wait for no budget. With only that changed, the same run had its rollup 3.8 s before the limit.
 The node's limiter still spaced the last seals at about three a second.
 
-**Test.** None shows it by itself, and the seed now draws another run. A script with 32 open jobs on a throttled store was as quick without the fix, and was not kept.
+**Test.** `TestATakeoversSealsAreRepeatedWithoutRation` refuses the first 80 seals of eight jobs. The first rollup lands after 3.1 s, and after 6.5 s without the fix. Refusals by chance had not shown it, since each repeat that works pays for three more.

@@ -188,7 +188,6 @@ func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
 
 func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
 	s, _, reader := start(t, longTail)
-	s.Manners.Even = true // The rest are a bare majority, and two of the ledger's slowest writes would take the whole limit.
 	change := s.Commit(reader)
 	s.Run(2 * ms)
 	reader.Source().Crash()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
@@ -18,6 +19,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -340,18 +343,36 @@ func segments(t *testing.T, s *sim.Script) []uint64 {
 }
 
 func TestNothingIsDeletedWhileTheArchiveLacksItsIntent(t *testing.T) {
-	s, leader, _ := start(t, sim.Config{Writers: 3, Settings: roster.Settings{Grace: time.Second}})
-	s.Send(leader, s.NewWrite()).Succeeds(time.Second)
-	file, removal := s.NewRemoval()
-	stored := func() bool {
-		_, _, err := s.Chain().Store.Get(t.Context(), file.Key)
-		return !errors.Is(err, bucket.ErrNotFound)
+	// An archive that fails from the start stops the grace, so only one that fails later meets an intent.
+	for name, early := range map[string]bool{"it fails before the removal": true, "it fails at the intent": false} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, _ := start(t, sim.Config{Writers: 3, Settings: roster.Settings{Grace: time.Second}})
+			s.Send(leader, s.NewWrite()).Succeeds(time.Second)
+			file, removal := s.NewRemoval()
+			stored := func() bool {
+				_, _, err := s.Chain().Store.Get(t.Context(), file.Key)
+				return !errors.Is(err, bucket.ErrNotFound)
+			}
+			intended := false
+			s.Watch(func(_, _ *sim.Node, m *raftpb.Message) bool {
+				intended = intended || slices.ContainsFunc(m.GetEntries(), opensACollection)
+				return false
+			})
+			denyArchive(early, s.Nodes...)
+			s.Send(leader, choosing(model.Replicated, removal)).Succeeds(promptly)
+			s.Await("a collection is proposed", promised, func() bool { return early || intended })
+			denyArchive(true, s.Nodes...)
+			s.Hold("the object stays", 30*time.Second, stored)
+			denyArchive(false, s.Nodes...)
+			s.Await("it goes", 2*time.Second, func() bool { return !stored() })
+		})
 	}
-	denyArchive(true, s.Nodes...)
-	s.Send(leader, choosing(model.Replicated, removal)).Succeeds(promptly)
-	s.Hold("the object stays", 30*time.Second, stored)
-	denyArchive(false, s.Nodes...)
-	s.Await("it goes", 2*time.Second, func() bool { return !stored() })
+}
+
+func opensACollection(e *raftpb.Entry) bool {
+	var command logpb.Command
+	collects := func(job *logpb.Job) bool { return job.Kind == jobs.Collection }
+	return proto.Unmarshal(e.GetData(), &command) == nil && slices.ContainsFunc(command.GetJobs().GetIntent().GetJobs(), collects)
 }
 
 func TestAnOutageOfTheArchiveDoesNotUseUpTheGrace(t *testing.T) {

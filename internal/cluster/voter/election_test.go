@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -260,26 +261,44 @@ func TestPatienceFitsTheJitterSeenWithNoWarning(t *testing.T) {
 
 func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
 	need.Long(t)
-	s, _, _ := start(t, writers(5))
-	pause := func(n *sim.Node, d time.Duration) {
+	// A silence is a pause and up to one heartbeat, and each of these stays within the wait that the last has taught.
+	t.Run("near misses", func(t *testing.T) {
+		s, first, _ := start(t, writers(5))
+		pauseFor(s, first, 25*ms, 35*ms, 55*ms, 95*ms, 175*ms)
+		equal(t, "the leader after its near misses", s.Leader().Name, first.Name)
+		failOverAfterOthersPauses(s).Succeeds(70 * ms)
+	})
+	t.Run("pauses just short of the wait", func(t *testing.T) {
+		s, first, _ := start(t, writers(5))
+		for _, pause := range []time.Duration{35 * ms, 60 * ms, 100 * ms, 180 * ms} {
+			pauseFor(s, s.Leader(), pause)
+		}
+		if s.Leader() != first {
+			known.InSomeSeeds(t, errors.New("a pause that is shorter than the wait cost an election"))
+			return
+		}
+		failOverAfterOthersPauses(s).Succeeds(70 * ms)
+	})
+}
+
+func pauseFor(s *sim.Script, n *sim.Node, pauses ...time.Duration) {
+	for _, pause := range pauses {
 		n.Pause()
-		s.Run(d)
+		s.Run(pause)
 		n.Resume()
 		s.Run(time.Second)
 	}
-	// A silence is a pause and up to one heartbeat, and each of these stays within the wait that the last has taught.
-	first := s.Leader()
-	for _, d := range []time.Duration{25 * ms, 35 * ms, 55 * ms, 95 * ms, 175 * ms} {
-		pause(first, d)
-	}
-	equal(t, "the leader after its near misses", s.Leader().Name, first.Name)
-	pause(first, 900*ms)
+}
+
+// failOverAfterOthersPauses sends a change as a leader dies whose predecessor and followers have all been paused.
+func failOverAfterOthersPauses(s *sim.Script) *sim.Reply {
+	pauseFor(s, s.Leader(), 900*ms)
 	leader, followers := s.Writers()
 	for _, follower := range followers {
-		pause(follower, 90*ms)
+		pauseFor(s, follower, 90*ms)
 	}
 	leader.PowerOff()
-	s.Commit(followers[0]).Succeeds(70 * ms)
+	return s.Commit(followers[0])
 }
 
 func TestARealFaultTeachesNoPatience(t *testing.T) {

@@ -157,20 +157,28 @@ func TestABareMajorityElectsByItselfAfterAPowerCut(t *testing.T) {
 }
 
 func TestAnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	n, id, backup := followers[0], followers[0].ID(), followers[0].Backup()
-	s.Commit(leader).Succeeds(promptly)
-	followers[1].PowerOff()
-	s.Run(time.Second)
-	saved := s.Commit(leader).Succeeds(promptly)
+	for name, lose := range map[string]func(s *sim.Script, leader, third *sim.Node){
+		"the third is down": func(_ *sim.Script, _, third *sim.Node) { third.PowerOff() },
+		// The old disk hears both, so only the leader can tell it that it is needed.
+		"the third is cut off from the leader": func(s *sim.Script, leader, third *sim.Node) { sever(s, leader, third) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			n, id, backup := followers[0], followers[0].ID(), followers[0].Backup()
+			s.Commit(leader).Succeeds(promptly)
+			lose(s, leader, followers[1])
+			s.Run(time.Second)
+			saved := s.Commit(leader).Succeeds(promptly)
 
-	n.RollBack(backup)
-	n.Start()
-	atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, leader, n), time.Second)
-	s.AwaitReady(n)
-	equal(t, "it was found out", s.Reached["this disk is old, and catches up in a new term"] > 0, true)
-	equal(t, "its id", n.ID(), id)
-	equal(t, "it has the change", applied(n) >= saved.Index, true)
+			n.RollBack(backup)
+			n.Start()
+			atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, leader, n), time.Second)
+			s.AwaitReady(n)
+			equal(t, "it was found out", s.Reached["this disk is old, and catches up in a new term"] > 0, true)
+			equal(t, "its id", n.ID(), id)
+			equal(t, "it has the change", applied(n) >= saved.Index, true)
+		})
+	}
 }
 
 // Two candidates each get a majority in one term, since the third writer forgets its first vote.
@@ -267,12 +275,15 @@ func TestAVoteCountsOnlyForTheProcessThatAsked(t *testing.T) {
 	w.BucketDown = false
 	w.Start()
 	s.Await("the copy is granted a pre-vote", time.Second, func() bool { return held[raftpb.MsgPreVoteResp] != nil })
+	voter.BucketDown = true // It would write the ledger for the leader, and that alone would stop the copy.
 	s.Heal()
 	sever(s, leader, w)
 	change.Succeeds(time.Second)
+	s.Await("the voter has all that w had", time.Second, func() bool { return applied(voter) >= request.GetIndex() })
 
 	// 3. The voter stops hearing the others, and the dead process's words arrive.
 	leader.PowerOff()
+	voter.BucketDown = false
 	s.Cut(w, voter)
 	s.Run(time.Second)
 	voter.Deliver(asker, pulse)
@@ -298,22 +309,44 @@ func TestACopyOfASoleFoundersDiskCannotGoOnAlone(t *testing.T) {
 	for name, bucketUp := range map[string]bool{"with the bucket": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			s, founder, _ := start(t, writers(1))
-			backup, joiners := founder.Backup(), []*sim.Node{s.Add(model.Writer), s.Add(model.Writer)}
-			s.AwaitReady(joiners...)
-			s.Commit(founder).Succeeds(promptly)
-
-			s.Isolate(founder)
-			founder.RollBack(backup)
-			setBucket(bucketUp, founder)
-			founder.Start()
-			s.Hold("it does not lead", 15*time.Second, func() bool { return !founder.Status().Leading })
-			s.Commit(founder).IsRefused(model.NoMajority)
-
-			setBucket(true, founder)
-			s.Heal()
+			backup := founder.Backup()
+			s.AwaitReady(s.Add(model.Writer), s.Add(model.Writer))
+			startCopyAlone(s, founder, backup, bucketUp)
+		})
+		// Only a founder that still waits for its first peer saves without the ledger.
+		t.Run(name+", from before the cluster formed", func(t *testing.T) {
+			t.Parallel()
+			s := sim.Unformed(t, writers(3))
+			founder, joiners := s.Nodes[0], s.Nodes[1:]
+			for _, n := range joiners {
+				n.Crash()
+			}
+			s.Await("the founder leads", promised, func() bool { return founder.Status().Leading })
+			s.Run(time.Second)
+			backup := founder.Backup()
+			for _, n := range joiners {
+				n.Start()
+			}
 			s.AwaitReady(s.Nodes...)
+			s.Run(time.Second)
+			startCopyAlone(s, founder, backup, bucketUp)
 		})
 	}
+}
+
+func startCopyAlone(s *sim.Script, founder *sim.Node, backup sim.Directory, bucketUp bool) {
+	s.Commit(founder).Succeeds(promptly)
+
+	s.Isolate(founder)
+	founder.RollBack(backup)
+	setBucket(bucketUp, founder)
+	founder.Start()
+	s.Hold("it does not lead", 15*time.Second, func() bool { return !founder.Status().Leading })
+	s.Commit(founder).IsRefused(model.NoMajority)
+
+	setBucket(true, founder)
+	s.Heal()
+	s.AwaitReady(s.Nodes...)
 }
 
 // A strong quorum of old disks, with no bucket to ask, goes on. Whatever then shows the loss halts it.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -15,7 +16,7 @@ import (
 )
 
 // commitThroughout sends a change through each node every millisecond, and demands that all succeed.
-func commitThroughout(s *sim.Script, nodes []*sim.Node, d, limit time.Duration) {
+func commitThroughout(s *sim.Script, nodes []*sim.Node, d, limit time.Duration) (slowest time.Duration) {
 	var replies []*sim.Reply
 	for range d / ms {
 		for _, n := range nodes {
@@ -25,7 +26,9 @@ func commitThroughout(s *sim.Script, nodes []*sim.Node, d, limit time.Duration) 
 	}
 	for _, reply := range replies {
 		reply.Succeeds(limit)
+		slowest = max(slowest, reply.Took)
 	}
+	return slowest
 }
 
 func TestChangesWaitOutATransfer(t *testing.T) {
@@ -38,18 +41,32 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 }
 
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+		slowest := stopTheLeader(t, s)
+		atMost(t, "the time of a change", slowest, min(promptly+ledger, 38*ms)) // Two calls of up to 15 ms, the sync and the hops.
+		known.InSomeSeeds(t, beyond("the time of a change", slowest, promptly))
+	})
+}
+
+func TestALeaderHandsOverBeforeItStopsOnAnEvenBucket(t *testing.T) {
 	for seed := range need.Seeds(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withEachBucket(t, sim.Config{Writers: 3, Seed: seed}, func(t *testing.T, s *sim.Script, _ time.Duration) {
-				leader, followers := s.Writers()
 				s.Manners.Even = true
-				leader.Terminate()
-				commitThroughout(s, followers, 40*ms, promptly)
-				equal(t, "it is up", leader.Up(), false)
-				equal(t, "the reason", s.LastTerm().Reason, "shutdown")
+				atMost(t, "the time of a change", stopTheLeader(t, s), promptly)
 			})
 		})
 	}
+}
+
+// stopTheLeader returns the longest that a change took meanwhile.
+func stopTheLeader(t *testing.T, s *sim.Script) time.Duration {
+	leader, followers := s.Writers()
+	leader.Terminate()
+	slowest := commitThroughout(s, followers, 40*ms, promised)
+	equal(t, "it is up", leader.Up(), false)
+	equal(t, "the reason", s.LastTerm().Reason, "shutdown")
+	return slowest
 }
 
 // The handover itself delays no change by more than a few round trips. After it the rest are soon

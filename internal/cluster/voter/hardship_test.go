@@ -70,7 +70,11 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 	leader.Pause()
 	s.After(700*ms, leader.Resume)
 	s.Run(5 * time.Second)
-	all(s, func(n *sim.Node) { known.InSomeSeeds(t, beyond("new terms", n.Status().Term-term, 0)) })
+	all(s, func(n *sim.Node) {
+		terms := int(n.Status().Term - term)
+		atMost(t, "new terms", terms, 1)
+		known.InSomeSeeds(t, beyond("new terms", terms, 0))
+	})
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {

@@ -3,12 +3,17 @@ package voter_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // beyond returns an error if a value is over its limit.
@@ -118,4 +123,68 @@ func TestTheLossOfAChangeThatOnlyRolledBackDisksHeldHaltsTheCluster(t *testing.T
 		unnoticed = fmt.Errorf("a change that was saved at %v is taken as new at %v", saved, again.At)
 	}
 	known.Bug(t, unnoticed)
+}
+
+// A move is recorded only after an election and a further write of the witness, and changes wait for that.
+func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const call = 2 * time.Second
+	var worst time.Duration
+	for seed := range uint64(3) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed, Place: bucket.Place{Location: bucket.Location{Bucket: "old"}}})
+		s.Run(15 * time.Second)
+		all(s, (*sim.Node).Terminate)
+		s.Await("all have stopped", promised, func() bool { return len(s.Select((*sim.Node).Up)) == 0 })
+
+		s.Place.Bucket, s.Manners.Even = "new", true
+		all(s, func(n *sim.Node) { n.BucketLatency = call })
+		all(s, (*sim.Node).Start)
+		worst = max(worst, outage(s, 100*ms, time.Minute, s.Nodes...))
+	}
+	atMost(t, "time with no change saved, against eight calls", worst, 8*call)
+	known.Bug(t, beyond("time with no change saved", worst, promised))
+}
+
+// Only leading shows that a writer's entries do not get out, and each takes as long as the first to find that out.
+func TestThreeLeadersThatSaveNothingGiveWayInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var worst time.Duration
+	for _, latency := range []time.Duration{200 * ms, 300 * ms} {
+		s := sim.Start(t, writers(7))
+		s.Latency = latency
+		var faulty []*sim.Node
+		s.Watch(func(from, _ *sim.Node, m *raftpb.Message) bool {
+			appends := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0
+			if appends && len(faulty) < 3 && !slices.Contains(faulty, from) {
+				faulty = append(faulty, from)
+			}
+			return appends && slices.Contains(faulty, from)
+		})
+		worst = max(worst, outage(s, 100*ms, time.Minute, s.Nodes...))
+	}
+	atMost(t, "time with no change saved, against four failovers", worst, 4*promised)
+	known.Bug(t, beyond("time with no change saved", worst, promised))
+}
+
+// Only the answer to a removal waits until the disks know that it is saved.
+func TestARemovalThatStatusShowsOutlastsAPowerCut(t *testing.T) {
+	need.Long(t)
+	s, leader, f := start(t, writers(3))
+	f[0].Crash()
+	added := s.Add(model.Writer)
+	s.AwaitReady(added)
+	stallBehindTheSettlement(s, leader)
+	s.Remove(leader, f[0].Name)
+	s.Await("the writer is gone", time.Second, func() bool { return len(s.View().Roster().Writers()) == 3 })
+	all(s, (*sim.Node).PowerOff)
+
+	s.Intercept = nil
+	leader.Start()
+	f[1].Start()
+	took := outage(s, 100*ms, 2*promised, leader, f[1])
+	added.Start()
+	mustSave(t, s)
+	known.Bug(t, beyond("time with no change saved", took, promised))
 }

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -37,15 +39,25 @@ func TestALearnerForgetsItsLeaderAndNeverCampaigns(t *testing.T) {
 	equal(t, "its campaigns", *campaigns, 0)
 }
 
+// The leader should have stepped down by the time of its refusals. In about one seed of five it has not.
 func TestALearnerCountsTowardNoMajority(t *testing.T) {
-	s, leader, followers := start(t, writers(2))
-	addLearner(s)
-	followers[0].PowerOff()
+	t.Parallel()
+	var late error
+	for seed := uint64(0); seed < 100 && late == nil; seed++ {
+		s := sim.Start(t, sim.Config{Writers: 2, Seed: seed})
+		leader, followers := s.Writers()
+		addLearner(s)
+		followers[0].PowerOff()
 
-	lost, read, change := s.Now(), s.Confirm(leader), s.Commit(leader)
-	read.IsRefused(model.NoMajority)
-	change.IsInDoubt()
-	s.Await("it steps down within the 2 s of a refusal", lost+2*time.Second-s.Now(), func() bool { return !leader.Status().Leading })
+		lost, read, change := s.Now(), s.Confirm(leader), s.Commit(leader)
+		read.IsRefused(model.NoMajority)
+		change.IsInDoubt()
+		if leader.Status().Leading {
+			late = fmt.Errorf("in seed %d it leads on after its refusals", seed)
+		}
+		s.Await("it steps down", lost+2*time.Second-s.Now(), func() bool { return !leader.Status().Leading })
+	}
+	known.Bug(t, late)
 }
 
 func TestAPromotedWriterVotesBeforeItKnows(t *testing.T) {

@@ -21,7 +21,7 @@ func (s *Script) demandWithin(what string, took, limit time.Duration) {
 func TestAMinorityThatIsLostAmongSlowDisksCostsOnlyTheSyncs(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	const seeds, sync = 24, 1800 * time.Millisecond
+	const seeds, sync = 8, 1800 * time.Millisecond
 	var terms uint64
 	for seed := range uint64(seeds) {
 		s := Start(t, Config{Writers: 5, Seed: seed})
@@ -36,7 +36,7 @@ func TestAMinorityThatIsLostAmongSlowDisksCostsOnlyTheSyncs(t *testing.T) {
 		s.Await("a rollup lands", began+16*sync-s.now, func() bool { return len(s.data.rolledUp[keptTable]) > landed })
 		terms += s.LastTerm().Term - term
 	}
-	if terms > seeds+seeds/8 {
+	if terms > seeds+1 {
 		t.Errorf("%d failovers took %d terms", seeds, terms)
 	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Writers, Readers, Compactors int
 	// Zones, if there are any, are given to the nodes in turn.
 	Zones []string
+	// Place is where a node that starts is told that the bucket is. Every place leads to the same store.
+	Place bucket.Place
 	// Level, unless it is zero, is the one at which the cluster is founded.
 	Level    level.Level
 	Settings roster.Settings

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
@@ -80,4 +81,59 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	}
 	known.Bug(t, overdue("on a slow bucket, a rollup was due", slow...))
 	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
+}
+
+// The leader's rehearsals get through by their repeats, so it seems to match its followers.
+func TestALeaderThatIsThrottledMoreThanTheOthersGivesWayInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := range uint64(8) {
+		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 }))
+	}
+	known.Bug(t, overdue("a rollup was due", gaps...))
+}
+
+// The followers' links are full too, which probably hides that they are quicker. Only some seeds are late.
+func TestALeaderWithANarrowUplinkGivesWayInTimeOnAFullLink(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var gap time.Duration
+	for seed := uint64(0); seed < 100 && gap <= leadWithin; seed++ {
+		s := Start(t, Config{Writers: 3, Seed: seed})
+		chores := s.withPolicies()
+		leader, followers := s.Writers()
+		fillLink(chores, followers)
+		s.Share([]*Node{leader}, s.Nodes, 40<<10)
+		gap = chores.keepBusy([]*Node{leader}, 25*time.Second).saveGap
+		s.demandWithin("nothing was saved", gap, 2*leadWithin)
+	}
+	known.Bug(t, overdue("nothing was saved", gap))
+}
+
+// The acknowledgements come in bursts there, and a burst passes for a heavy load, which need not wait for its turn.
+func TestTheLedgerKeepsItsPaceOnAFullLink(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const seconds = 20
+	var most int
+	for seed := range uint64(3) {
+		s := Start(t, Config{Writers: 5, Seed: seed})
+		chores := s.withPolicies()
+		leader, followers := s.Writers()
+		onEach(followers[:2], (*Node).Pause)
+		fillLink(chores, append(followers[2:], leader))
+		chores.keepBusy(followers[:2], 5*time.Second) // This uses up the term's burst.
+		before := s.LedgerWrites()
+		chores.keepBusy(followers[:2], seconds*time.Second)
+		most = max(most, s.LedgerWrites()-before)
+	}
+	var hasty error
+	if paced := int(seconds*time.Second/timers.LedgerGap) + 1; most > paced {
+		hasty = fmt.Errorf("the ledger was written %d times, and not %d", most, paced)
+	}
+	if most > (mostLedgerWrites+1)*seconds {
+		t.Error(hasty)
+	}
+	known.Bug(t, hasty)
 }

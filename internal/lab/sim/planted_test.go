@@ -68,18 +68,15 @@ func (p plant) searchSeeds(t *testing.T, patched *patch.Patch) {
 	t.Log(slices.MinFunc(caught, func(a, b []string) int { return must(strconv.Atoi(a[1])) - must(strconv.Atoi(b[1])) })[0])
 }
 
-// runScripts gives each script several seeds, since a change of timing may draw a run that does not meet the bug.
+// runScripts plays only the scripts' own seeds, since no other would meet the bug if it came back.
 func (p plant) runScripts(t *testing.T, patched *patch.Patch) {
-	const seeds = 12
-	passing := slices.Clone(p.scripts)
-	for seed := 0; seed < seeds && len(passing) > 0; seed++ {
-		output := patched.Test("-run", "^Test("+strings.Join(passing, "|")+")$", "../../cluster/voter", "-shift", fmt.Sprint(seed*seedStride))
-		passing = slices.DeleteFunc(passing, func(script string) bool { return strings.Contains(output, "--- FAIL: Test"+script+" ") })
-		t.Log(output)
+	output := patched.Test("-run", "^Test("+strings.Join(p.scripts, "|")+")$", "../../cluster/voter")
+	for _, script := range p.scripts {
+		if !strings.Contains(output, "--- FAIL: Test"+script+" ") {
+			t.Errorf("%s did not catch it", script)
+		}
 	}
-	for _, script := range passing {
-		t.Errorf("%s did not catch it", script)
-	}
+	t.Log(output)
 }
 
 func (p plant) patch(t *testing.T) *patch.Patch {

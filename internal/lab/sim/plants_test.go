@@ -61,7 +61,7 @@ var basicPlants = []plant{
 	{"deleting within the grace", Once, nil, []edit{
 		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
 	}},
-	{"deleting before the intent is archived", Saved, nil, []edit{
+	{"deleting before the intent is archived", Saved, []string{"NothingIsDeletedWhileTheArchiveLacksItsIntent"}, []edit{
 		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
 	}},
 	{"a follower that lags behind the finish answers before the archive", "", []string{"TheArchiveBeginsAtACheckpointOnceTheUpgradeIsFinished"}, []edit{
@@ -232,10 +232,10 @@ var missingRules = []plant{
 	{"a restart counts by the voters on its own disk", Disks, nil, []edit{
 		{"cluster/trust/restart.go", "c.Index > voters.Index || ", ""},
 	}},
-	{"a sole writer vouches for itself", Saved, nil, []edit{
+	{"a sole writer vouches for itself", Saved, []string{"ACopyOfASoleFoundersDiskCannotGoOnAlone"}, []edit{
 		{"cluster/trust/restart.go", "Quorums{Configuration: voters}", "Quorums{Configuration: voters, Alone: s.Quorums.Alone}"},
 	}},
-	{"an old disk is set aside though the majority needs it", Lead, nil, []edit{
+	{"an old disk is set aside though the majority needs it", Lead, []string{"AnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp"}, []edit{
 		{"cluster/voter/trust.go", "spared := leader.pulse.GetReplaceable();", "spared := true;"},
 	}},
 	{"a loss that the bucket shows halts nothing", Disks, []string{"ALossBeyondThePromiseHaltsTheCluster"}, []edit{

@@ -17,14 +17,15 @@ const (
 	otherSeeds = 19
 	// seedStride is more than any script counts its own seeds up to.
 	seedStride = 1000
-	// A known bug may show in mostMisses of the other seeds. One that shows in a fifth of all passes that once in 3,000 draws.
-	mostMisses = 10
 )
 
 var declaredTest = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 
 // Reseed plays every test in some files of the running package again in other seeds, so that none passes by luck.
-func Reseed(t *testing.T, files ...string) {
+//
+// mostMisses says in how many of those seeds each script may meet its known bug. A change of timing draws other runs, so
+// each bound is what the bug's measured share passes about once in a hundred draws.
+func Reseed(t *testing.T, mostMisses map[string]int, files ...string) {
 	need.Long(t)
 	names, outputs := testsIn(t, files), make([]string, otherSeeds)
 	t.Run("shift", func(t *testing.T) {
@@ -38,7 +39,7 @@ func Reseed(t *testing.T, files ...string) {
 	})
 	for _, name := range names {
 		switch misses := countMisses(name, outputs); {
-		case misses > mostMisses:
+		case misses > mostMisses[name]:
 			t.Errorf("the known bug of %s has grown to %d of %d seeds", name, misses, otherSeeds)
 		case misses > 0:
 			t.Logf("expected to fail: %s, in %d of %d seeds", name, misses, otherSeeds)

@@ -33,6 +33,14 @@ type Script struct {
 // Start returns a cluster that has formed and come to rest.
 func Start(t testing.TB, cfg Config) *Script {
 	t.Helper()
+	s := Unformed(t, cfg)
+	s.AwaitReady(s.Nodes...)
+	s.Run(time.Second)
+	return s
+}
+
+// Unformed returns a cluster whose nodes are about to start.
+func Unformed(t testing.TB, cfg Config) *Script {
 	if os.Getenv("KEELSON_TRACE") != "" {
 		cfg.Trace = t.Output()
 	}
@@ -43,8 +51,6 @@ func Start(t testing.TB, cfg Config) *Script {
 			t.Error(s.Err())
 		}
 	})
-	s.AwaitReady(s.Nodes...)
-	s.Run(time.Second)
 	return s
 }
 

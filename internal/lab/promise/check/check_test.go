@@ -172,6 +172,14 @@ var plants = map[string]map[string]func(script){
 	},
 	"keeps serving": {
 		"it fails a listing": func(o script) { o["on leader"].Fail = refused("unavailable", "no_majority") },
+		"it fails one in a fault of a reader": func(o script) {
+			o["on leader"].Fail = refused("unavailable", "no_majority")
+			o["upload's fault"].Sent, o["upload's fault"].Targets = 0, []string{"r"}
+		},
+		"it fails one in a fault, before its term": func(o script) {
+			o["on leader"].Fail, o["outage"].Sent = refused("unavailable", "no_majority"), 0
+			o["kept"].Labels[0].Term = 1
+		},
 		"it fails one in a fault, for another reason": func(o script) {
 			o["on leader"].Fail, o["outage"].Sent = refused("unavailable", "stale"), 0
 		},

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -210,20 +212,31 @@ func readyNodesServe(h *history, v *Verdict) {
 // mayLackConfirmation reports whether a read was refused as a leader must refuse one that a fault keeps it from confirming.
 func (h *history) mayLackConfirmation(read *record.Op) bool {
 	return read.RefusedAs("no_majority") && h.mayLead(read) && slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
-		return fault.Sent <= read.Got && read.Sent <= fault.Got+record.LeadWithin
+		return fault.Sent <= read.Got && read.Sent <= fault.Got+record.LeadWithin && h.mayStrikeAWriter(fault)
 	})
 }
 
-// mayLead reports whether a request's node leads a term that its own earlier answers do not show to have ended.
+func (h *history) mayStrikeAWriter(fault *record.Op) bool {
+	roles := h.roles()
+	mayWrite := func(url string) bool { return cmp.Or(roles[h.names[url]], "writer") == "writer" }
+	return len(fault.Targets) == 0 || slices.ContainsFunc(fault.Targets, mayWrite)
+}
+
+// mayLead reports whether a request's node leads a term that may have been under way. The node's own earlier answers show
+// which terms had ended, and any later read that was confirmed shows which had not begun.
 func (h *history) mayLead(request *record.Op) bool {
-	var reached uint64
+	earliest, latest := uint64(0), uint64(math.MaxUint64)
 	for _, op := range h.reads() {
+		label := op.Labels[0]
 		if op.Node == request.Node && op.Got < request.Sent {
-			reached = max(reached, op.Labels[0].Term)
+			earliest = max(earliest, label.Term)
+		}
+		if label.Linearizable && op.Sent > request.Got {
+			latest = min(latest, label.Term)
 		}
 	}
 	for term, leader := range h.leaders {
-		if term >= reached && leader == h.names[request.Node] {
+		if earliest <= term && term <= latest && leader == h.names[request.Node] {
 			return true
 		}
 	}

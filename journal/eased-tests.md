@@ -1,0 +1,50 @@
+# A review of the tests that were eased
+
+A reviewer (a model) that had written none of these changes compared them with release 13e2537. Nobody else has yet checked the reviewer's own changes.
+[The planted bugs](planted-bugs.md#every-plant-in-the-long-tests) have their own page.
+
+## Tests that had been eased
+
+| Test | Verdict | What was done |
+|---|---|---|
+| `ALearnerCountsTowardNoMajority` | Eased by a wait of 2 s | It has its released check again, as [an expected failure](bugs/leader-outlasts-its-refusals.md). |
+| `AMinorityThatIsLostAmongSlowDisksCostsOnlyTheSyncs` | Eased: three extra terms could all fall in the first eight seeds | It is as released, and passes. |
+| `ALearnersCredentialChangesNothing` | Eased by three attempts | It has one attempt, and demands the same leader and term. It has two writers, so that a follower cannot depose a leader for a pause. |
+| `ALeaderHandsOverBeforeItStops` | Eased by an even bucket | It has its jitter back. Other seeds may miss the 30 ms, up to 38, as a known issue. The even case stays as a second test. |
+| `AChangeThroughAReaderOutlivesItsFeed` | Eased by an even bucket | It has its jitter back. Its failing seeds already had an expected failure. |
+| `OnlyALeadersOwnPausesLengthenTheWaitForIt` | Eased by shorter pauses | It plays the old pauses too. A seed in which they cost a term is a known issue. |
+| `PatienceFitsTheJitterSeen` | As released | Its first pauses only teach. An untaught pause is the expected failure `AFirstShortPauseCostsNoTerm`. |
+| `known.InSomeSeeds` | Too wide: a bug of one seed in 38 could grow to 10 in 19 | Each script has its own bound, and the pause on slow disks may cost only one term. |
+| `offer` in the tests of InfluxQL | Too wide: it repeated any 503, also an unknown outcome | It repeats only a write that was refused for load. |
+| `mayLackConfirmation` and `mayLead` | Needed, since a leader must refuse what it cannot confirm. But a reader's fault was an excuse, and so was any later term of that node. | Both are now planted violations. The fault of any writer still excuses, even if the rest are a majority. |
+| `WritersThatMoveToASlowBucketSaveInTime` | It could pass or fail by the machine's speed | It runs in the simulator, where it takes 15.3 s. Its ceiling is eight calls, and was ten. A test in real time still holds ten calls at 1.5 s. |
+
+`WritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds` now waits for the archive to resume, within the same 10 s as the first save. That is as strict, since the save no longer waits for it.
+
+## Tests that are gone
+
+| Test | Successor | As strict? |
+|---|---|---|
+| `AnOrderThatIsArchivedLeavesNoReceipt` | `AnOrderThatIsArchivedNeedsNoReceipt` | Yes. The body is the same, and never looked for a receipt. |
+| `OnlyARestoreOfWhatMayBeACopyListsTheBucket` | `TheUsualRestoreNamesALostObjectAndKeepsItsFile` | It was not. `NoRestoreGoesOnWithoutListingTheBucket` and `ARestoreAtAnotherEndpointRefusesToLackAnObject` now hold the second half. |
+| `ABucketWithNoArchiveRestoresWholeToItsCheckpoint` | `ABucketWithNoArchiveRestoresToItsCheckpointOnlyIfThatIsNamed` | Yes. It adds a refusal to the same checks. |
+| `AKeyIsAdoptedAgainOnlyIfItWasKeptAndHasOtherBytes` | `AKeyWhoseRowsLiveOnIsNotAdoptedAgain` | Yes. Its last step demanded an adoption that could bring rows back, and now demands the refusal. |
+| `AnUndoNamesTheOrdersWhoseDeadlineItShortens` | None | It tested the text of a warning, which went with its cause. |
+| `InfluxQLReadsWhatTheLastReleaseWrote` | `InfluxQLReadsWhatTheFourthReleaseWrote` | Yes. It is the same test of the same release. |
+| `StepsThatCannotBeFilledWithNoStartAreRefused` | `RatesAndOddOffsetsNeedNoStart` | Yes. It demands exact answers where it demanded refusals. |
+
+## New lasting seeds
+
+Three of the 1,625 lasting seeds from 977,000,000 failed. None lost data or answered wrongly, and none is fixed. Each has a script that is expected to fail.
+
+| Seed | What happened | What is known |
+|---|---|---|
+| 977003504 | A throttled leader among throttled followers delayed a rollup by 26 s. | With nine requests in ten refused against three, 9 of 12 aimed runs are late. To weigh the leader's requests in place of its runs left 6 late, so that was not kept. |
+| 977008088 | On full links, a leader with a narrow uplink saved nothing for 11.9 s. | It handed over 15 s after the fault began. Why so late was not traced. |
+| 977007392 | On full links, the ledger was written just over 6 times a second. | Only a batch that passes for a heavy load may go before its turn, so bursts of acknowledgements are the likely cause. |
+
+## Pauses in step with the lead
+
+`PausesThatAllWritersShareSoonCostNoTerm` keeps its row. In its failing seeds each pause strikes the writer that leads, so the followers see twelve freezes of leaders, a second apart.
+`FaultsThatHealAfterTheirFailoverLengthenNoWait` shows them the same, and demands that they learn nothing from it. So no rule for learning from those silences passes both.
+Only another choice of successor could break the step. To give the lead back to a writer that has just lost it would, but two faulty writers could then keep it between them. That was not built.
