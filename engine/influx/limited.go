@@ -47,9 +47,8 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 			m := members[series.Series]
 			if m == nil {
 				m = r.addMember(series.Series)
-				members[series.Series], m.points = m, map[string][]points.Point{}
+				members[series.Series] = m
 			}
-			m.extend(series.Fields, in.ascending)
 			id := r.tagsOf(m.series).ID()
 			for c := newRowCursor(r.table, series.Series, series.Fields, in); rows[id] < in.rowsWanted && c.advance(); {
 				if c.passes() {
@@ -59,13 +58,19 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 			if rows[id] == in.rowsWanted {
 				delete(lacking, id)
 			}
+			m.extend(series.Fields, in.ascending)
 		}
 	}
 	return nil
 }
 
-// extend adds points that are all later than the member's, or else all earlier.
+// extend adds points that are all later than the member's, or else all earlier. It takes them over, since they were charged once.
 func (m *member) extend(fields map[string][]points.Point, later bool) {
+	if m.points == nil {
+		m.points = fields
+		return
+	}
+	defer clear(fields)
 	for field, some := range fields {
 		if later {
 			m.points[field] = slices.Concat(m.points[field], some)

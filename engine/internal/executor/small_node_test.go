@@ -206,3 +206,29 @@ func TestTheLeastNodeRollsUpItsOwnRollupOfLongNames(t *testing.T) {
 		t.Error("the second rollup has no file")
 	}
 }
+
+func TestTheLeastWriterChecksAndCopiesWhatALargeNodeMadeOfLongTexts(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	for write := range 12 {
+		var lines strings.Builder
+		for i := range 1000 {
+			fmt.Fprintf(&lines, "m,turbine=t%d text=%q %d\n", i%50, strings.Repeat(fmt.Sprintf("%04d", i), 1000), write*1000+i)
+		}
+		n.MustWrite(t, lines.String())
+	}
+	inputs := n.FilesOf("m", model.AllTime())
+	output, err := n.Executor.Rewrite(t.Context(), n, inputs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Land("m", output, nil)
+	merged := n.Files[len(n.Files)-1:]
+	withHeap(n, leastRoom)
+	if err := n.Executor.Compare(t.Context(), n, inputs, merged); err != nil {
+		t.Errorf("the check: %v", err)
+	}
+	if _, err := n.Executor.Rewrite(t.Context(), n, merged); err != nil {
+		t.Errorf("the copy: %v", err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 // The third release merged row groups with gigabytes of strings. Those are decoded in pieces, so that no more is
 // held than one piece and one page.
+const pieceTextBytes = 32 << 20
 
 // Pieces cuts a fetched group's rows into runs whose text is small enough. It returns nil if the group is.
 func (g *Group) Pieces() (pieces []points.Run, err error) {
@@ -17,7 +18,7 @@ func (g *Group) Pieces() (pieces []points.Run, err error) {
 			stored += g.chunks[position].unpacked
 		}
 	}
-	if g.only.NoTexts || stored <= 2*groupTextBytes || g.adopted != nil { // An adopted file's groups are cut to size.
+	if g.only.NoTexts || stored <= 2*pieceTextBytes || g.adopted != nil { // An adopted file's groups are cut to size.
 		return nil, nil
 	}
 	bytes, p := make([]int, g.rows), pages.Get().(*page)
@@ -32,7 +33,7 @@ func (g *Group) Pieces() (pieces []points.Run, err error) {
 			}
 		}
 	}
-	for piece := range cutByBytes(bytes, groupTextBytes) {
+	for piece := range cutByBytes(bytes, pieceTextBytes) {
 		pieces = append(pieces, piece)
 	}
 	return pieces, nil

@@ -11,7 +11,7 @@ import (
 // series and each cell's name, and a cell may decode to a column of its own. Its reader so takes room for 32 times its
 // bytes, which the least of writers must have.
 const (
-	groupTextBytes   = 32 << 20
+	groupTextBytes   = 8 << 20
 	packedGroupBytes = 2 << 20
 	packedCellBytes  = 16
 )

@@ -83,7 +83,7 @@ func collectPoints(ctx context.Context, l listed, grow func(bytes int64) error, 
 
 // add takes a row group, whose rows have the given version unless they carry their own.
 func (c *collector) add(g *reading.Group, version uint64) error {
-	const copyBytes, seriesBytes = 72, 512
+	const copyBytes, fieldBytes, seriesBytes = 72, 96, 512
 	for _, run := range g.Runs {
 		series := points.Series(g.AppendSeries(nil, run.From))
 		fields := c.copies[series]
@@ -117,7 +117,9 @@ func (c *collector) add(g *reading.Group, version uint64) error {
 				c.uncharged += seriesBytes + int64(len(series))
 				c.copies[series] = fields
 			}
+			known := len(fields)
 			fields[column.Field] = copies
+			c.uncharged += fieldBytes * int64(len(fields)-known)
 		}
 	}
 	return c.chargeFrom(0)
