@@ -69,7 +69,7 @@ func (w *writer) serveRoute(call peer.Call) {
 	}
 	conn.receiving = func() { w.tell(func(c *voter.Core) { c.Receiving(sender) }) }
 	// A route that has gone silent is closed, or TCP would deliver what it holds a partition later.
-	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive(w.node.newsOfRevoked(revokedForWriters)), conn.untilSilent(timers.DeadRoute))
+	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive(w.node.newsOfRevoked()), conn.untilSilent(timers.DeadRoute))
 	// Each route says so, because the other may still deliver a dead leader's last words.
 	w.tell(func(c *voter.Core) { c.Disconnected(sender) })
 }

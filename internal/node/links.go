@@ -123,7 +123,7 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 			if r.dialing.Store(nil); err == nil {
 				patience = 2*runtime.Now().Sub(began) + timers.Redial
 				w.connected(to.ID, kind)
-				r.carry(ctx, conn, func(m proto.Message) { w.node.hearRevoked(to, m) })
+				r.carry(ctx, conn, func(m proto.Message) { w.node.hearRevoked(m) })
 			}
 			abandon()
 			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(timers.Redial)) // The loop sees ctx end.

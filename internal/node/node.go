@@ -62,6 +62,7 @@ type Node struct {
 
 	// heardRevoked wakes keepRevoked.
 	heardRevoked machine.Signal
+	ownRevoked   ownList
 
 	pager *paging.Pager
 	// fileRequests admits those of paged readers to this writer.

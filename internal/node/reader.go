@@ -139,7 +139,7 @@ func (r *reader) follow(source roster.Member) {
 	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
 	batches := peerpb.Decompressor{KeepChunk: r.node.pager.KeepChunk}
 	receive := func(m proto.Message) {
-		if r.node.hearRevoked(anyFeed, m) {
+		if r.node.hearRevoked(m) {
 			return
 		}
 		if m, err := batches.Unpack(m); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,74 +25,92 @@ const revokedFile = "revoked.json"
 type Revocations interface {
 	Own() []string
 	All() []string
-	Hear(writer string, id uint64, names []string)
-	Recall(writer string, id uint64, names []string)
-	Each(give func(writer string, id uint64, names []string))
+	Hear(writer string, id uint64, version int64, names []string)
+	Each(give func(writer string, id uint64, version int64, names []string))
 	Forget(hasLeft func(writer string, id uint64) bool)
 }
 
-// anyFeed stands for whichever writer feeds a learner. Each tells it the names of all.
-var anyFeed roster.Member
+// ownList gives versions to the names in a writer's own file. They follow its clock, and pass any that it has heard of,
+// so neither a lost disk nor a clock that was set back keeps a new list from counting.
+type ownList struct {
+	mu      sync.Mutex
+	current *peerpb.Keepalive_List
+	highest int64
+}
 
-// newsOfRevoked returns a function for one connection, which gives what there is to tell unless that is the last that it gave.
-func (n *Node) newsOfRevoked(tell func(Revocations) *peerpb.Keepalive_Revoked) func() *peerpb.Keepalive_Revoked {
-	var told *peerpb.Keepalive_Revoked
-	return func() *peerpb.Keepalive_Revoked {
-		if n.cfg.Revocations == nil {
-			return nil
-		}
-		news := tell(n.cfg.Revocations)
-		if told != nil && slices.Equal(news.Names, told.Names) && sameHearsay(news.Hearsay, told.Hearsay) {
-			return nil
-		}
-		told = news
-		return told
+func (o *ownList) of(self roster.Member, names []string, now time.Time) *peerpb.Keepalive_List {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.current == nil || o.current.Id != self.ID || !slices.Equal(o.current.Names, names) {
+		o.highest = max(o.highest+1, now.UnixNano())
+		o.current = &peerpb.Keepalive_List{Writer: self.Name, Id: self.ID, Version: o.highest, Names: names}
+	}
+	return o.current
+}
+
+// outdo takes a list that an earlier process may have told under this writer's name.
+func (o *ownList) outdo(list *peerpb.Keepalive_List) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if list.Version >= o.highest && !proto.Equal(list, o.current) {
+		o.current, o.highest = nil, list.Version
 	}
 }
 
-func revokedForLearners(r Revocations) *peerpb.Keepalive_Revoked {
-	return &peerpb.Keepalive_Revoked{Names: r.All()}
-}
-
-func revokedForWriters(r Revocations) *peerpb.Keepalive_Revoked {
-	return &peerpb.Keepalive_Revoked{Names: r.Own(), Hearsay: hearsayOf(r)}
-}
-
-func hearsayOf(r Revocations) (lists []*peerpb.Keepalive_Hearsay) {
-	r.Each(func(writer string, id uint64, names []string) {
-		lists = append(lists, &peerpb.Keepalive_Hearsay{Writer: writer, Id: id, Names: names})
+func (n *Node) revokedLists() (lists []*peerpb.Keepalive_List) {
+	if n.cfg.Role == model.Writer {
+		lists = append(lists, n.ownRevoked.of(n.Status().Self, n.cfg.Revocations.Own(), n.cfg.Runtime.Wall()))
+	}
+	n.cfg.Revocations.Each(func(writer string, id uint64, version int64, names []string) {
+		lists = append(lists, &peerpb.Keepalive_List{Writer: writer, Id: id, Version: version, Names: names})
 	})
 	return lists
 }
 
-func sameHearsay(a, b []*peerpb.Keepalive_Hearsay) bool {
-	return slices.EqualFunc(a, b, func(a, b *peerpb.Keepalive_Hearsay) bool { return proto.Equal(a, b) })
+func sameLists(a, b []*peerpb.Keepalive_List) bool {
+	return slices.EqualFunc(a, b, func(a, b *peerpb.Keepalive_List) bool { return a.Writer == b.Writer && a.Version == b.Version })
+}
+
+// newsOfRevoked returns a function for one connection, which gives the lists unless those are the last that it gave.
+func (n *Node) newsOfRevoked() func() *peerpb.Keepalive_Revoked {
+	var told []*peerpb.Keepalive_List
+	return func() *peerpb.Keepalive_Revoked {
+		if n.cfg.Revocations == nil || n.Status().Self.ID == 0 { // No removal would end a list that has no id.
+			return nil
+		}
+		lists := n.revokedLists()
+		if sameLists(lists, told) {
+			return nil
+		}
+		told = lists
+		return &peerpb.Keepalive_Revoked{Lists: lists}
+	}
 }
 
 // hearRevoked takes the names in a writer's message, and reports whether it had any such news.
-func (n *Node) hearRevoked(writer roster.Member, m proto.Message) bool {
+func (n *Node) hearRevoked(m proto.Message) bool {
 	keepalive, _ := m.(*peerpb.Keepalive)
 	if keepalive.GetRevoked() == nil || n.cfg.Revocations == nil {
 		return false
 	}
-	n.cfg.Revocations.Hear(writer.Name, writer.ID, keepalive.Revoked.Names)
-	n.recallRevoked(keepalive.Revoked.Hearsay)
-	n.heardRevoked.Raise()
+	n.takeRevoked(keepalive.Revoked.Lists)
 	return true
 }
 
-// recallRevoked leaves out what is said of this node, which has its own file to go by.
-func (n *Node) recallRevoked(lists []*peerpb.Keepalive_Hearsay) {
+func (n *Node) takeRevoked(lists []*peerpb.Keepalive_List) {
 	for _, list := range lists {
-		if list.Writer != n.cfg.Name && !n.hasLeft(list.Writer, list.Id) {
-			n.cfg.Revocations.Recall(list.Writer, list.Id, list.Names)
+		if n.cfg.Role == model.Writer && list.Writer == n.cfg.Name {
+			n.ownRevoked.outdo(list)
+		} else if !n.hasLeft(list.Writer, list.Id) {
+			n.cfg.Revocations.Hear(list.Writer, list.Id, list.Version, list.Names)
 		}
 	}
+	n.heardRevoked.Raise()
 }
 
 // heardRecord is the content of revokedFile.
 type heardRecord struct {
-	Lists []*peerpb.Keepalive_Hearsay `json:"lists"`
+	Lists []*peerpb.Keepalive_List `json:"lists"`
 }
 
 // loadRevoked must come before the node takes a request. A damaged file stops nothing, since the writers tell its names again.
@@ -103,7 +122,7 @@ func (n *Node) loadRevoked() {
 		err = bucket.UnmarshalRecord(data, &stored)
 	}
 	if err == nil {
-		n.recallRevoked(stored.Lists)
+		n.takeRevoked(stored.Lists)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		n.cfg.Logger.Error("until it reaches a writer, this node knows only the revoked names in its own file", "file", revokedFile, "error", err)
 	}
@@ -111,11 +130,11 @@ func (n *Node) loadRevoked() {
 
 // keepRevoked stores what the node has heard, and forgets the lists of writers that have left the cluster.
 func (n *Node) keepRevoked(ctx context.Context) error {
-	var stored []*peerpb.Keepalive_Hearsay
+	var stored []*peerpb.Keepalive_List
 	for current, running := false, true; running; {
 		running = n.heardRevoked.WaitUntil(ctx, n.cfg.Runtime.Now().Add(time.Second)) == nil
 		n.cfg.Revocations.Forget(n.hasLeft)
-		if lists := hearsayOf(n.cfg.Revocations); !current || !sameHearsay(lists, stored) {
+		if lists := n.revokedLists(); !current || !sameLists(lists, stored) {
 			data, _ := bucket.MarshalRecord(heardRecord{lists}) // Strings and numbers cannot fail.
 			stored = lists
 			current = disk.WriteFile(n.dir.files, n.dir.join(revokedFile), bytes.NewReader(data)) == nil
@@ -124,10 +143,10 @@ func (n *Node) keepRevoked(ctx context.Context) error {
 	return nil
 }
 
-// forgetFormerWriters is for a writer that joins anew, and hears every list again as it does. After a restore, the roster
+// forgetFormerWriters is for a node that joins anew, and hears every list again as it does. After a restore, the roster
 // has no retirement for a writer that does not come back, so nothing else would end its list.
 func (n *Node) forgetFormerWriters() {
-	if n.cfg.Revocations != nil && n.cfg.Role == model.Writer {
+	if n.cfg.Revocations != nil {
 		n.cfg.Revocations.Forget(func(string, uint64) bool { return true })
 		n.heardRevoked.Raise()
 	}

@@ -108,7 +108,8 @@ func TestANodeThatRestartsAloneKnowsTheRevokedNamesAtOnce(t *testing.T) {
 	c.awaitNobodyRevoked()
 }
 
-func TestAWriterThatNeverHeardARevocationLearnsItFromAnother(t *testing.T) {
+// newClusterWhoseSecondWriterMissedAlice returns with w1 and w2 stopped.
+func newClusterWhoseSecondWriterMissedAlice(t *testing.T) (*cluster, *revokingAlice) {
 	c, first := newClusterRevokingAlice(t)
 	c.await("all writers vote", func() bool { return len(c.nodes["w2"].replica.Roster().Voters().New) == 3 })
 	first.pardoned.Store(true)
@@ -116,11 +117,55 @@ func TestAWriterThatNeverHeardARevocationLearnsItFromAnother(t *testing.T) {
 	c.stop("w2")
 	first.pardoned.Store(false)
 	c.await("w3 has heard", func() bool { return slices.Contains(c.revocations["w3"].All(), "alice") })
+	c.await("r1 has heard", func() bool { return slices.Contains(c.revocations["r1"].All(), "alice") })
 	c.stop("w1")
+	return c, first
+}
+
+func TestAWriterThatNeverHeardARevocationLearnsItFromAnother(t *testing.T) {
+	c, first := newClusterWhoseSecondWriterMissedAlice(t)
 	c.revocations["w2"] = new(identity.Revocations)
 	c.start("w2", model.Writer)
 	c.await("w2 has heard", func() bool { return slices.Contains(c.revocations["w2"].All(), "alice") })
 	first.pardoned.Store(true)
 	c.start("w1", model.Writer)
+	c.awaitNobodyRevoked()
+}
+
+func TestANameThatWasTakenBackDoesNotReturnWithAWriterThatWasDown(t *testing.T) {
+	c, first := newClusterRevokingAlice(t)
+	c.await("all writers vote", func() bool { return len(c.nodes["w3"].replica.Roster().Voters().New) == 3 })
+	c.stop("w3")
+	first.pardoned.Store(true)
+	c.awaitNobodyRevoked()
+	c.stop("w1")
+	c.stop("w2")
+	for _, name := range []string{"w3", "w2"} {
+		c.revocations[name] = new(identity.Revocations)
+		c.start(name, model.Writer)
+	}
+	c.awaitNobodyRevoked()
+}
+
+// A writer that starts again with what it had in memory is like one that was paused.
+func TestAWriterThatHeardAnOlderListTakesNoNameAway(t *testing.T) {
+	c, _ := newClusterWhoseSecondWriterMissedAlice(t)
+	c.stop("w3")
+	c.start("w2", model.Writer)
+	time.Sleep(3 * time.Second)
+	if !slices.Contains(c.revocations["r1"].All(), "alice") {
+		t.Error("r1 takes the name again")
+	}
+	c.start("w3", model.Writer)
+	c.await("w2 has heard", func() bool { return slices.Contains(c.revocations["w2"].All(), "alice") })
+}
+
+func TestAWritersListCountsThoughItsClockWasOnceFast(t *testing.T) {
+	c, first := newClusterRevokingAlice(t)
+	fast := time.Now().AddDate(1, 0, 0).UnixNano()
+	for _, name := range []string{"w2", "r1"} {
+		c.revocations[name].Hear("w1", c.nodes["w1"].Status().Self.ID, fast, []string{"alice"})
+	}
+	first.pardoned.Store(true)
 	c.awaitNobodyRevoked()
 }

@@ -43,10 +43,9 @@ type Revocations struct {
 
 // telling is the last list that a writer gave, and the member's id that it had then.
 type telling struct {
-	id    uint64
-	names []string
-	// direct is set once this process has heard the writer itself.
-	direct bool
+	id      uint64
+	version int64
+	names   []string
 }
 
 type sortedNames struct{ atomic.Value }
@@ -70,40 +69,27 @@ func (r *Revocations) Own() []string { return r.own.get() }
 // All is Own with the names that the node has heard.
 func (r *Revocations) All() []string { return r.all.get() }
 
-// Hear replaces what a writer has told.
-func (r *Revocations) Hear(writer string, id uint64, names []string) {
+// Hear replaces a writer's list with one of a higher version, whoever has passed that on.
+func (r *Revocations) Hear(writer string, id uint64, version int64, names []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note(writer, telling{id: id, names: names, direct: true})
-}
-
-// Recall takes what a writer once told this node or another. Nothing says which of two such lists is the newer,
-// so they all count, until the writer itself is heard.
-func (r *Revocations) Recall(writer string, id uint64, names []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if known := r.byWriter[writer]; !known.direct {
-		r.note(writer, telling{id: id, names: union(known.names, names)})
-	}
-}
-
-// Each gives the list of every writer that has one, in order. The function must not call r.
-func (r *Revocations) Each(give func(writer string, id uint64, names []string)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, writer := range slices.Sorted(maps.Keys(r.byWriter)) {
-		if t := r.byWriter[writer]; len(t.names) > 0 {
-			give(writer, t.id, t.names)
-		}
-	}
-}
-
-func (r *Revocations) note(writer string, t telling) {
 	if r.byWriter == nil {
 		r.byWriter = map[string]telling{}
 	}
-	r.byWriter[writer] = t
-	r.mergeHeard()
+	if version > r.byWriter[writer].version {
+		r.byWriter[writer] = telling{id, version, names}
+		r.mergeHeard()
+	}
+}
+
+// Each gives every writer's list, in order. The empty ones count too, since they take names back. The function must not call r.
+func (r *Revocations) Each(give func(writer string, id uint64, version int64, names []string)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, writer := range slices.Sorted(maps.Keys(r.byWriter)) {
+		t := r.byWriter[writer]
+		give(writer, t.id, t.version, t.names)
+	}
 }
 
 // Forget drops what the writers that have left have told, since they can no longer take it back.

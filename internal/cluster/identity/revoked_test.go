@@ -36,8 +36,8 @@ func TestANameThatAWriterTellsCountsUntilItIsTakenBack(t *testing.T) {
 	c.write("reader", RevokedFile, "bob")
 	node, r := c.load("reader"), bearing("Bearer "+must(c.Token(alice, time.Hour)))
 	told := node.Revocations()
-	told.Hear("w1", 1, []string{"alice", "writer"})
-	told.Hear("w2", 2, nil)
+	told.Hear("w1", 1, 1, []string{"alice", "writer"})
+	told.Hear("w2", 2, 1, nil)
 	_, err := node.Authenticate(r)
 	c.expect(err, `"alice" is revoked`)
 	if !slices.Equal(told.Own(), []string{"bob"}) || !slices.Equal(told.All(), []string{"alice", "bob", "writer"}) {
@@ -46,7 +46,7 @@ func TestANameThatAWriterTellsCountsUntilItIsTakenBack(t *testing.T) {
 	if node.Disowns(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{c.load("writer").current().pair.Leaf}}) {
 		t.Error("it has cut itself off from the writers")
 	}
-	told.Hear("w1", 1, nil)
+	told.Hear("w1", 1, 2, nil)
 	must(node.Authenticate(r))
 }
 
