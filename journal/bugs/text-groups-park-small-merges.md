@@ -8,6 +8,6 @@
 
 **Cost.** A file of long texts has up to four times as many row groups.
 
-**Left.** Files that earlier builds wrote keep their groups, so a node of 256 MiB can still refuse to merge those or erase from them. The tester's nodes of 512 MiB refused none.
+**Left.** Files that earlier builds wrote keep their groups, so a node of 256 MiB can still refuse to merge those or erase from them. The tester's nodes of 512 MiB refused none. `TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText` is expected to fail.
 
 **Test.** `TestTheLeastWriterChecksAndCopiesWhatALargeNodeMadeOfLongTexts`.

@@ -142,3 +142,25 @@ func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
 	}
 	known.Bug(t, err)
 }
+
+func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {
+	t.Parallel()
+	n, group, schema := newFakeNode(), new(points.Vectors), parquetfile.NewSchema()
+	notes, note := group.AddColumn("note", points.Text), strings.Repeat("x", 4096)
+	for row := range uint32(32 << 20 / len(note)) {
+		group.Times = append(group.Times, int64(row))
+		notes.AddText(row, note)
+	}
+	schema.Add(group)
+	output, err := parquetfile.Encode("m", schema, group)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Land("m", output, nil)
+	withHeap(n, leastRoom)
+	_, err = n.Executor.Rewrite(t.Context(), n, n.Files)
+	if err != nil && !strings.Contains(err.Error(), "MiB for work") {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
+}
