@@ -296,3 +296,14 @@ func TestAnUndoCanBeMadeOnceALostSegmentIsPutBack(t *testing.T) {
 	must(r.store.Create(t.Context(), segments[0].Key, body))
 	r.undo(t, mistake)
 }
+
+func TestARestoreCanUndoInTheDayThatAFailedUndoHasGained(t *testing.T) {
+	r, mistake := mistaken(t)
+	undo := r.undoOf(t, nil, mistake)
+	undo.Store = bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), func(context.Context) error { return bucket.ErrDenied }}}
+	if _, err := undo.Run(t.Context()); err == nil {
+		t.Fatal("the first undo has worked")
+	}
+	r.nearDeadline(-time.Minute)
+	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3)
+}

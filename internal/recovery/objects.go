@@ -210,7 +210,7 @@ func (r *Report) untakenIn(view *state.View) uint64 {
 type fate int
 
 const (
-	// kept objects are within their grace, or held by a backup.
+	// kept objects are within their grace or an undo's later deadline, or held by a backup.
 	kept fate = iota + 1
 	// mayBeDeleted objects are past that. Nothing can fence a DELETE that is on its way, so none may be live again.
 	mayBeDeleted
@@ -228,9 +228,11 @@ func deadKeysOf(view *state.View) map[string]fate {
 			queues = append(queues, &logpb.Collection{Hold: hold.Id, Now: clock.Now})
 		}
 	}
+	promised := view.PromisedSince()
 	for _, queue := range queues {
 		for tombstone, held := range work.Queued(queue) {
-			if !held && tombstone.Due(clock) {
+			extended := queue.Hold == nil && tombstone.At >= promised && !work.WasInCollection(tombstone)
+			if !held && !extended && tombstone.Due(clock) {
 				fates[tombstone.Key] = mayBeDeleted
 			}
 		}
