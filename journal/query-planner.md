@@ -81,7 +81,8 @@ The rest of that panel is new slices, the evaluator and the JSON.
 ## Beside the last release
 
 Both ran three times in turn on 32 idle cores, with `--history 1h --duration 1500ms`. Five of the six runs failed their check, in both builds, on the first few answers of the first new reader.
-The likely cause is that it was still catching up, and the panels demanded no freshness. The scenario now waits for it, but has not been run again. That panel is left out.
+The likely cause is that it was still catching up, and the panels demanded no freshness. That panel is left out.
+The scenario now waits for it. It was run again three times with the code of 2deb2864, on three busy cores and with `--settle 10s`, and no answer was wrong. That fits the guess, but no run without the wait was made beside them.
 
 | | 79c5c2f | This build |
 |---|---|---|

@@ -2,8 +2,11 @@ package adoption
 
 import (
 	"context"
+	"errors"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/api"
+	open "github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
@@ -67,4 +70,22 @@ func TestANullFolderIsRememberedOnceItsOriginalsAreDeleted(t *testing.T) {
 	r.expectOf(a, 0, 0, "[site]")
 	a.Table = "other"
 	r.expectOf(a, 1, 0)
+}
+
+func TestWhatTheLastReleaseAdoptedAndRewroteWasAdoptedBefore(t *testing.T) {
+	r := newRig(t, 1)
+	r.log = statetest.NewAt(t, level.Five)
+	r.expect(false, 1, 0) // As that release's, its id lacks the stamp of the later run.
+	r.rewrite()
+	var wrong error
+	err := r.mapped(false, "at").Run(t.Context(), func(batch *api.AdoptResponse) error {
+		if len(batch.Refused) > 0 {
+			wrong = errors.New(batch.Refused[0].Reason)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	open.Bug(t, wrong)
 }
