@@ -157,6 +157,15 @@ func TestARunThatIsOvertakenAddsNothingTwice(t *testing.T) {
 		}
 		r.expect(true, 0, 5)
 	}
+	r := newRig(t, 5)
+	r.beforeCommit = func() { // A client removes what the other run has added.
+		r.expect(true, 5, 0)
+		r.log.Commit(nil, r.files())
+	}
+	r.expect(true, 0, 0, slices.Repeat([]string{"not known to have its rows"}, 5)...)
+	if files := r.files(); len(files) > 0 {
+		t.Errorf("%d files were added again", len(files))
+	}
 }
 
 func TestOfTwoObjectsWithOneTimeTheLaterRanksHigher(t *testing.T) {
