@@ -63,6 +63,11 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 	if c.DryRun || !c.Yes {
 		switch plan, err := undo(true); {
 		case !c.DryRun && c.mayHaveCaused(err): // Only the undo itself can get the first answer.
+		case !c.DryRun && recovery.CallsForAttempt(api.RefusalIn(err)):
+			fmt.Fprintf(s.Err, "What would return cannot be shown: %v\n", err)
+			if err := s.confirm(ctx, false, "Try the undo all the same, or its time may run out. It cannot be undone.", "undo"); err != nil {
+				return unchanged(err)
+			}
 		case err != nil:
 			return unchanged(err)
 		case c.DryRun:

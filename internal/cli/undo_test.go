@@ -23,7 +23,7 @@ func runAgainst(t *testing.T, node api.MaintenanceServiceHandler, args ...string
 	t.Setenv("KEELSON_CREDENTIALS", "")
 	down.Close()
 	var out strings.Builder
-	code = Run(t.Context(), args, &Console{Out: &out, Err: &out})
+	code = Run(t.Context(), args, &Console{In: strings.NewReader("undo\n"), Interactive: true, Out: &out, Err: &out})
 	return code, out.String()
 }
 
@@ -42,6 +42,12 @@ func (n *blindNode) Undo(context.Context, *connect.Request[api.UndoRequest]) (*c
 
 func TestAnUndoWaitsForABucketThatFailsItsReads(t *testing.T) {
 	if code, out := runAgainst(t, new(blindNode), "undo", "7", "--yes"); code != 0 || !strings.Contains(out, "503") {
+		t.Errorf("it exits with %d after:\n%s", code, out)
+	}
+}
+
+func TestAnUndoWhosePlanFailsForAFaultIsStillOffered(t *testing.T) {
+	if code, out := runAgainst(t, new(blindNode), "undo", "7"); code != 0 || !strings.Contains(out, "503") || !strings.Contains(out, "Type undo") {
 		t.Errorf("it exits with %d after:\n%s", code, out)
 	}
 }

@@ -52,11 +52,20 @@ type Undo struct {
 }
 
 // Rehearse returns what Run would do now, and changes nothing.
-func (u Undo) Rehearse(ctx context.Context) (undone *logpb.Undone, err error) {
+func (u Undo) Rehearse(ctx context.Context) (*logpb.Undone, error) {
 	view, err := u.current(ctx)
 	if err != nil {
 		return nil, err
 	}
+	undone, err := u.rehearse(ctx, view)
+	if err != nil && u.earnsExtension(view, err) {
+		return nil, model.Refuse(model.ReasonOf(err), "%v\n%s", err, extensionNotice)
+	}
+	return undone, err
+}
+
+// rehearse fails only with a refusal.
+func (u Undo) rehearse(ctx context.Context, view *state.View) (undone *logpb.Undone, err error) {
 	if err := checkUndoable(view, u.Indexes); err != nil {
 		return nil, err
 	}

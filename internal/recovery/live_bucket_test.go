@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -174,6 +175,10 @@ func TestADamagedReadDoesNotMakeAnUndoTooLate(t *testing.T) {
 // watchListings returns what a ReadWatch reports of a bucket whose listings first pass through a function.
 func watchListings(t *testing.T, before func(context.Context) error) (unreadable *atomic.Bool) {
 	r, _ := mistaken(t)
+	return r.watchListings(t, before)
+}
+
+func (r ruin) watchListings(t *testing.T, before func(context.Context) error) (unreadable *atomic.Bool) {
 	unreadable = new(atomic.Bool)
 	store := bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), before}}
 	go recovery.ReadWatch{Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View, Report: unreadable.Store}.Run(t.Context())
@@ -306,4 +311,32 @@ func TestARestoreCanUndoInTheDayThatAFailedUndoHasGained(t *testing.T) {
 	}
 	r.nearDeadline(-time.Minute)
 	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3)
+}
+
+// There the grace stands still only with all of destructive time, and so with retention.
+func TestFailingListingsDoNotStopRetentionForLongAtLevel5(t *testing.T) {
+	for fault, limit := range map[error]time.Duration{bucket.ErrDenied: 0, bucket.ErrThrottled: time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuinAt(t, level.Five)
+			r.save(t, at(1))
+			r.erase(t, "wind", firstHour)
+			unreadable := r.watchListings(t, func(context.Context) error { return fault })
+			time.Sleep(limit + 5*time.Second)
+			if unreadable.Load() {
+				t.Errorf("%v stops time for over %v", fault, limit)
+			}
+		})
+	}
+}
+
+func TestADryRunTellsAFaultFromWrongOrders(t *testing.T) {
+	r, mistake := mistaken(t)
+	for index, isFault := range map[uint64]bool{mistake: true, mistake + 1000: false} {
+		undo := r.undoOf(t, nil, index)
+		undo.Store = bucket.Methods{Client: flipsPacks{bucket.ClientOf(r.store)}}
+		_, err := undo.Rehearse(t.Context())
+		if refusal, _ := errors.AsType[*model.Refusal](err); refusal == nil || strings.Contains(refusal.Message, "gives you another day") != isFault {
+			t.Errorf("index %d gives %v", index, err)
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -89,17 +91,32 @@ func (l *lease) giveUp(ctx context.Context, failure error) {
 	_, _ = l.step(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_GiveUp{GiveUp: true}}) // Otherwise the lease runs out.
 }
 
-// extendDeadline gives the operator time to mend the cause of a failure. It passes over a refusal of the orders
-// that were named, and a caller who has left, since that is how an undo is called off.
+// extendDeadline gives the operator time to mend the cause of a failure. It passes over a caller who has left,
+// since that is how an undo is called off.
 func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure error) {
-	_, dependent := errors.AsType[dependenceError](failure)
-	wrongOrders := dependent || model.ReasonOf(failure) == model.NotFound || checkUndoable(view, u.Indexes) != nil
-	if wrongOrders || ctx.Err() != nil || view.Level() < level.Six {
+	if !u.earnsExtension(view, failure) || ctx.Err() != nil {
 		return
 	}
 	ctx, cancel := u.Runtime.WithTimeout(context.WithoutCancel(ctx), tables.UndoLease)
 	defer cancel()
 	_, _ = u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Extend_{Extend: &logpb.UndoStep_Extend{Orders: u.Indexes}}}) // With no majority, no grace runs.
+}
+
+// earnsExtension reports whether an undo that began at a view has failed for a fault, and not for the orders that it names.
+func (u Undo) earnsExtension(view *state.View, failure error) bool {
+	_, dependent := errors.AsType[dependenceError](failure)
+	if dependent || model.ReasonOf(failure) == model.NotFound || checkUndoable(view, u.Indexes) != nil {
+		return false
+	}
+	oldest := view.OldestUndoable()
+	return view.Level() >= level.Six && oldest != 0 && oldest <= slices.Max(u.Indexes)
+}
+
+const extensionNotice = "A real attempt that fails like this gives you another day, and a dry run does not"
+
+// CallsForAttempt reports whether a dry run was refused for a fault that the undo itself would outwait, or gain time by.
+func CallsForAttempt(refusal *model.Refusal) bool {
+	return IsOutage(refusal) || refusal != nil && strings.Contains(refusal.Message, extensionNotice)
 }
 
 func (l *lease) isStillOpen(ctx context.Context) bool {

@@ -29,7 +29,7 @@ func howToKeepTheGrace(view *state.View) string {
 	if view.Level() < level.Six {
 		return "keep running `keelson undo --yes` meanwhile, since each attempt puts off all deletion"
 	}
-	return "run it again; a refused `keelson undo --yes` moves the deadline to a day later, and a dry run does not"
+	return "run it again before the time that `keelson history` shows"
 }
 
 // redoBytes is about the memory that the undo of some orders takes. Its state shares with the node's every block that has not

@@ -10,6 +10,8 @@
 
 An orphan that an undo lists for the first time used to count as lost once its grace had passed. It now does only once a collection has covered it, as with any other object.
 
+**Two faults of the fix.** A tester (a model) found both. Without `--yes` the command ended at its failed plan, which is a dry run and gains nothing. That refusal now says so, and the command asks whether to try all the same (`TestADryRunTellsAFaultFromWrongOrders`, `TestAnUndoWhosePlanFailsForAFaultIsStillOffered`). And at level 5 the grace stops only with all of destructive time, so a denied listing stopped retention for a day, in silence. There a denial again counts as no outage, and failing reads count for an hour (`TestFailingListingsDoNotStopRetentionForLongAtLevel5`).
+
 **Options that were dropped.** To keep the lease alive would work at level 5, but it dies with the very writer that must be restarted, and any other undo ends it. To extend at the start of each attempt would also cover the death of every writer, but then an undo that is called off would stop all erasure for a day.
 
 **Cost.** After such a failure, all deletion waits for the undo, or for a day. `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
