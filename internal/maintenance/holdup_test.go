@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -23,5 +25,18 @@ func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
 		_, err = c.store.Create(c.ctx, layout.HeadKey, head)
 		c.check(err)
 		c.until("it has ended", 5*time.Second, func() bool { return leader.runner.Holdup() == "" })
+	})
+}
+
+func TestACheckThatKeepsALeaderFromStartingIsNamed(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		runner, lacks := c.elect().runner, errors.New("it lacks an object")
+		c.sleep(time.Second)
+		ctx, cancel := context.WithCancel(context.Background())
+		go runner.HoldUntil(ctx, func(string) {}, time.Second, func(context.Context) error { return lacks })
+		c.sleep(lastingHoldup + time.Second)
+		c.equal("it is named", strings.Contains(runner.Holdup(), lacks.Error()), true)
+		cancel()
+		c.until("it has ended", time.Second, func() bool { return runner.Holdup() == "" })
 	})
 }

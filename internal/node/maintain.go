@@ -61,13 +61,7 @@ func newMaintainer(n *Node, database Database) *maintainer {
 // lead starts a leader's maintenance, which runs until ctx ends.
 func (m *maintainer) lead(ctx context.Context, t *term) {
 	m.start(func() error {
-		for err := m.node.awaitPlace(ctx); err != nil && ctx.Err() == nil; {
-			t.Behind(err.Error())
-			_ = m.node.cfg.Runtime.Sleep(ctx, confirmRetry) // The loop ends with ctx.
-			if err = m.node.awaitPlace(ctx); err == nil {
-				t.Behind("")
-			}
-		}
+		m.runner.HoldUntil(ctx, t.Behind, confirmRetry, m.node.awaitPlace)
 		return m.runner.Lead(ctx, t)
 	})
 }
