@@ -15,7 +15,7 @@ import (
 func TestWritersOnACopyWithNoWitnessTakePointsOnceItsLostFilesAreDropped(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 3})
+	c := start(t, local.Config{Writers: 3, Readers: 1})
 	c.write("wind", readings(hoursAgo(2), 5))
 	lost := c.files("wind", c.leader())[0].Key
 	c.checkSameState()
@@ -39,6 +39,9 @@ func TestWritersOnACopyWithNoWitnessTakePointsOnceItsLostFilesAreDropped(t *test
 			t.Fatalf("%s has taken points", w.Name)
 		}
 	}
+	c.eventually("a reader names it too", func(context.Context) error {
+		return c.try("status", "--url", c.Nodes(model.Reader)[0].URL()).is(3, "may be an older copy", "maintenance_stuck")
+	})
 	c.try("audit").expect(t, 3, "drop-file wind "+lost)
 	c.keelson("drop-file", "wind", lost)
 	for _, w := range writers {
