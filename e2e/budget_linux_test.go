@@ -224,8 +224,16 @@ func startUnequal(t *testing.T, small int) (cluster, []*local.Node) {
 }
 
 func TestACatalogDoesNotOutgrowAMajorityOfSmallerFollowers(t *testing.T) {
-	c, _ := startUnequal(t, 2)
+	c, small := startUnequal(t, 2)
+	large := c.leader()
 	c.fillCatalog()
+	c.eventually("the large writer names a full one", func(context.Context) error {
+		out := c.try("status", "--url", large.URL()).out
+		if !slices.ContainsFunc(small, func(n *local.Node) bool { return n != large && strings.Contains(out, "fills the memory of "+n.Name) }) {
+			return fmt.Errorf("it says: %s", out)
+		}
+		return nil
+	})
 }
 
 func TestACatalogDoesNotOutgrowOneSmallerFollower(t *testing.T) {

@@ -8,6 +8,7 @@
 
 **Smaller followers.** A reviewer (a model) suspected that a large leader would outgrow them, as during a resize. On real processes it did: two followers of 256 MiB were sent 200 MB of records. A writer now tells the others that it is full, and files are refused
 once the live writers that have room are no majority (`TestACatalogDoesNotOutgrowAMajorityOfSmallerFollowers`). An earlier release tells nothing, and counts as having room.
+A new tester (a model) then found the leader's `status` green while it refused files. Every writer now names the full ones under `memory_short`, which the same test checks. Readers are not told.
 
 **Still open.** A compactor, or a follower that the others can spare, with less memory than the leader can still be outgrown (`TestACatalogDoesNotOutgrowOneSmallerFollower`, expected to fail). It loses nothing. To refuse for its sake would let the smallest node, or a stolen compactor's key, stop all writes. A compactor could page its catalog as a reader does, but its choice of merges reads every file's record.
 

@@ -35,7 +35,7 @@ func (c *Core) Status() roster.Status {
 				Live: p.live(), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(), Staleness: time.Duration(p.pulse.GetStaleness()),
 				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(), Settings: roster.SettingsFromProto(p.pulse.GetSettings()),
 				Leaving: p.pulse.GetLeaving(), Unheard: p.pulse.GetUnheard(), CutFor: p.pulsed - p.linked, Faults: p.pulse.GetFaults().Model(),
-				EpochInDoubt: p.pulse.GetEpochInDoubt(), Zone: p.pulse.GetZone(),
+				EpochInDoubt: p.pulse.GetEpochInDoubt(), Zone: p.pulse.GetZone(), Full: p.pulse.GetFull(),
 			}
 		}
 	}

@@ -113,7 +113,21 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	if m.node.Budget().Cramped() {
 		(*problems)(&status.Problems).add(memoryShort, "The catalog, and whatever else is held outside of the budget, leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
 	}
+	for _, name := range m.fullPeers() {
+		(*problems)(&status.Problems).add(memoryShort, "The catalog fills the memory of %s. New files are refused unless the other writers are a majority. Give it more.", name)
+	}
 	return status
+}
+
+// fullPeers names the other live writers whose memory the catalog fills.
+func (m *Monitor) fullPeers() (names []string) {
+	reports := m.node.Status().Near
+	for _, writer := range m.node.Replica().Roster().Writers() {
+		if report := reports[writer.ID]; report.Live && report.Full {
+			names = append(names, writer.Name)
+		}
+	}
+	return names
 }
 
 // ProblemsOf finds what needs a person, the gravest first.

@@ -73,6 +73,8 @@ type Report struct {
 	Faults  Faults
 	// EpochInDoubt is set while it cannot tell that no restore has ended the cluster.
 	EpochInDoubt bool
+	// Full is set while the catalog fills its memory. Only the other writers are told.
+	Full bool
 }
 
 // Faults is what fails on a writer that may be healthy by every strain.
