@@ -318,13 +318,13 @@ func TestOnlyObjectsOfDifferentSeriesOrTimesShareARank(t *testing.T) {
 func TestNoObjectIsReportedUntilItsAdoptionIsArchived(t *testing.T) {
 	r := newRig(t, 40)
 	r.archiveErr = errors.New("the archive is behind")
+	reasons := []model.Reason{"", model.Overloaded} // Only a run that has saved nothing may end in a refusal.
 	for i, run := range []string{"that saves them", "that finds them saved"} {
 		err := r.adoption(false).Run(t.Context(), func(batch *api.AdoptResponse) error {
 			t.Errorf("the run %s reported %v", run, batch)
 			return nil
 		})
-		// Only a run that has saved nothing may end in a refusal.
-		if refused := model.ReasonOf(err) == model.Overloaded; !strings.Contains(fmt.Sprint(err), r.archiveErr.Error()) || refused != (i > 0) {
+		if !strings.Contains(fmt.Sprint(err), r.archiveErr.Error()) || model.ReasonOf(err) != reasons[i] {
 			t.Errorf("the run %s ended with %v", run, err)
 		}
 	}
