@@ -31,9 +31,9 @@ type unfinished struct {
 	// deleted is the index of the pending delete.
 	deleted uint64
 	release func()
-	// restored lets seals through. A restore ends the release's jobs anyway, and a restored cluster that changed its
-	// leader before its first checkpoint could otherwise never write one.
-	restored atomic.Bool
+	// sealsPass is set where a checkpoint is needed, since a cluster that changed its leader could otherwise never
+	// write one. A restore ends the release's jobs anyway.
+	sealsPass atomic.Bool
 }
 
 func leaveUnfinished(t *testing.T, b builds) *unfinished {
@@ -44,7 +44,7 @@ func leaveUnfinished(t *testing.T, b builds) *unfinished {
 	u := &unfinished{cluster: start(t, config), expired: readings(hoursAgo(100), 90), raw: readings(hoursAgo(3), 90)}
 	hold := func(part string) func() {
 		return rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
-			passes := len(r.Body) == 0 && u.restored.Load()
+			passes := len(r.Body) == 0 && u.sealsPass.Load()
 			return r.Method == http.MethodPut && strings.Contains(r.Key, part) && !passes
 		}}).Lift
 	}
@@ -148,7 +148,7 @@ func (u *unfinished) restore(b builds, args ...string) {
 		u.check(n.Wipe())
 		n.Binary = b.current
 	}
-	u.restored.Store(true)
+	u.sealsPass.Store(true)
 	argv := []string{b.current, "restore", "--bucket", u.Store.Location(), "--s3-endpoint", u.Store.URL, "--yes"}
 	run(u.t, u.Environ(), append(argv, args...)...).expect(u.t, 0)
 	u.check(u.Start(u.ctx()))
@@ -193,6 +193,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint(t *testing.T) {
 	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u := leaveUnfinished(t, b)
+		u.sealsPass.Store(true)
 		u.eventually("a checkpoint holds the delete", func(ctx context.Context) error {
 			manifest, err := checkpoint.Newest(ctx, u.objects(), checkpoint.AnyEpoch)
 			if err == nil && manifest.Position().Index < u.deleted {
