@@ -102,8 +102,7 @@ func (u Undo) Run(ctx context.Context) (*logpb.Order, error) {
 		case err == nil:
 			return order, inDoubt(u.outwaitArchive(ctx, order.Index))
 		case model.ReasonOf(err) != model.Fenced:
-			u.extendDeadline(ctx, view, err)
-			return nil, err
+			return nil, u.extendDeadline(ctx, view, err)
 		}
 	}
 }

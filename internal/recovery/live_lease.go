@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -92,14 +93,26 @@ func (l *lease) giveUp(ctx context.Context, failure error) {
 }
 
 // extendDeadline gives the operator time to mend the cause of a failure. It passes over a caller who has left,
-// since that is how an undo is called off.
-func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure error) {
+// since that is how an undo is called off. It returns the failure, with word of what is now kept.
+func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure error) error {
 	if !u.earnsExtension(view, failure) || ctx.Err() != nil {
-		return
+		return failure
 	}
 	ctx, cancel := u.Runtime.WithTimeout(context.WithoutCancel(ctx), tables.UndoLease)
 	defer cancel()
 	_, _ = u.propose(ctx, &logpb.UndoStep{Step: &logpb.UndoStep_Extend_{Extend: &logpb.UndoStep_Extend{Orders: u.Indexes}}}) // With no majority, no grace runs.
+	view, err := u.current(ctx)
+	if err != nil {
+		return failure
+	}
+	switch notice := view.DescribeExtension(slices.Max(u.Indexes)); {
+	case notice == "":
+		return failure
+	case model.ReasonOf(failure) == "":
+		return fmt.Errorf("%w\n%s", failure, notice)
+	default:
+		return model.Refuse(model.ReasonOf(failure), "%v\n%s", failure, notice)
+	}
 }
 
 // earnsExtension reports whether an undo that began at a view has failed for a fault, and not for the orders that it names.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -163,4 +164,19 @@ func TestASmallUndoHoldsNoMoreThanItReservesBesideALargeDelete(t *testing.T) {
 	r, mistake := mistaken(t)
 	r.eraseMany(t, 50_000, 128)
 	check(t, r.checkReservation(t, mistake))
+}
+
+func TestAFailedUndoSaysThatDeletionWaits(t *testing.T) {
+	r, mistake := mistaken(t)
+	undo, memory := r.undoOf(t, nil, mistake), newMeteredMemory()
+	undo.Memory, memory.full = memory, true
+	_, err := undo.Run(t.Context())
+	view := r.State.View()
+	until := time.Unix(0, view.Clock().Wall).Add(24 * time.Hour).UTC().Format(time.RFC3339)
+	deletion := health.DeletionsOf(view, slices.Collect(view.Jobs().Erasures()), 0)[0]
+	for _, text := range []string{fmt.Sprint(err), deletion.WaitsFor} {
+		if !strings.Contains(text, until) {
+			t.Errorf("%q lacks %s", text, until)
+		}
+	}
 }

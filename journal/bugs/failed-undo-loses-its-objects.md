@@ -14,7 +14,7 @@ An orphan that an undo lists for the first time used to count as lost once its g
 
 **Options that were dropped.** To keep the lease alive would work at level 5, but it dies with the very writer that must be restarted, and any other undo ends it. To extend at the start of each attempt would also cover the death of every writer, but then an undo that is called off would stop all erasure for a day.
 
-**Cost.** After such a failure, all deletion waits for the undo, or for a day. `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
+**Cost.** After such a failure, all deletion waits for the undo, or for a day. At first nothing said so, as a tester (a model) noted. The refusal and each waiting delete now do (`TestAFailedUndoSaysThatDeletionWaits`). `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
 
 On real processes with a grace of 10 s, an undo was denied the packs of its checkpoint, and the leader was killed. It brought back all 600 rows 170 s later, and deletion then went on.
 

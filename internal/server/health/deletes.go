@@ -25,6 +25,9 @@ func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int) (al
 	kept := view.Jobs().KeptFor(erasures, originals)
 	for _, erasure := range erasures {
 		d := deletionOf(view, erasure)
+		if notice := view.DescribeExtension(cmp.Or(erasure.Finished, view.Position().Index)); notice != "" && d.WaitsFor != "" {
+			d.WaitsFor += ". " + notice
+		}
 		if holders, some := kept[erasure]; some && d.Finished != nil {
 			nameOriginals(d, holders, view.Jobs().Deleted(erasure) && len(BackupsBefore(view, erasure.Finished)) == 0)
 		}
