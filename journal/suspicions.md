@@ -12,3 +12,8 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
 | Undo | A write once took 10 s during an undo, under faults on overloaded cores. In 20 more undos on such cores, 15 of them while a writer froze for 3 s, the slowest write to another writer took 3.2 s, against 2.2 s with no undo. On a store that allows 100 requests a second it took 1.7 s. | The redo reads hundreds of segments, and so slows a weak store for all. To queue its reads as maintenance changed nothing. |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |
+| Readers | For 20 s after a restore, learners moved between writers and zones, in three runs on busy cores. | Not traced |
+| The lead | Nothing was saved for 68 s after a zone was wiped, in one run. A lighter run had 0.7 s. | Calls to the bucket timed out for want of cores. |
+| The lead | Queries to a restarted leader once failed for 70 s. No log was kept, and five more runs were clean. | Other clusters shared its range of ports. |
+| Status | `criticalZones` was sometimes empty while a bare majority saved, once just after an outage of the bucket. | The writers still reported the bucket as failing. |
+| Memory | At 256 MiB, rollups of 20 tables of 300 fields, or of 800,000 series, were still 3 minutes late 170 s after an overload. A writer once peaked at 257 MiB, and a compactor at 260. | Not traced |

@@ -172,3 +172,20 @@ func TestAnUndoFreesTheTombstonesOfTheFilesThatReturn(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestASmallUndoReservesNothingForTheFilesThatHaveLeftAnotherTable(t *testing.T) {
+	reservedBeside := func(files int64) int64 {
+		r, mistake := mistaken(t)
+		r.eraseMany(t, files, 16)
+		undo, memory := r.undoOf(t, nil, mistake), newMeteredMemory()
+		undo.Memory = memory
+		must(undo.Rehearse(t.Context()))
+		return memory.asked
+	}
+	const files = 5000
+	var wrong error
+	if each := (reservedBeside(files) - reservedBeside(1)) / files; each > 10 {
+		wrong = fmt.Errorf("it reserves %d bytes for each of them", each)
+	}
+	known.Bug(t, wrong)
+}
