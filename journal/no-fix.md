@@ -100,7 +100,7 @@ A leader of the first release writes no ledger, and nothing that a later build d
 ## What an old level did not record
 
 At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
-points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows, so `Query` marks them, and refuses only those whose mean is outside their bounds. InfluxQL has no such mark, and [refuses their mean](bugs/mean-of-an-old-window.md).
+points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows, so `Query` marks them, and refuses only those whose mean is outside their bounds. InfluxQL has no such mark, and [to refuse their mean was tried](bugs/mean-of-an-old-window.md).
 
 Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series. Another gave too wide a range, read that the rollup "never changes again" there,
 and has relied on it since. A third cleared the rollup first, to free raw rows and keep it. The order is the same, with or without tags.

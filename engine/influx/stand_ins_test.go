@@ -194,7 +194,7 @@ func TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts(t *testing.T) {
 	for _, err := range []error{
 		erase(0, morning, ""), erase(0, morning, "keep"), erase(morning, end, ""), erase(morning, end, "widen"),
 	} {
-		if api.RefusalIn(err) == nil {
+		if api.RefusalIn(err) == nil || !strings.Contains(err.Error(), "all earlier rows") || !strings.Contains(err.Error(), "2262-04-11T23:47:16.854775807Z") {
 			t.Fatalf("a delete that may cut a window gives %v", err)
 		}
 	}

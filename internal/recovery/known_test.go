@@ -36,3 +36,15 @@ func TestGoingBackPastAnExpiryAloneDoubtsNoRow(t *testing.T) {
 	r.expire(t, raw)
 	known.Bug(t, errorIf(len(r.restore(t, from(backup)).report.Doubted) > 0, "it doubts a time in which no point was given up"))
 }
+
+func TestGoingForwardEndsTheDoubtOfThePointsThatReturn(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	r.save(t, at(1))
+	end := r.State.Position().Index
+	r = r.restore(t, from(backup)).restore(t, recovery.Request{To: end})
+	r.shows(t, 1)
+	r.rollUp(t, "hours", firstHour)
+	known.Bug(t, errorIf(!r.isWhole("hours", firstHour), "every point is back, and their window is not whole"))
+}

@@ -24,3 +24,5 @@ With two links cleared, only the lower was dirty, so the whole chain is now aske
 **Left.** Below level 6, a program that commits files and does not ask the door is not refused. A swap of files is never refused for this, since a database must be able to merge the rest of a window.
 
 **Tests.** `TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain`, `TestALatePointThatAClearedRollupCouldNeverCountIsRefused`, `TestAClearedRollupRefusesAFileInAFrozenWindow`.
+
+A tester (a model) found a cost during a roll. Nodes of 13e2537 lack this rule, so they report `policy_late` for the rows that a newer leader keeps until their window ends.

@@ -1,4 +1,4 @@
-# InfluxQL's mean took a string of an old window for zero
+# InfluxQL's mean takes a string of an old window for zero
 
 **Found** by a model, beside [the rounding of old windows](old-rollups-round-integers.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The mean was refused only if another point showed that the field has strings. That none does was taken for proof that there were none.
 
-**Fix.** That guess is gone. [No file tells such a string from a zero](../no-fix.md#what-an-old-level-did-not-record), so the mean is refused. The refusal says to divide the sum by the count if the field has never had a string.
+**A fix that was undone.** [No file tells such a string from a zero](../no-fix.md#what-an-old-level-did-not-record), so every mean of floats over an old window was refused.
+A tester (a model) then showed that "old" goes only by the window's time. The refusal hit fields that never had a string, and even a table that was made and backfilled at level 6.
+That broke the usual panel for every converted cluster, to guard against a field that mixes strings with numbers. A narrower refusal needs each file to say which level made it.
 
-**Cost.** In a cluster that began below level 3, a panel of `mean` is refused if it needs rollups from before the conversion, though most fields have no strings.
-
-**Test.** `TestAMeanOfAnOldWindowTakesNoStringForZero`.
+**Test.** `TestAMeanOfAnOldWindowTakesNoStringForZero` is expected to fail. It also demands the mean of a plain field.

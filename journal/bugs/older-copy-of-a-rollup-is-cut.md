@@ -13,3 +13,5 @@
 **Left.** The table is known for a copy by its first file, so one that has since been given raw rows may be missed. A query that begins in a file's last window does not list that file. To find it, every query of a raw table would have to list all earlier files.
 
 **Test.** `TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts` is expected to fail.
+
+**What the fix first got wrong.** Its refusal advised a range from the first row on, and did not say what that deletes. A tester (a model) followed it, and lost 138 points that were meant to stay. The refusal now says so, and gives the form for the other end too.

@@ -84,14 +84,11 @@ type Row struct {
 // Inexact refuses a row whose sums are known to be imprecise, since it counts windows from below level 3.
 // If textsMatter is set, it also refuses one that only may have counted strings as numbers.
 func (r *Row) Inexact(textsMatter bool) error {
-	const uncountedTexts = "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings"
 	switch {
 	case r.old && r.MayBeRounded():
 		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more", points.FormatTime(r.Start))
-	case r.old && r.HidesTexts():
-		return model.Refuse(Inexact, uncountedTexts, points.FormatTime(r.Start))
-	case r.old && textsMatter && r.MayHideTexts():
-		return model.Refuse(Inexact, uncountedTexts+": if the field has never had one, ask for its sum divided by its count", points.FormatTime(r.Start))
+	case r.old && (r.HidesTexts() || textsMatter && r.MayHideTexts()):
+		return model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings", points.FormatTime(r.Start))
 	}
 	return nil
 }

@@ -45,7 +45,8 @@ func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jo
 	mayKeep, mayWiden := d.MinTime > first, first <= d.MaxTime && d.MaxTime < math.MaxInt64
 	if mayKeep && d.Cut != logpb.RowDelete_CUT_KEEP || mayWiden && d.Cut != logpb.RowDelete_CUT_WIDEN {
 		return model.Refuse(model.Precondition, "table %q is the copy of a rollup that an earlier release made, which does not say how long its windows are, so the range may cut one: "+
-			`make the copy again, or begin by %s and set cutWindows (--cut-windows) to "widen"`, table, spans.FormatTime(first))
+			`make the copy again. Only if all earlier rows are to go too, begin at %s and set cutWindows (--cut-windows) to "widen". `+
+			`Only if all later rows are, end at %s and set it to "keep"`, table, spans.FormatTime(first), spans.FormatTime(math.MaxInt64))
 	}
 	return nil
 }
