@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -99,6 +102,26 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 		c.awaitFileCount("logs", 1)
 	}
 	c.try("history").expect(t, 0, "alice")
+}
+
+// An undo leaves no data object, so only its receipt would tell a restore that the bucket has lost its segment.
+func TestAnUndoHasLeftAReceiptWhenItIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.addOldLog()
+	index, err := strconv.ParseUint(c.mistake("drop", "logs"), 10, 64)
+	c.check(err)
+	undone, err := c.client().Maintenance.Undo(c.ctx(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{index}}))
+	c.check(err)
+	receipts, _, err := c.objects().List(c.ctx(), model.OwnPrefix+"orders/", "")
+	c.check(err)
+	isItsOwn := func(o bucket.Object) bool {
+		named, _, _ := strings.Cut(path.Base(o.Key), "-")
+		return strings.TrimLeft(named, "0") == strconv.FormatUint(undone.Msg.Index, 10)
+	}
+	if !slices.ContainsFunc(receipts, isItsOwn) {
+		t.Errorf("the undo is at index %d, and the receipts are %v", undone.Msg.Index, receipts)
+	}
 }
 
 func TestAnUndoThroughAReaderOutlastsItsLeader(t *testing.T) {

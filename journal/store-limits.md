@@ -33,6 +33,19 @@ So the fence need not be weakened: a little room is enough, if nothing else take
 
 The gate before an expiry could go, since the gate before the collection also stops a cluster that has ended. `TestRetentionGoesOnInAFullBucket` would then pass, as it looks only at the catalog. That would free no byte, so it was not done.
 
+### Why no deletion without an upload is safe
+
+The case `full-bucket-frees-nothing` takes no PUT until ten data objects are gone, so neither a ballast nor trimmed segments would pass it. Suppose that a leader deletes one of those objects.
+
+1. A store cannot make a DELETE depend on another key, and the request may be held up for any time after the leader's last read.
+2. Meanwhile the operator may raise the quota, and restore the cluster from the bucket alone.
+3. The bucket has taken nothing since before the retention was shortened. So the restored state has the longer retention, lists the file, and finds its object.
+4. The DELETE then arrives, and takes the object of a live file. That is the third of the failures that Keelson is built for.
+
+So the bucket must change before the DELETE is sent, in a way that tells a restore which keys are doomed. The only change that it allows is another deletion. The writers could store marks in advance, and spell out an intent by deleting some of them.
+That is the archive over again in a second format, which no released restore would read, and the order's undo would have to read it too. Nothing was built.
+The first two steps hold for a retention that was set long ago as well, since a restore may go back to before it.
+
 ## A cap on the versions of a key
 
 The witnesses, the ledger and the head are fixed keys, because the fence and the ledger rest on `If-Match` of one key. S3 cannot tie a write of one key to another, so moving to a new key needs a sealed hand-over that every release and every restore would have to follow.

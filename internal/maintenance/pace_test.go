@@ -2,9 +2,13 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -40,6 +44,46 @@ func TestTwoFilesThatTakeOverALeaseAreMerged(t *testing.T) {
 		c.mergeSlowly(jobs.Lease * 5 / 4)
 		time.Sleep(5 * jobs.Lease)
 		c.equal("files", len(c.files("raw")), 1)
+	})
+}
+
+// unmergedAfter lets some time pass, and returns an error unless the files have become one.
+func (c *cluster) unmergedAfter(wait time.Duration) error {
+	time.Sleep(wait)
+	if len(c.files("raw")) > 1 {
+		return errors.New("the files are still unmerged")
+	}
+	return nil
+}
+
+func TestTwoFilesThatTakeOverALeaseAreMergedAtLevel5(t *testing.T) {
+	scenarioAt(t, level.Five, func(c *cluster) {
+		c.mergeSlowly(jobs.Lease * 5 / 4)
+		known.Bug(c.t, c.unmergedAfter(5*jobs.Lease))
+	})
+}
+
+func TestTwoFilesThatTakeOverTheLongestLeaseAreMerged(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		const takes = jobs.Lease<<jobs.MaxLeaseDoublings + time.Minute
+		c.mergeSlowly(takes)
+		known.Bug(c.t, c.unmergedAfter(4*takes)) // Leases that went on doubling would need three times as long.
+	})
+}
+
+func TestTwoFilesWhoseCheckTakesOverALeaseAreMerged(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 1))
+		c.elect()
+		writer := c.newNode("checker", using(toy{afterRead: func(ctx context.Context, _ []model.File) error {
+			return machine.System().Sleep(ctx, jobs.Lease*5/4)
+		}}))
+		n := c.newNode("compactor", forwarding)
+		n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })
+		known.Bug(c.t, c.unmergedAfter(10*jobs.Lease))
 	})
 }
 

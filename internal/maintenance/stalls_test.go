@@ -335,3 +335,20 @@ func TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied(t *testing.T) {
 		c.equal("it is done after 40 s", aDelete.done(c), true)
 	})
 }
+
+func TestADeleteGoesOnWithinTheLongestBackOffAfterCostlyFailures(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		aDelete.prepare(c)
+		leader := c.elect(on("range data", func(context.Context, func() error) error {
+			c.sleep(10 * time.Second)
+			return bucket.ErrDenied
+		}))
+		time.Sleep(30 * time.Minute)
+		attempts := c.setbacks()[0].Attempts
+		c.until("another failure", 10*time.Minute, func() bool { return c.setbacks()[0].Attempts > attempts })
+		leader.set(healthy)
+		time.Sleep(5*time.Minute + 5*time.Second)
+		c.equal("it is done", aDelete.done(c), true)
+	})
+}

@@ -140,17 +140,23 @@ func (r *rationedReads) Get(ctx context.Context, key string) ([]byte, string, er
 	return r.Store.Get(ctx, key)
 }
 
-func TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext(t *testing.T) {
+// damagedBehindSegments returns a mistake whose segment is damaged, and is followed by sound ones.
+func damagedBehindSegments(t *testing.T, sound int) (ruin, uint64) {
 	r, mistake := mistaken(t)
 	r.archive(t)
 	segments, _, err := r.store.List(t.Context(), layout.LogPrefix, "")
 	check(t, err)
-	for range 60 {
+	for range sound {
 		r.save(t, at(5))
 		r.archive(t)
 	}
 	r.lose(t, segments[0].Key)
 	must(r.store.Create(t.Context(), segments[0].Key, []byte("damaged")))
+	return r, mistake
+}
+
+func TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext(t *testing.T) {
+	r, mistake := damagedBehindSegments(t, 60)
 	survey, store := new(archive.Survey), &rationedReads{Store: r.store}
 	for range 61 { // Each gets through one segment at least.
 		store.left.Store(30)
@@ -159,6 +165,18 @@ func TestASurveyThatRunsOutOfTimeIsCarriedOnByTheNext(t *testing.T) {
 		}
 	}
 	t.Error("the damage is never found")
+}
+
+// The server goes by the index alone, and its answer cannot say that an offer is unchecked.
+func TestNoUndoIsOfferedAcrossDamageThatTheSurveyHasYetToReach(t *testing.T) {
+	r, mistake := damagedBehindSegments(t, 60)
+	store := &rationedReads{Store: r.store}
+	store.left.Store(30)
+	var wrong error
+	if first, _ := recovery.FirstRedoable(t.Context(), machine.System(), store, r.State.View(), new(archive.Survey)); first <= mistake {
+		wrong = fmt.Errorf("it is offered, and gives: %w", failureOf(t, r.undoOf(t, nil, mistake), "hole"))
+	}
+	known.Bug(t, wrong)
 }
 
 func TestAnUndoFreesTheTombstonesOfTheFilesThatReturn(t *testing.T) {

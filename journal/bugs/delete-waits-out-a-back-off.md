@@ -10,4 +10,6 @@
 
 **A second fix.** A job that was denied, or failed though its seals succeeded, still waited 5 minutes. A probe of the bucket would cover only one cause. But the back-off is there to bound the waste, and a denied attempt wastes next to nothing. So it now stops growing at 30 s, unless the last attempt took over a tenth of that, or over 30 jobs are failing. No entry's effect depends on it, so it holds at every level. Such a job is tried ten times as often as before, and may leave as many more seals.
 
-**Test.** `TestADeleteGoesOnSoonAfterUploadsHaveLongFailed` and `TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied`.
+**What stays.** A job whose failures are costly can still wait for 5 minutes. That breaks no promise: it goes on by itself, the manual gives the bound, `status` names it as parked, and `keelson job retry` ends the wait.
+
+**Test.** `TestADeleteGoesOnSoonAfterUploadsHaveLongFailed`, `TestADeleteGoesOnSoonAfterUploadsHaveLongBeenDenied` and `TestADeleteGoesOnWithinTheLongestBackOffAfterCostlyFailures`.

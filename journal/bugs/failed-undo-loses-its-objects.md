@@ -16,6 +16,9 @@ An orphan that an undo lists for the first time used to count as lost once its g
 
 **Cost.** After such a failure, all deletion waits for the undo, or for a day. At first nothing said so, as a tester (a model) noted. The refusal and each waiting delete now do (`TestAFailedUndoSaysThatDeletionWaits`). `status` raises `collection_late` after an hour of that. Where the writers may never list, each order puts deletion off by a day. Level 5 cannot record an extension.
 
+That cost breaks the usual time of an erasure, so it is a known issue (`TestAFailedUndoHoldsUpNoDeletionInAnotherTable`, expected to fail). The live undo needs only the objects of its own tables. But tombstones are collected in the order of one queue,
+and an erasure counts as done by its place in that queue. To let other tables pass needs a second queue, in the state machine. It was not tried.
+
 On real processes with a grace of 10 s, an undo was denied the packs of its checkpoint, and the leader was killed. It brought back all 600 rows 170 s later, and deletion then went on.
 
 **Test.** `TestListingsThatAreDeniedStopTheGrace`, `TestAnUndoCanBeMadeOnceALostSegmentIsPutBack`, `TestAnUndoThatTheBucketFailsCanBeMadeForADay` and `TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects`.

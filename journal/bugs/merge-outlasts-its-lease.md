@@ -12,6 +12,8 @@
 
 **A second fix.** Two files cannot be cut, and stayed unmerged. A longer lease had been rejected, since it would let a compactor hold up a delete. But the leader may end a claim at any time. So from level 6 a compactor that has run out of time on two files asks for twice the lease, up to 32 minutes, and the leader grants the part beyond 2 minutes only while no delete waits for it.
 
-**Its cost and limits.** A compactor that hangs, and stays a member, keeps others from those files for as long. A merge that a writer cannot check in 2 minutes still does not land, and neither does one that needs over 32.
+**Its cost and limits.** A compactor that hangs, and stays a member, keeps others from those files for as long. A merge that a writer cannot check in 2 minutes still does not land, and neither does one that needs over 32. Nor does a slow one below level 6, whose claims have no field for a longer lease.
+These break the promise that whatever was saved can be merged, so they are a known issue, with three tests that are expected to fail. They were not tried. Any bound on a lease leaves some merge out, and only a lease that is renewed by progress would not.
+A longer check would hold one of a writer's few turns, and so the merges of other tables, for as long.
 
 **Tests.** `TestAMergeThatOutlastsItsLeaseIsMadeSmaller`, `TestTwoFilesThatTakeOverALeaseAreMerged` and `TestALongerLeaseHoldsUpNoDelete`.
