@@ -32,8 +32,8 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	case r.Lossless && len(r.Lost)+len(r.Missing) > 0:
 		fmt.Fprintf(out, "That is the end of its archive, but THE BUCKET LACKS THE OBJECTS OF %s.\n", strings.ToUpper(count(len(r.Lost)+len(r.Missing), "file")))
 	case r.Lossless && !r.EveryPoint:
-		fmt.Fprintf(out, "That is the end of its archive, which does not account for %s in the bucket. A write that is cut off before it is confirmed leaves such an object.\n", count(len(r.Unaccounted), "recent object"))
-		fmt.Fprintf(out, "So does a confirmed one, if the bucket has lost the newest objects under %s. If it may have, put those back first.\n", layout.LogPrefix)
+		fmt.Fprintf(out, "That is the end of its archive, which does not account for %s in the bucket. A write that is refused, cut off or uploaded anew can leave such an object, and then nothing is lost.\n", count(len(r.Unaccounted), "recent object"))
+		fmt.Fprintf(out, "A confirmed write leaves one too, if the bucket has lost the newest objects under %s. If it may have, put those back first.\n", layout.LogPrefix)
 	case r.EveryPoint:
 		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
 	case r.Copy:

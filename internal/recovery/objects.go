@@ -50,8 +50,7 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	}
 	slices.SortStableFunc(unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
 	if r.Lossless {
-		isJobOutput := func(o Object) bool { return r.past.latest.Jobs().Reserved(o.Key) } // It holds no point of its own.
-		r.Unaccounted = slices.DeleteFunc(r.beyondLatest(unlisted), isJobOutput)
+		r.Unaccounted = slices.DeleteFunc(r.beyondLatest(unlisted), func(o Object) bool { return isClosedToCommits(r.past.latest, o.Key) })
 	} else {
 		r.Unlisted = unlisted
 	}
@@ -74,6 +73,13 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 		r.Files -= len(lacking)
 	}
 	return nil
+}
+
+// isClosedToCommits reports whether no commit after a state can register a key, since its id has been used. That holds
+// for the output of every job, whether it is open or has ended without landing. Such an object has no point of its own.
+func isClosedToCommits(view *state.View, key string) bool {
+	id, err := model.KeyID(key)
+	return view.Jobs().Reserved(key) || err == nil && view.Spent(id)
 }
 
 // asksForEnd reports whether the operator has named the last index, which is the consent to leave out what that lacks.

@@ -85,7 +85,7 @@ type Report struct {
 	// UnlistedCount is their number, with that of earlier restores for which the sweep is still held.
 	UnlistedCount uint64 `json:"unlistedCount,omitempty"`
 	// Unaccounted are the objects that a commit beyond the archive's end may have named, if the restore is Lossless. Their
-	// writes were never confirmed, unless the bucket has lost its newest segments. The report in the bucket leaves them out.
+	// commits were never confirmed, unless the bucket has lost its newest segments. The report in the bucket leaves them out.
 	Unaccounted []Object `json:"unaccounted,omitempty"`
 
 	// Start is where the new epoch begins, and Level its level.

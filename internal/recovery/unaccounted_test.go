@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,6 +45,23 @@ func TestTheOutputsOfJobsCastNoDoubtOnTheArchivesEnd(t *testing.T) {
 		if !plan.EveryPoint {
 			t.Errorf("with %v undone, it doubts %+v", undo, plan.Unaccounted)
 		}
+	}
+}
+
+func TestTheOutputOfAJobThatNeverLandedCastsNoDoubtOnTheArchivesEnd(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(0))
+	r.checkpoint(t)
+	r.setRollup(t, "hours")
+	work := r.State.View().Jobs()
+	job := work.NewRollupJob(work.Table("hours").Rollup, firstHour, model.Striping{})
+	job.Outputs = []string{r.upload(t, "hours", at(0)).Key}
+	r.open(t, job)
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id}}})
+	uncommitted := r.upload(t, "wind", at(1))
+	plan := must(r.plan(t, toTheEnd))
+	if len(plan.Unaccounted) != 1 || plan.Unaccounted[0].Key != uncommitted.Key {
+		t.Errorf("it must name only %s, and names %+v", uncommitted.Key, plan.Unaccounted)
 	}
 }
 
