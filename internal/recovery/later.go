@@ -100,7 +100,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 			r.addCaveat("The cluster later undid the order at index %d. This state has obeyed it.", order.Index)
 		}
 	}
-	r.findDoubts()
+	r.findDoubts(ctx)
 	r.Reloaded = r.reloadedRanges()
 	return nil
 }
@@ -172,7 +172,7 @@ func (p *past) stoppedPrefixes() (stopped []string) {
 
 // findDoubts says where points may be given up. A late point can be for any time. The latest state shows where, by
 // a file that is new or by rows that have gone since. Nothing shows that of a point which it lacks itself.
-func (r *Restore) findDoubts() {
+func (r *Restore) findDoubts(ctx context.Context) {
 	source, latest := r.past.source, r.past.latest
 	if r.Lossless {
 		return
@@ -199,6 +199,7 @@ func (r *Restore) findDoubts() {
 			gone.add(loss.Table, loss.Span)
 		}
 	}
+	r.narrowToWritten(ctx, &gone, &expired)
 	for _, order := range r.past.orders {
 		if reopened := order.GetReopen(); reopened != nil {
 			gone.add(order.Table, spans.Of(reopened))

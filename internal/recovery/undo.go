@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // errNotRedoable marks a redo that the archive cannot carry through.
@@ -173,17 +174,26 @@ func (r *redone) redoRestore(report Report) error {
 	return nil
 }
 
-// skipFounding takes a state from where its epoch's log begins to where its archive does, if the cluster had not formed
-// by then. A writer that joined by a snapshot lacks those entries, and none of them is a client's or a job's.
+// skipFounding takes a state from where its epoch's log begins to foundingEnd.
 func (h *history) skipFounding(ctx context.Context, s *state.State) error {
-	first, err := h.found.chain(h.Config, s.View().Roster().Epoch).Read(ctx, 1)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, archive.ErrDamaged): // If it is needed, the redo names the hole.
-		return nil
-	case err == nil && first.Resume != nil && first.Resume.Unformed && first.Start().Index > s.Position().Index:
-		s.Apply(state.Entry{Index: first.Start().Index, Term: first.Start().Term})
+	founded, err := h.foundingEnd(ctx, s.View().Roster().Epoch)
+	if founded.Index > s.Position().Index {
+		s.Apply(state.Entry{Index: founded.Index, Term: founded.Term})
 	}
 	return err
+}
+
+// foundingEnd returns where an epoch's archive begins if the cluster had not formed by then, and otherwise zero. A writer
+// that joined by a snapshot lacks the entries before that, and none of them is a client's or a job's.
+func (h *history) foundingEnd(ctx context.Context, epoch uint64) (model.Position, error) {
+	first, err := h.found.chain(h.Config, epoch).Read(ctx, 1)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, archive.ErrDamaged): // If it is needed, its reader meets the hole.
+		return model.Position{}, nil
+	case err == nil && first.Resume != nil && first.Resume.Unformed:
+		return first.Start(), nil
+	}
+	return model.Position{}, err
 }
 
 // checkMade is for the rows that a restore has taken with no delete that reaches their rollups.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Logged is an entry that the cluster has applied, and what became of it there.
@@ -26,6 +27,20 @@ func (s *State) Replay(e Logged) error {
 		return fmt.Errorf("the entry at index %d is now %s, and the cluster found it %s", e.Index, cmp.Or(verdict, "valid"), cmp.Or(e.Verdict, "valid"))
 	}
 	return outcome.Halt
+}
+
+// AddedBy returns the files by which a command may give tables rows that they lacked, whether or not it was refused.
+// It reports false if the command does not tell, as a step of an undo does not.
+func AddedBy(data []byte) (files []model.File, known bool) {
+	if encoded, ok := cutChange(data); ok {
+		change, _, wellFormed := new(decoder).change(encoded)
+		return change.Add, wellFormed
+	}
+	if len(data) == 0 {
+		return nil, true
+	}
+	cmd, err := decode(data)
+	return nil, err == nil && cmd.GetJobs().GetUndo() == nil
 }
 
 // TickIn returns the tick that a command is, or nil.

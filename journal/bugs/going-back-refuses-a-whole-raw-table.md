@@ -6,6 +6,6 @@
 
 **Cause.** The restore compares the backup with the latest state. A late point that was written and then expired in between leaves a trace only in a rollup that is whole there. The hourly one had expired at that time, and the daily one was set after that.
 
-**Not fixed.** The two states cannot show that no such point came. The archive's entries could, where it has them all. That was not built, for lack of time.
+**Fixed where the archive has every commit since,** since [a restore now reads those](going-back-doubts-what-only-expired.md). Elsewhere only the two states are left, and they cannot show that no such point came.
 
 **Test.** `TestAnExpiryUnderAnExpiredRollupShowsThatNoPointCameSince` is expected to fail.

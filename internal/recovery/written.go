@@ -1,0 +1,118 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Two states show where rows have gone in between, but not whether any were written there first. The archive does, if it
+// has every entry from the one to the other: each point enters by a change of files, which names its table and its times.
+
+var errWritesUnknown = errors.New("the archive does not show all that was written")
+
+// narrowToWritten keeps, of each of some hulls, the part in which a file was committed after the source.
+// It changes none unless it has read every commit, so any failure only leaves more in doubt.
+func (r *Restore) narrowToWritten(ctx context.Context, lost ...*hulls) {
+	narrowed, tables := make([]hulls, len(lost)), 0
+	for i, wide := range lost {
+		narrowed[i] = hulls{}
+		tables += len(*wide)
+	}
+	if tables == 0 {
+		return
+	}
+	source, latest := r.past.source.Jobs(), r.past.latest.Jobs()
+	err := r.readWritten(ctx, func(file model.File) {
+		for _, table := range []string{file.Table, source.Root(file.Table), latest.Root(file.Table)} {
+			for i, wide := range lost {
+				if span, found := (*wide)[table]; found && span.Overlaps(file.Span) {
+					narrowed[i].add(table, spans.Clip(file.Span, span))
+				}
+			}
+		}
+	})
+	if err != nil {
+		return
+	}
+	for i := range lost {
+		*lost[i] = narrowed[i]
+	}
+}
+
+// readWritten passes on each file that a change has tried to add after the source. It fails unless that is all of them.
+func (r *Restore) readWritten(ctx context.Context, note func(model.File)) error {
+	source := r.past.source
+	if !r.Archived || r.RedoneFrom != 0 || source.Level() < level.Five {
+		return errWritesUnknown
+	}
+	ends, err := r.endsSinceSource()
+	if err != nil {
+		return err
+	}
+	archived, err := r.history.end(ctx, r.Source.Epoch)
+	if err != nil {
+		return err
+	}
+	last := len(ends) - 1
+	if r.Source.Index > ends[last].Index || isFork(source.Position(), source.Roster(), archived) {
+		return errWritesUnknown
+	}
+	r.cfg.say("Reading what was written after index %d.", r.Source.Index)
+	if err := r.history.readAdded(ctx, r.Source.Index, ends[last], note); err != nil {
+		return err
+	}
+	for i, report := range r.past.reports {
+		founded, err := r.history.foundingEnd(ctx, report.Start.Epoch)
+		if err != nil {
+			return err
+		}
+		if err := r.history.readAdded(ctx, max(report.SeedIndex, founded.Index), ends[i], note); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endsSinceSource returns the end of each epoch back to the source's, newest first. It fails if a restore between them
+// lacked a part of the archive, or may have brought rows back from another epoch or from before an order.
+func (r *Restore) endsSinceSource() ([]Point, error) {
+	ends := []Point{r.Ended}
+	for _, report := range r.past.reports {
+		follows := report.Start.Epoch == ends[len(ends)-1].Epoch
+		staysInEpoch := report.Source.Epoch == report.Ended.Epoch && report.Source.Index <= report.Ended.Index
+		if !follows || !staysInEpoch || !report.Archived || report.RedoneFrom != 0 || report.Level < level.Five {
+			return nil, errWritesUnknown
+		}
+		ends = append(ends, report.Ended)
+	}
+	if ends[len(ends)-1].Epoch != r.Source.Epoch {
+		return nil, errWritesUnknown
+	}
+	return ends, nil
+}
+
+// readAdded is readWritten for the entries of one epoch, after an index and through its end.
+func (h *history) readAdded(ctx context.Context, after uint64, end Point, note func(model.File)) error {
+	for e, err := range h.entries(ctx, end.Epoch, after, end.Index) {
+		if err != nil {
+			return err
+		}
+		files, known := state.AddedBy(e.Data)
+		if !known {
+			return errWritesUnknown
+		}
+		for _, file := range files {
+			note(file)
+		}
+		after = e.Index
+	}
+	if after < end.Index {
+		return errWritesUnknown
+	}
+	return nil
+}
