@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -94,8 +95,14 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 			if erasure.Finished == 0 || erasure.Parts[0].Files > 0 {
 				return nil, model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", d.Index, erasure.Table)
 			}
-		case !garbage.Empties(d):
-			deletes = append(deletes, s.repeatOf(erasure))
+		default:
+			dropped, err := isDrop(now, erasure)
+			if err != nil {
+				return nil, err
+			}
+			if !dropped {
+				deletes = append(deletes, s.repeatOf(erasure))
+			}
 		}
 	}
 	switch {
@@ -106,6 +113,20 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	}
 	slices.SortFunc(deletes, func(a, b model.Delete) int { return cmp.Compare(a.Index, b.Index) })
 	return deletes, nil
+}
+
+// isDrop refuses if the state has forgotten the order, since only that tells a drop from a delete of all time.
+func isDrop(view *state.View, erasure *logpb.Erasure) (bool, error) {
+	d := erasure.Delete
+	if !garbage.Empties(d) {
+		return false, nil
+	}
+	for order := range view.Jobs().Orders() {
+		if bytes.Equal(order.GetDrop(), d.Id) || bytes.Equal(order.GetDelete().GetId(), d.Id) {
+			return order.GetDrop() != nil, nil
+		}
+	}
+	return false, model.Refuse(model.Precondition, "index %d took every row of %q, and the cluster no longer remembers whether that was a drop or a delete: add --undo %[1]d to copy them all the same", d.Index, erasure.Table)
 }
 
 func mayHaveForgottenDeletes(view *state.View, after uint64) bool {

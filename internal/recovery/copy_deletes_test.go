@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -66,5 +67,41 @@ func TestACopyRepeatsNoEarlierDeleteThatARestoreTookBelowItsRollup(t *testing.T)
 	r = r.restore(t, recovery.Request{To: back})
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
 		t.Errorf("it repeats %v", got)
+	}
+}
+
+func TestACopyRepeatsADeleteOfAllTimeAndNoDrop(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, r ruin) {
+		r.save(t, at(1))
+		r.checkpoint(t)
+		backup, source := r.backUp(t), r.sourceOf("wind")
+		r.erase(t, "wind", model.AllTime())
+		r.save(t, at(2))
+		r.drop(t, "wind")
+		r.checkpoint(t)
+		for _, view := range []*state.View{r.State.View(), r.restore(t, from(backup)).State.View()} {
+			for _, source.Window = range []time.Duration{0, time.Hour} {
+				if got := must(source.LaterDeletes(view)); len(got) != 1 || !got[0].Span.Covers(model.Span{Min: -1 << 62, Max: 1 << 62}) {
+					t.Errorf("with a window of %v it repeats %v", source.Window, got)
+				}
+			}
+		}
+	})
+}
+
+func TestACopyDoesNotGuessWhetherAForgottenOrderWasADrop(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	source := r.sourceOf("wind")
+	index := r.erase(t, "wind", model.AllTime())
+	for i := range int64(10_000) {
+		r.retain(t, "solar", (i+1)*hour)
+	}
+	if _, err := source.LaterDeletes(r.State.View()); model.ReasonOf(err) != model.Precondition {
+		t.Errorf("got %v", err)
+	}
+	source.Undo = []uint64{index}
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
+		t.Errorf("with --undo it repeats %v", got)
 	}
 }
