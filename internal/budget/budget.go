@@ -27,6 +27,8 @@ const (
 	roomSteps = 64
 	// Work keeps this fraction of the heap however large the catalog is. Only work can expire files and shrink it.
 	leastRoomFraction = 8
+	// spareBytes is about what a writer's log and history take beyond their usual lengths. On a small heap it is the least room.
+	spareBytes = 320 << 20
 )
 
 // growsWithSeries names the parts for which a writer takes more than the modest room. What callers can tie up is not among them.
@@ -143,6 +145,14 @@ func (b *Budget) Cramped() bool {
 }
 
 func (b *Budget) cramped() bool { return b.resident+b.room > b.heap }
+
+// Tight reports whether the node is Cramped or close to it, so that it should hold nothing that it can do without.
+func (b *Budget) Tight() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	leastRoom := b.heap / leastRoomFraction
+	return b.resident+leastRoom+min(leastRoom, spareBytes) > b.heap
+}
 
 // takePeak returns the most that was held since the last call.
 func (b *Budget) takePeak() int64 {

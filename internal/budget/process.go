@@ -39,6 +39,8 @@ const (
 	// fileBytes is about what the catalog takes for a file that has no meta.
 	fileBytes = 64
 	lookEvery = 100 * time.Millisecond
+	// remeasureAfter is well under shortSeconds, so that memory which has been freed makes no writer Full.
+	remeasureAfter = 2 * time.Second
 )
 
 // Limits is what a process may use.
@@ -144,12 +146,19 @@ func (l Limits) Config(role model.Role) Config {
 //
 // The heap shows all that is held without asking, but only while little is reserved: a task may not yet have
 // used what it reserved. The count of files holds under any load.
+//
+// Only a collection measures the heap, and a writer that refuses all writes makes too little garbage to cause one.
 func (b *Budget) Follow(ctx context.Context, files func() int) {
 	var unreserved, earlierPeak int64
+	measuredAt := time.Now()
 	for seen := uint64(0); ; {
+		if b.Cramped() && time.Since(measuredAt) >= remeasureAfter {
+			runtime.GC()
+		}
 		if live, cycle := liveHeap(); cycle != seen {
 			peak := b.takePeak()
 			unreserved, earlierPeak, seen = live-max(peak, earlierPeak), peak, cycle
+			measuredAt = time.Now()
 		}
 		working.Store(b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
 		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))

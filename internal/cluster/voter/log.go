@@ -57,7 +57,13 @@ type Log struct {
 	bytes uint64
 	// marks are a second apart. The first is the newest that is no longer recent.
 	marks []logMark
+	// tight is set while the writer has no memory to spare for entries that are only recent.
+	tight bool
 }
+
+// SetMemoryTight says whether the catalog is close to filling this writer's memory. The tail then stretches only for those
+// who need it now, since a node that returns later can load the catalog, while a full writer refuses every client.
+func (c *Core) SetMemoryTight(tight bool) { c.log.tight = tight }
 
 // Log returns the durable log, which other goroutines may read.
 func (c *Core) Log() *Log { return c.log }
@@ -171,7 +177,8 @@ func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) 
 		return
 	}
 	through := first + held/8
-	if within(tailStretch) && (through > aged || needed(through)) {
+	keptAsRecent := through > aged && !l.tight
+	if within(tailStretch) && (keptAsRecent || needed(through)) {
 		return
 	}
 	l.bytes -= l.payloadOf(first, through)

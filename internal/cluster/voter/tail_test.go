@@ -36,3 +36,22 @@ func TestOverwrittenEntriesTakeNoRoomInTheTail(t *testing.T) {
 		t.Fatalf("the log starts at %d and counts %d bytes, want 1 and 500", l.First(), l.bytes)
 	}
 }
+
+func TestATightWriterStretchesItsTailOnlyForThoseWhoNeedIt(t *testing.T) {
+	const usual = 10_000
+	heldBy := func(tight, needed bool) uint64 {
+		c := Core{log: &Log{MemoryStorage: raft.NewMemoryStorage(), tail: Tail{Entries: 1000, Bytes: usual, Recent: time.Minute}}}
+		c.SetMemoryTight(tight)
+		for index := uint64(1); index <= 300; index++ {
+			c.log.append([]*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, usual/100)}})
+			c.log.trim(0, index, func(uint64) bool { return needed })
+		}
+		return c.log.bytes
+	}
+	if held := heldBy(true, false); held > usual || held < usual*3/4 {
+		t.Errorf("it holds %d bytes that nobody needs, and its usual tail has %d", held, usual)
+	}
+	if roomy, needed := heldBy(false, false), heldBy(true, true); roomy != 3*usual || needed != 3*usual {
+		t.Errorf("of %d recent bytes it holds %d if it has room, and %d if they are needed", 3*usual, roomy, needed)
+	}
+}

@@ -43,7 +43,18 @@ func (r *Replica) FitHistory(heap int64) {
 func (r *Replica) Retain(first uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	wantsLess := first > r.history.wanted
 	r.history.wanted = first
+	if wantsLess { // A writer whose memory is full gets no further edit that would trim it.
+		r.history.trim()
+	}
+}
+
+func (h *history) trim() {
+	for h.overflows() {
+		h.floor, h.bytes = h.chunks[0].last, h.bytes-cap(h.chunks[0].data)-h.chunks[0].noteBytes
+		h.chunks[0], h.chunks = chunk{}, h.chunks[1:]
+	}
 }
 
 func (h *history) overflows() bool {
@@ -76,10 +87,7 @@ func (h *history) add(index, hashBefore uint64, edits catalog.Edits, hidden []ta
 	h.lastEdits.note(index, edits)
 	size := entryHeader + len(edits)
 	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+h.chunks[n-1].noteBytes+size > cap(h.chunks[n-1].data) {
-		for h.overflows() {
-			h.floor, h.bytes = h.chunks[0].last, h.bytes-cap(h.chunks[0].data)-h.chunks[0].noteBytes
-			h.chunks[0], h.chunks = chunk{}, h.chunks[1:]
-		}
+		h.trim()
 		h.chunks = append(h.chunks, chunk{data: make([]byte, 0, max(size, chunkBytes))})
 		h.bytes += max(size, chunkBytes)
 	}
