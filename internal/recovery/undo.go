@@ -53,7 +53,7 @@ func (h *history) redo(ctx context.Context, to uint64, undo []uint64, held *stat
 		return r, tooOld(fmt.Sprint("index ", first))
 	}
 	if err == nil {
-		err = h.replay(ctx, r.state, first-1)
+		err = h.approach(ctx, r.state, first)
 	}
 	if err != nil {
 		return r, err
@@ -84,6 +84,20 @@ func (h *history) redo(ctx context.Context, to uint64, undo []uint64, held *stat
 		return r, fmt.Errorf("the entries from index %d on %w: %w", first, errNotRedoable, err)
 	}
 	return r, nil
+}
+
+// approach takes a state that load has returned toward the index at which a redo begins. No log can be replayed on a seed, since that
+// still has the members of the cluster that ended. The redo then begins at the seed, as it does when it has passed through a restore.
+func (h *history) approach(ctx context.Context, s *state.State, first uint64) error {
+	epoch := s.View().Roster().Epoch
+	if report := h.reports[epoch]; report == nil || s.Position().Index != report.SeedIndex {
+		return h.replay(ctx, s, first-1)
+	}
+	founded, err := h.foundingEnd(ctx, epoch)
+	if err != nil || founded.Index >= first {
+		return err
+	}
+	return h.skipFounding(ctx, s)
 }
 
 // firstIndexes replaces each index at which a restore has repeated a delete with the index at which that was first saved.

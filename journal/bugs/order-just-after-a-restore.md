@@ -1,0 +1,22 @@
+# An order just after a restore could not be undone
+
+**Found** at 27504143 by a tester (a model). Release `13e2537` has it too.
+
+**How it showed.** A client repeated a delete while a restored cluster of three formed. It was saved before the epoch's first checkpoint. `history` offered its undo, but `undo` and `restore --undo` both said that the archive has a hole.
+
+**Cause.** With no checkpoint before the order, the redo loaded the epoch's seed, and replayed the log on it up to the order. That cannot work, for two reasons. The archive may lack the entries that gathered the writers.
+And a seed still has the members of the cluster that ended, so the later changes of members get other verdicts.
+
+**Fix.** Such a redo now begins at the seed, and passes over the missing entries. A redo that comes through a restore from an earlier order always did both.
+
+**Wrong guess.** The first fix only passed over the missing entries. It passed its unit test, whose state kept the seed's members, and failed twice of two on real processes. The test now gives the state a new founder.
+
+**Cost.** The few entries between the seed and the order are judged as a redo judges them, with no check of the state's hash.
+
+**What is left.** Both are known issues, with tests that are expected to fail, and neither was seen on real processes.
+
+- `restore --to` an index before that checkpoint is refused. It promises the exact state, and nothing in the bucket has the founder's record.
+- The first segment may begin later than the cluster formed, if its writer has loaded a later snapshot, or over 4 MiB were saved before the checkpoint. A client's entries may then be missing, so the undo is refused, though `history` offers it.
+  To hold back every order until the epoch has a checkpoint would cure that, but would refuse orders for as long as the bucket refuses a checkpoint. It was not tried.
+
+**Test.** `TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone`, `TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint` and `TestNoEntryOfAClustersFoundingIsUndone`.
