@@ -104,10 +104,12 @@ func (p past) cutoffOf(table string) int64 {
 }
 
 // deletesFrom returns those that may have taken rows of an original: they came between its adoption and the drop of its table.
+// A restore repeats orders under new indexes, so a drop ends that only after the last restore that went back. One that
+// it has repeated may have preceded the adoption, and any earlier drop may be such a one.
 func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []*logpb.RowDelete) {
-	drop := p.dropAfter(table, original.GetSeen())
+	through := max(p.dropAfter(table, original.GetSeen()), p.view.Jobs().Forked())
 	for _, d := range p.deletes[table] {
-		if rank < d.Index && d.Index <= drop && spans.Of(d).Overlaps(spans.Of(original)) {
+		if rank < d.Index && d.Index <= through && spans.Of(d).Overlaps(spans.Of(original)) {
 			deletes = append(deletes, d)
 		}
 	}

@@ -28,12 +28,16 @@ func (r *rig) rewrite() {
 
 // takeAll gives an order that takes every file of the table, and carries it out.
 func (r *rig) takeAll(order *logpb.Order) {
+	r.order(order)
+	r.carryOut(r.view().Position().Index)
+}
+
+// carryOut finishes the delete at an index, which takes every file of the table.
+func (r *rig) carryOut(cause uint64) {
 	result := &logpb.JobResult{}
 	for _, file := range r.files() {
 		result.Dropped = append(result.Dropped, jobs.InputOf(file))
 	}
-	r.order(order)
-	cause := r.view().Position().Index
 	job := &logpb.Job{Id: r.log.ID().Bytes(), Kind: jobs.Delete, Table: "t", Cause: cause}
 	result.Passes = []*logpb.JobResult_Pass{{Delete: cause}}
 	result.ReadIndex = r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: r.log.Term, Jobs: []*logpb.Job{job}}}})

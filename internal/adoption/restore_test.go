@@ -1,14 +1,20 @@
 package adoption
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -68,5 +74,62 @@ func TestNoOperatorIsToldToDeleteAnOriginalThatBothHistoriesAdopted(t *testing.T
 		if !slices.Equal(deletion.Originals, []string{"old/0001"}) {
 			t.Errorf("with the first live in %q, the operator is to delete %q", table, deletion.Originals)
 		}
+	}
+}
+
+// misdated reads every object as one of a time that no delete here reaches.
+type misdated struct{ *rig }
+
+func (m misdated) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (model.Original, error) {
+	found, err := m.rig.DescribeOriginal(ctx, objects, task)
+	found.Span = model.Span{Min: 9, Max: 9}
+	return found, err
+}
+
+func (r *rig) backUp() *state.State {
+	var stream bytes.Buffer
+	written := snapshot.Write(&stream, r.view())
+	backup, err := snapshot.Read(&stream)
+	if err := errors.Join(written, err); err != nil {
+		r.t.Fatal(err)
+	}
+	return backup
+}
+
+// restoreWithRepeats goes back to a backup, repeats a drop and then a delete, and lets both finish.
+func (r *rig) restoreWithRepeats(backup *state.State) {
+	lost, index := r.view(), backup.Position().Index
+	start := model.Position{Index: 1000, Term: r.log.Term}
+	backup.BeginEpoch(state.Epoch{Number: 2, Position: start, Began: r.log.Now}, nil)
+	r.log.State = backup
+	r.order(&logpb.Order{Action: &logpb.Order_Drop{Drop: r.log.ID().Bytes()}})
+	drop := backup.Position().Index
+	r.beginErasure()
+	backup.ExtendFork(start.Index)
+	backup.InheritHolds(index, lost)
+	r.log.Pass(time.Second)
+	r.carryOut(drop)
+}
+
+func TestNoErasedRowReturnsOnceARestoreHasRepeatedADropAndADelete(t *testing.T) {
+	for _, first := range []string{"after the backup", "before the backup", "misdated"} {
+		t.Run(first, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.rewrite()
+			backup, a := r.backUp(), r.adoption(false)
+			r.log.Commit(nil, r.files())
+			if first == "misdated" {
+				a.Executor = misdated{r}
+			}
+			r.expectOf(a, 1, 0)
+			if first != "after the backup" {
+				backup = r.backUp()
+			}
+			r.drop()
+			r.expect(false, 1, 0)
+			r.erase()
+			r.restoreWithRepeats(backup)
+			r.expect(false, 0, 0, "would return")
+		})
 	}
 }

@@ -237,15 +237,17 @@ func (s *State) InheritCondemned(later *Bin) {
 // InheritErased remembers, in a restored state, the originals that the history which it ends has adopted and then deleted
 // rows from. The restore repeats those deletes, which must wait for them. Their other rows are lost, so they may be adopted
 // again unless they are condemned. The files are each state's adopted ones, and the erasures are the later one's.
-func (s *State) InheritErased(files iter.Seq[model.File], later *Bin, laterFiles iter.Seq[model.File], erasures iter.Seq[*logpb.Erasure]) {
+// isHidden reports whether a file of this state has no row left to show.
+func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.File) bool, later *Bin, laterFiles iter.Seq[model.File], erasures iter.Seq[*logpb.Erasure]) {
 	type use struct{ table, original string }
 	known, live, byTable := map[model.ID]bool{}, map[use]bool{}, map[string][]*logpb.Erasure{}
 	for alias := range s.originalsAmong(files) {
 		known[alias.ID] = true
 	}
-	for file := range files { // A repeated delete meets these themselves, under whichever alias.
-		alias, _ := model.ParseAlias(file.Key)
-		live[use{file.Table, alias.Original()}] = true
+	for file := range files { // A repeated delete meets these themselves, under whichever alias, unless a drop has come first.
+		if alias, _ := model.ParseAlias(file.Key); !isHidden(&file) {
+			live[use{file.Table, alias.Original()}] = true
+		}
 	}
 	for erasure := range erasures {
 		byTable[erasure.Table] = append(byTable[erasure.Table], erasure)
