@@ -30,6 +30,9 @@ var errOlderCopy = errors.New("an older copy")
 func (w *writer) keepRecord(ctx context.Context) error {
 	w.keepCheckingRecent(ctx)
 	for w.cfg.Runtime.Sleep(ctx, recordInterval) == nil {
+		if w.node.unchecked.Load() != nil { // The bucket was down at the start, and has since shown no witness.
+			w.keepCheckingRecent(ctx)
+		}
 		w.recordWitnessed()
 	}
 	return nil
@@ -39,7 +42,7 @@ func (w *writer) keepRecord(ctx context.Context) error {
 func (w *writer) recordWitnessed() {
 	mark := w.witnessed.Load()
 	if mark != nil && !w.node.away() && w.node.unchecked.Load() == nil {
-		if err := w.node.amendIdentity(func(id *identity) { id.Mark = id.Max(*mark) }); err != nil {
+		if err := w.node.amendIdentity(func(id *identity) { id.Mark, id.WitnessLost = id.Max(*mark), false }); err != nil {
 			w.cfg.Logger.Warn("could not record the witness", "error", err)
 		}
 	}
@@ -170,7 +173,11 @@ func (n *Node) compareWitness(stored discovery.Witness, damaged bool) error {
 	}
 	if stored.ID == "" && !n.away() { // The next start would find this run's witness, and take its word.
 		n.vouched.Store(0)
-		if err := n.amendIdentity(func(id *identity) { id.Index = 0 }); err != nil {
+		if !damaged {
+			n.witnessLost.Store(true)
+			n.unchecked.CompareAndSwap(nil, &unchecked{lookingForObjects})
+		}
+		if err := n.amendIdentity(func(id *identity) { id.Index, id.WitnessLost = 0, n.witnessLost.Load() }); err != nil {
 			return err
 		}
 	}

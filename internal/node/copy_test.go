@@ -149,30 +149,68 @@ func TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			early := replace(t)
 			early.database.Executor = ownsAll{}
-			lacking := early.saved[len(early.saved)-1].String()
-			for range 2 { // Neither a new witness nor a clean stop ends the doubt.
-				early.stopAll()
-				early.startWriters(threeWriters...)
-				for name, n := range early.nodes {
-					early.await(name+" is ready or names the file", func() bool {
-						waiting := n.Status().Waiting
-						return waiting == "" || strings.Contains(waiting, lacking)
-					})
-					if n.Status().Waiting == "" || n.ConfirmEpoch(t.Context()) == nil {
-						t.Fatal("it serves on a copy that lacks a saved file")
-					}
-				}
-			}
-			early.uploadSaved()
-			early.awaitReady()
-			early.must(early.nodes["w1"].ConfirmEpoch(t.Context()))
+			servesOnlyWithTheLastObject(early)
 		})
 	}
 }
 
+func servesOnlyWithTheLastObject(early *cluster) {
+	lacking := early.saved[len(early.saved)-1].String()
+	for range 2 { // Neither a new witness nor a clean stop ends the doubt.
+		early.stopAll()
+		early.startWriters(threeWriters...)
+		for name, n := range early.nodes {
+			early.await(name+" is ready or names the file", func() bool {
+				waiting := n.Status().Waiting
+				return waiting == "" || strings.Contains(waiting, lacking)
+			})
+			if n.Status().Waiting == "" || n.ConfirmEpoch(early.Context()) == nil {
+				early.Fatal("it serves on a copy that lacks a saved file")
+			}
+		}
+	}
+	early.uploadSaved()
+	early.awaitReady()
+	early.must(early.nodes["w1"].ConfirmEpoch(early.Context()))
+}
+
 func TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile(t *testing.T) {
 	need.Long(t)
-	early := olderCopyWithNoWitness(t)
+	servesOnlyWithTheLastObject(olderCopyWithNoWitness(t))
+}
+
+func TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.uploadSaved()
+	for range 20 {
+		c.save("w1")
+	}
+	c.checkSaved()
+	c.stopAll()
+	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
+	servesOnlyWithTheLastObject(c)
+}
+
+func TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.save("w1")
+	c.stopAll()
+	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
+	c.startWriters(threeWriters...)
+	c.awaitReady()
+	c.uploadSaved()
+	c.save("w1") // Its object is absent, and the doubt has ended.
+	c.checkSaved()
+	c.stopAll()
+	c.startWriters(threeWriters...)
+	c.awaitReady()
+}
+
+func TestNoWriterStartsOnACopyFromJustBeforeACrashThatLacksOnlyAnotherProgramsFile(t *testing.T) {
+	need.Long(t)
+	early := copyFromBeforeACrash(t)
 	early.startWriters(threeWriters...)
 	var served error
 	if early.serves(early.nodes["w1"]) {

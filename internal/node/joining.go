@@ -43,9 +43,11 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	n.uncompared.Store(nil)
 	n.unchecked.Store(nil)
-	if id.Role == model.Writer && n.maintainer.private && id.Epoch != 0 && !n.away() { // A move has a search of its own.
+	n.logEnd.Store(nil)
+	n.witnessLost.Store(id.WitnessLost)
+	if id.Role == model.Writer && (n.maintainer.private || id.WitnessLost) && id.Epoch != 0 && !n.away() { // A move has a search of its own.
 		n.vouched.Store(id.Index)
-		n.unchecked.Store(&unchecked{})
+		n.unchecked.Store(&unchecked{lookingForObjects})
 	}
 	status := epochStatus{Status: epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}, id: new(id)}
 	if id.Role == model.Writer && n.away() {

@@ -52,6 +52,10 @@ type Node struct {
 	// vouched is the index up to which the witness has shown that the bucket is no older copy. unchecked is nil once the objects have shown the rest.
 	vouched   atomic.Uint64
 	unchecked atomic.Pointer[unchecked]
+	// logEnd is where a writer's log ended at the start, or nil until it has been opened.
+	logEnd atomic.Pointer[model.Position]
+	// witnessLost is the identity's WitnessLost.
+	witnessLost atomic.Bool
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]
 	// converts is set on a writer that takes part in a conversion. Only takePart uses it.

@@ -16,19 +16,20 @@ import (
 // The mark of a directory vouches for its bucket only up to an index. A copy from just before a crash passes that, and
 // so does one with no witness. But the log names the later files, and an object is uploaded before its file is committed.
 // So a writer that starts looks for the objects of the newest ones, and uploads nothing until it has found them.
-// That takes an executor whose files are private, since no commit shows that another program's file has an object.
+// After a crash that takes an executor whose files are private, since no commit shows that another program's file has an
+// object. A lost witness shows that the bucket has lost objects, so the other files are then looked for too.
 //
 // It does not exit, since an object that is lost for good looks the same, and only a running cluster can drop its file.
 
 // recentFiles is more than one, since uploads do not end in the order of their commits.
 const recentFiles = 8
 
+const lookingForObjects = "looking for the objects of the newest files"
+
 var errLogNotApplied = errors.New("it has yet to apply its log")
 
 // unchecked is a log for whose newest files the bucket has yet to show the objects.
 type unchecked struct {
-	// last is where it ended at the start, or nil until it has been opened.
-	last *model.Position
 	// waiting says why the writer is not ready. It is empty while the bucket gives no answer.
 	waiting string
 }
@@ -66,16 +67,16 @@ func (n *Node) checkRecent(ctx context.Context) error {
 	if log == nil {
 		return nil
 	}
-	view := n.cfg.Replica.View()
-	if log.last == nil || view == nil || trust.Newer(*log.last, view.Position()) {
+	last, view := n.logEnd.Load(), n.cfg.Replica.View()
+	if last == nil || view == nil || trust.Newer(*last, view.Position()) {
 		return errLogNotApplied
 	}
 	var absent []model.File
 	err := n.checkNotBehind(ctx)
 	if err == nil {
-		absent, err = n.objectSearch().ask(ctx, newestFiles(view, n.vouched.Load(), log.last.Index, n.maintainer.owns))
+		absent, err = n.absentOfNewest(ctx, view, last.Index)
 	}
-	left := &unchecked{last: log.last}
+	left := &unchecked{}
 	switch {
 	case err != nil:
 	case len(absent) == 0:
@@ -90,14 +91,54 @@ func (n *Node) checkRecent(ctx context.Context) error {
 	return err
 }
 
-// newestFiles returns the last recentFiles of the executor's that were added after one index and through another.
-func newestFiles(view *state.View, after, through uint64, owns func(model.File) bool) (files []model.File) {
+// absentOfNewest returns those of the newest files through an index whose objects should be there, and are not.
+func (n *Node) absentOfNewest(ctx context.Context, view *state.View, through uint64) ([]model.File, error) {
+	search := n.objectSearch()
+	if n.maintainer.private {
+		absent, err := search.ask(ctx, newestFiles(view, n.vouched.Load(), through, n.maintainer.owns))
+		if err != nil || len(absent) > 0 {
+			return absent, err
+		}
+	}
+	if !n.witnessLost.Load() {
+		return nil, nil
+	}
+	isOther := func(file model.File) bool { return !n.maintainer.private || !n.maintainer.owns(file) }
+	newest := newestFiles(view, 0, through, isOther)
+	absent, err := search.ask(ctx, newest)
+	if err != nil || len(absent) < len(newest) || len(newest) == 0 {
+		return absent, err
+	}
+	// A program may keep its objects elsewhere. So, as after a move, such files count only if some have objects here.
+	sample := firstFiles(view, isOther)
+	alsoAbsent, err := search.ask(ctx, sample)
+	if err != nil || len(alsoAbsent) == len(sample) {
+		return nil, err
+	}
+	return absent, nil
+}
+
+// firstFiles returns the first recentFiles of a kind, in the order of the catalog.
+func firstFiles(view *state.View, wanted func(model.File) bool) (files []model.File) {
+	for file := range view.Catalog().AddedAfter(0) {
+		if wanted(file) {
+			files = append(files, file)
+		}
+		if len(files) == recentFiles {
+			break
+		}
+	}
+	return files
+}
+
+// newestFiles returns the last recentFiles of a kind that were added after one index and through another.
+func newestFiles(view *state.View, after, through uint64, wanted func(model.File) bool) (files []model.File) {
 	newestFirst := func(a, b model.File) int { return cmp.Compare(b.Index, a.Index) }
 	// It goes back in growing steps, so as not to read a large catalog whole.
 	for end, step := through, uint64(recentFiles); end > after && len(files) < recentFiles; step *= 8 {
 		start := end - min(step, end-after)
 		for file := range view.Catalog().AddedAfter(start) {
-			if file.Index > end || !owns(file) {
+			if file.Index > end || !wanted(file) {
 				continue
 			}
 			place, _ := slices.BinarySearchFunc(files, file, newestFirst)

@@ -11,9 +11,26 @@ It does not advance its mark meanwhile, and it lowers the mark durably if it fin
 
 To exit, as after a move, was rejected. One lost object would then keep down the cluster that has to drop its file.
 
-**Left open.** Another program's commit is not checked against the bucket. A file of its that never had an object here, and one that the copy lacks, look the same, and the first must not stop ingest. Such programs upload by themselves anyway.
+**The first fix left open.** Another program's commit is not checked against the bucket. A file of its that never had an object here, and one that the copy lacks, look the same, and the first must not stop ingest. Such programs upload by themselves anyway.
 The first attempt looked for all files that the executor owns. The simulator's clients commit such files with no object, and 20 of 284 seeds stalled. So only an executor with `Private` files, as the built-in one has, gets the check.
 
 **Cost.** After a crash, one round of up to 8 reads before the first upload. A restarted writer's uploads also wait, for up to 5 s each, until it has applied its whole log.
 
-**Tests.** `TestWritersOnACopyWithNoWitnessTakePointsOnceItsLostFilesAreDropped` on real processes, which found that the first fix passed over a writer that had only just joined, and `TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway`. Its first form, with no executor, is now `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile`, and is expected to fail.
+**Tests.** `TestWritersOnACopyWithNoWitnessTakePointsOnceItsLostFilesAreDropped` on real processes, which found that the first fix passed over a writer that had only just joined, and `TestNoWriterStartsOnAnOlderCopyThatItsWitnessDoesNotGiveAway`. Its first form, with no executor, is now `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile`.
+
+## The second attempt
+
+A witness that the directory has recorded and the bucket lacks is evidence by itself: the bucket has lost objects. So then, and only then, a writer also asks for the 8 newest of all other files.
+As after a move, those count only if some such file has an object here. The directory records the lost witness until the check has passed, so a restart passes over nothing. An ordinary restart makes no further call.
+
+**Cost.** After the loss of its witness, a writer is not ready while one of those files lacks its object, even if it never had one. It may read its whole catalog to find them.
+
+**Left open.**
+
+- A copy from the last 11 s before a crash. Take two histories in which a program commits a file and the writers crash at once. In one the file has no object. In the other it has, and the bucket is put back to just before the upload.
+  The disks and the bucket are the same in both. To tell them apart, each commit would have to wait for a read of its object, and so would stop with the bucket.
+- A writer that is not ready still takes commits. To refuse them would help only if they also waited for the check after every restart.
+- With no private executor, a leader whose maintenance began before it read its witness goes on with that. A writer that crashed in its first 10 s has recorded no witness.
+
+**Tests.** `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile` now passes, as do `TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles` and `TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere`.
+`TestNoWriterStartsOnACopyFromJustBeforeACrashThatLacksOnlyAnotherProgramsFile` is expected to fail.
