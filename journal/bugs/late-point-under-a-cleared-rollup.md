@@ -25,4 +25,9 @@ With two links cleared, only the lower was dirty, so the whole chain is now aske
 
 **Tests.** `TestALatePointUnderAClearedRollupIsCountedOnceThatIsSetAgain`, `TestALatePointThatAClearedRollupCouldNeverCountIsRefused`, `TestAClearedRollupRefusesAFileInAFrozenWindow`.
 
+## A false alarm during a roll
+
 A tester (a model) found a cost during a roll. Nodes of 13e2537 lack this rule, so they report `policy_late` for the rows that a newer leader keeps until their window ends.
+
+Each node works that out from the state, with its own code. It would be silent only if the rows expired, which is the race above, or if the leader paused or changed the operator's policy. So it stays.
+`TestAnOldNodeCallsNoRetentionLateThatWaitsForAClearedRollupsWindow` shows it on that release's program, and is expected to fail.
