@@ -35,3 +35,30 @@ func TestWorkWaitsForACollectionThatIsLate(t *testing.T) {
 		}
 	}
 }
+
+// The limit is that of a large machine. Collections end by themselves when they are meant to, or never.
+func TestWorkWaitsForALateCollectionFarBelowTheLimit(t *testing.T) {
+	const limit, live, goal, task = 100 << 30, 100 << 20, 200 << 20, 4 << 20
+	for _, late := range []bool{true, false} {
+		b, now := New(Config{}), pace{live: live, goal: goal}
+		var garbage, waits int64
+		collect := func() { garbage, now.cycles = 0, now.cycles+1 }
+		b.brake.heap = func() (_, _, _ int64) { return limit, live, live + garbage }
+		b.brake.pace = func() pace { return now }
+		b.brake.collect = func() { collect(); waits++ }
+		for range 500 {
+			held := b.Part(model.IngestMemory).Empty()
+			held.Grow(task)
+			held.Release()
+			if garbage, now.allocated = garbage+task, now.allocated+task; live+garbage > 2*goal {
+				t.Fatalf("the heap has %d MiB", (live+garbage)>>20)
+			}
+			if !late && live+garbage >= goal {
+				collect()
+			}
+		}
+		if !late && waits > 0 {
+			t.Errorf("work waited for %d collections, though none was late", waits)
+		}
+	}
+}

@@ -97,24 +97,44 @@ func (l Limits) Own() {
 	runtime.GOMAXPROCS((max(l.Cores, 2) + spareThreads) * 4 / 3)
 	debug.SetMemoryLimit(l.Memory)
 	if os.Getenv("GOGC") == "" {
-		tuneCollector(l.Memory, 100)
+		collector.Lock()
+		collector.limit, collector.percent = l.Memory, 100
+		collector.Unlock()
+		keepTuningCollector()
 	}
 }
 
 // working is what the ingest and the maintenance of the process's node held at the last look.
 var working atomic.Int64
 
+// collector is what Go's collector was last set to. Its limit is zero unless this package tunes it.
+var collector struct {
+	sync.Mutex
+	limit   int64
+	percent int
+}
+
+// keepTuningCollector runs again after each collection, but on a busy machine a whole collection late. So Follow tunes too.
+func keepTuningCollector() {
+	tuneCollector()
+	runtime.AddCleanup(new([64]byte), func(struct{}) { keepTuningCollector() }, struct{}{})
+}
+
 // tuneCollector keeps a large catalog from taking twice its size, as Go's default would let it. The catalog
 // has almost no pointers, so collecting more often costs little. Work has many, and during a collection no thread is
-// idle for consensus, so a busy node collects less often. The limit on memory still holds. It runs again after each collection.
-func tuneCollector(limit int64, percent int) {
+// idle for consensus, so a busy node collects less often. The limit on memory still holds.
+func tuneCollector() {
+	collector.Lock()
+	defer collector.Unlock()
+	if collector.limit == 0 {
+		return
+	}
 	live, _ := liveHeap()
 	live = max(live, 1) // It is zero before the first collection.
-	if wanted := collectorPercent(live, working.Load(), limit); wanted != percent {
-		percent = wanted
-		debug.SetGCPercent(percent)
+	if wanted := collectorPercent(live, working.Load(), collector.limit); wanted != collector.percent {
+		collector.percent = wanted
+		debug.SetGCPercent(wanted)
 	}
-	runtime.AddCleanup(new([64]byte), func(percent int) { tuneCollector(limit, percent) }, percent)
 }
 
 // collectorPercent returns how much garbage to allow, as GOGC does. Each change stops the world for a moment, so
@@ -159,6 +179,7 @@ func (b *Budget) Follow(ctx context.Context, files func() int) {
 			peak := b.takePeak()
 			unreserved, earlierPeak, seen = live-max(peak, earlierPeak), peak, cycle
 			measuredAt = time.Now()
+			tuneCollector()
 		}
 		working.Store(b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
 		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))

@@ -129,15 +129,18 @@ func mergeOf(view *state.View, end *logpb.JobEnd) (m merge, err error) {
 	}
 	// A later delete is left out on both sides: it may be over before the landing, and then hides no forged row.
 	// An expiry does not say when it began, so it counts on both.
-	table := view.Jobs().Table(m.claim.Table)
+	annotate := view.Annotator(m.claim.Table)
 	for i := range m.inputs {
-		table.Annotate(&m.inputs[i])
-		m.inputs[i].PendingDeletes = slices.DeleteFunc(m.inputs[i].PendingDeletes, func(d model.Delete) bool { return d.Index > read })
+		input := &m.inputs[i]
+		annotate(input)
+		if later := slices.IndexFunc(input.PendingDeletes, func(d model.Delete) bool { return d.Index > read }); later >= 0 {
+			input.PendingDeletes = input.PendingDeletes[:later:later]
+		}
 	}
 	for _, output := range end.Result.Outputs {
 		file := jobs.OutputFile(m.claim.Table, output)
 		file.AsOf = read
-		table.Annotate(&file)
+		annotate(&file)
 		file.PendingDeletes = nil
 		m.outputs = append(m.outputs, file)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,51 @@ func TestAWritersExecutorJudgesOnlyMergesOfItsOwnFormat(t *testing.T) {
 			})
 		})
 	}
+}
+
+// overheard is a compactor's log that shows each command to a function first.
+type overheard struct {
+	*node
+	hear func(*logpb.JobsCommand)
+}
+
+func (o overheard) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	_, work := workOf(command)
+	o.hear(work)
+	return o.node.Propose(ctx, command)
+}
+
+// A list for each of 4,096 inputs, under the most deletes, would take 320 MiB that no budget counts.
+func TestTheInputsOfAMergeAndOfItsCheckShareTheirPendingDeletes(t *testing.T) {
+	const files, deletes = 20, 40
+	scenario(t, func(c *cluster) {
+		for i := range files {
+			c.write("raw", point(time.Duration(i), "a", 1))
+		}
+		for i := range deletes {
+			c.delete("raw", model.AllTime(), fmt.Sprint("t", i))
+		}
+		var checked atomic.Int64
+		check := func(whose string, inputs []model.File) {
+			checked.Add(1)
+			for _, input := range inputs {
+				if len(input.PendingDeletes) != deletes || &input.PendingDeletes[0] != &inputs[0].PendingDeletes[0] {
+					t.Errorf("an input of the %s has a list of its own, with %d deletes", whose, len(input.PendingDeletes))
+					return
+				}
+			}
+		}
+		n := c.newNode("compactor", using(streamingToy{during: func(inputs []model.File, _ model.Budget) { check("merge", inputs) }}), forwarding)
+		log := overheard{n, func(work *logpb.JobsCommand) {
+			if work.GetEnd().GetResult() != nil {
+				m, _ := mergeOf(c.view(), work.GetEnd())
+				check("check", m.inputs)
+			}
+		}}
+		n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, log, n.member) })
+		c.until("the merge", time.Minute, func() bool { return len(c.files("raw")) == 1 })
+		c.equal("looks at the inputs", checked.Load(), 2)
+	})
 }
 
 func TestAWriterWithNoStateLeavesAClaimToAnother(t *testing.T) {

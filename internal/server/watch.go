@@ -27,8 +27,9 @@ func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.Watc
 				return err
 			}
 		}
-		for _, event := range events {
-			message := api.WatchResponseOf(event)
+		for i := range events {
+			message := api.WatchResponseOf(events[i])
+			events[i] = model.Event{} // A client that stalls is to hold only the bytes that it has yet to take.
 			if err := checkReceivable(req.Peer().Protocol, message); err != nil {
 				return err
 			}

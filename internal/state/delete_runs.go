@@ -27,10 +27,10 @@ type deleteRun struct {
 	from, to int
 }
 
-// share returns a list that equals the given one, which it may keep.
+// share returns a list that equals the given one, which the caller may then write over.
 func (r *deleteRuns) share(list []model.Delete) []model.Delete {
 	if len(list) < leastRunDeletes {
-		return list
+		return append([]model.Delete(nil), list...)
 	}
 	if len(r.runs) > mostRuns || r.held > mostRunDeletes {
 		*r = deleteRuns{}
@@ -41,6 +41,7 @@ func (r *deleteRuns) share(list []model.Delete) []model.Delete {
 			return slices.Clip(run.room[run.from+max(start, 0):][:len(list)])
 		}
 	}
+	list = slices.Clone(list)
 	r.runs = append(r.runs, &deleteRun{room: list, to: len(list)})
 	r.held += cap(list)
 	return slices.Clip(list)

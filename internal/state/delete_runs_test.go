@@ -24,6 +24,7 @@ func TestSharingChangesNoListOfDeletes(t *testing.T) {
 			}
 			given = append(given, slices.Clone(list))
 			shared = append(shared, runs.share(list))
+			clear(list)
 			_ = append(shared[len(shared)-1], model.Delete{}) // As a caller may.
 		}
 		if !reflect.DeepEqual(given, shared) {

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -134,20 +135,31 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 		list = v.catalog.Rows
 	}
 	return func(yield func(*catalog.Row, *model.File) bool) {
-		table := v.jobs.Table(q.Table)
-		var shared model.DeleteLists
-		var runs deleteRuns
+		table, annotate := v.jobs.Table(q.Table), v.Annotator(q.Table)
 		var file model.File
 		list(q)(func(row *catalog.Row) bool {
 			if row.CopyTo(&file); !table.MayHide(&file) {
 				return yield(row, nil)
 			}
 			file = row.File(q.Table)
-			table.Annotate(&file)
-			file.PendingDeletes = runs.share(file.PendingDeletes)
-			shared.Share(&file)
+			annotate(&file)
 			return yield(row, &file)
 		})
+	}
+}
+
+// Annotator returns a function that tells files of a table which of their rows a read must hide. The files share their
+// lists of deletes, so nobody may write to one. It is not safe for concurrent use.
+func (v *View) Annotator(table string) func(*model.File) {
+	t := v.jobs.Table(table)
+	var room []model.Delete
+	var runs deleteRuns
+	var shared model.DeleteLists
+	return func(file *model.File) {
+		room = slices.Grow(room, len(t.Deletes))
+		t.AnnotateIn(room, file)
+		file.PendingDeletes = runs.share(file.PendingDeletes)
+		shared.Share(file)
 	}
 }
 

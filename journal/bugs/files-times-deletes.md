@@ -15,7 +15,12 @@ A query is charged for each list that differs, and is refused past 640 MiB. List
 **A job's inputs.** With a file between each two of 1,024 pending deletes, every file had another list, and a job held about 50 MB of them. A listing now keeps such lists as pieces of one run, which grows at either end.
 That covers deletes of series, of all that is older than some time, and of a range that moves on, in any order of the files (`TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes`, which was an expected failure, and `TestSharingChangesNoListOfDeletes`).
 
+**A merge's inputs.** A second fixer (a model) found by reading that a merge, and a writer's check of it, looked their inputs up one by one, past that sharing. Each input had a list of its own even under deletes of one shape, which for 4,096 inputs under 1,024 deletes comes to 320 MiB.
+They now share as a listing does (`TestTheInputsOfAMergeAndOfItsCheckShareTheirPendingDeletes`).
+
 **Left.** Deletes of scattered ranges give each file another subset, which no run holds, and a job is not charged for those. Only an administrator can order them. `TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes` is expected to fail.
 Lists of pointers would take a twelfth as much, but `File.PendingDeletes` is public.
+Two other ways were read through, and not built. To give each file the deletes that miss it too would make the lists pieces of one run, but a fold takes a delete that has left a file's list for rows that are back, and would recount.
+To reserve for the lists would have a job hold memory while it waits for the executor's, which the budget forbids since it can deadlock.
 
 **Tests.** `TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing`, `TestAQueryIsChargedForEachDifferentListOfDeletes`, `TestAQueryNeedsRoomForWhatItsFilesHide`. The reader of the first case now peaks at 83 MiB.

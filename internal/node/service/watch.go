@@ -18,7 +18,7 @@ var errStopping = model.Refuse(model.Unreachable, "this node is stopping; watch 
 // Watch calls send with each batch of changes to a table after an index, until send fails or ctx
 // ends. The first batch comes at once, and may be empty. Nothing queues for a slow watcher: it
 // reads the replica's bounded history, and is refused once that has moved past it. A batch holds only
-// the events for which hasRoom agreed, and the others wait.
+// the events for which hasRoom agreed, and the others wait. It is for send to keep or change.
 //
 // A watch has no label, and a quiet one would pass for a quiet table. So a node that has sent all
 // it has, and may be over MaxStaleness behind, refuses to go on.

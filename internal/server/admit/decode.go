@@ -24,6 +24,12 @@ const freelyDecodedBytes = 1 << 20
 // told of no request or server. So the whole process uses that of its newest Gate.
 var decoding atomic.Pointer[budget.Part]
 
+// marshalJSON begins with room for a list of files, whose JSON is about twice its protobuf. A buffer that grew would take
+// five times its size, and so more than the reply is charged.
+func marshalJSON(m proto.Message) ([]byte, error) {
+	return protojson.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(m)*5/2), m)
+}
+
 // unmarshalJSON refuses a field that it does not know: a delete with "tag" for "tags" must not
 // match every row.
 func unmarshalJSON(data []byte, m proto.Message) error {

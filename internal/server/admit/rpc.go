@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -28,8 +27,8 @@ func HandlerOptions() connect.HandlerOption {
 		ReadLimit,
 		connect.WithCompressMinBytes(math.MaxInt), // near clients lose more time to gzip than they save
 		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal, surveyProto}),
-		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON, surveyJSON}),
-		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON, surveyJSON}),
+		connect.WithCodec(codec{"json", marshalJSON, unmarshalJSON, surveyJSON}),
+		connect.WithCodec(codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, surveyJSON}),
 		connect.WithInterceptors(refusals{}),
 	)
 }

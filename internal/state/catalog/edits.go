@@ -49,7 +49,11 @@ func (e Edits) wellFormed() bool {
 
 // Of returns the net effect on one table: a file that was added and then removed is in neither list.
 func (e Edits) Of(table string) (add, remove []model.File) {
-	places := map[model.ID]int{}
+	// Lists that grew would take five times their size, which is more than a watch is charged.
+	var count [removed + 1]int
+	e.each(table, func(kind byte, _ packed.Record) { count[kind]++ })
+	add, remove = slices.Grow(add, count[added]), slices.Grow(remove, count[removed])
+	places := make(map[model.ID]int, count[added])
 	e.each(table, func(kind byte, record packed.Record) {
 		var r Row
 		r.read(&record)
@@ -62,6 +66,9 @@ func (e Edits) Of(table string) (add, remove []model.File) {
 			remove = append(remove, file)
 		}
 	})
+	if len(remove) == 0 {
+		remove = nil
+	}
 	return slices.DeleteFunc(add, func(f model.File) bool { return f.Key == "" }), remove
 }
 

@@ -46,6 +46,23 @@ func TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes(t *testing.T) {
 	}
 }
 
+func TestAListingMakesNoListOfDeletesForEachFile(t *testing.T) {
+	const files, deletes = 500, 100
+	p := newPlanner(t)
+	minute := p.minuteAgo(0)
+	for range files {
+		p.add("raw", minute)
+	}
+	list := func() { p.files("raw", model.AllTime()) }
+	plain := testing.AllocsPerRun(3, list)
+	for range deletes {
+		p.must(p.delete("raw", minute))
+	}
+	if more := testing.AllocsPerRun(3, list) - plain; more >= files {
+		t.Errorf("the deletes cost a listing of %d files %v allocations", files, more)
+	}
+}
+
 func TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes(t *testing.T) {
 	p, random := newPlanner(t), rand.New(rand.NewPCG(1, 1))
 	instant := func() model.Span {

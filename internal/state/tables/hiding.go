@@ -66,8 +66,11 @@ func (h *hiding) deletesAfter(index uint64) []PendingDelete {
 }
 
 // Annotate tells a file of the table which of its rows a read must hide.
-func (h *hiding) Annotate(f *model.File) {
-	f.PendingDeletes, f.Expired = nil, h.expiredOf(f)
+func (h *hiding) Annotate(f *model.File) { h.AnnotateIn(nil, f) }
+
+// AnnotateIn is Annotate with the list of deletes written over room, so that a listing need not make one for each file.
+func (h *hiding) AnnotateIn(room []model.Delete, f *model.File) {
+	f.PendingDeletes, f.Expired = room[:0], h.expiredOf(f)
 	deletes := h.deletesAfter(f.Seen())
 	for i := range deletes {
 		if deletes[i].Touches(f) {
