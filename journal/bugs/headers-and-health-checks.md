@@ -12,7 +12,7 @@ An admitted request's answer is sent while it still counts as unanswered. Header
 
 **Wrong guess.** Deadlines alone. A client opens streams faster than any fair deadline ends them.
 
-**Cost.** One more frame for each answer over HTTP/2. In a flood, probes over HTTP/2 are cut off too; those over HTTP/1 are not.
+**Cost.** One more frame for each answer over HTTP/2. In a flood, probes over HTTP/2 were cut off too, until [a later fix](flood-cuts-off-probes.md).
 
 What a connection holds before any handler runs has [a fix of its own](connections-that-wait.md).
 

@@ -14,8 +14,10 @@ const (
 	smallHeaderBytes = 4 << 10
 	// fieldBytes is what a header's field takes besides its text.
 	fieldBytes = 128
-	// maxWaiting bounds the requests that wait for their clients and were not admitted.
-	maxWaiting = 8192
+	// maxWaiting bounds the requests that wait for their clients and were not admitted. Beyond it, a connection
+	// may have maxOwnWaiting at its own charge, so that a flood on other connections cuts no probe off.
+	maxWaiting    = 8192
+	maxOwnWaiting = 2
 )
 
 // door bounds what callers hold before anything has checked their credentials. A request that finds no room
@@ -58,7 +60,7 @@ func (d *door) guard(next http.Handler) http.Handler {
 		case r.ProtoMajor == 1 && r.ContentLength != 0: // net/http waits for the rest of the body.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout)) // fails only on a closed connection
 		case r.ProtoMajor > 1 && !admitted:
-			d.wait(func() { deliver(w, r, headerTimeout) })
+			d.wait(r, func() { deliver(w, r, headerTimeout) })
 		}
 	})
 }
@@ -66,7 +68,7 @@ func (d *door) guard(next http.Handler) http.Handler {
 // open serves a handler that needs no credential, and yet reads a body or flushes.
 func (d *door) open(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		d.wait(func() {
+		d.wait(r, func() {
 			control, deadline := http.NewResponseController(w), time.Now().Add(headerTimeout)
 			_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // fail only on a closed connection
 			next.ServeHTTP(w, r)
@@ -74,9 +76,16 @@ func (d *door) open(next http.Handler) http.Handler {
 	})
 }
 
-func (d *door) wait(forClient func()) {
-	defer d.waiting.Add(-1)
-	if d.waiting.Add(1) > maxWaiting {
+func (d *door) wait(r *http.Request, forClient func()) {
+	if d.waiting.Add(1) <= maxWaiting {
+		defer d.waiting.Add(-1)
+		forClient()
+		return
+	}
+	d.waiting.Add(-1)
+	v := visitorOf(connOf(r))
+	defer v.addOwnWaiting(-1)
+	if v.addOwnWaiting(1) > maxOwnWaiting {
 		panic(http.ErrAbortHandler)
 	}
 	forClient()

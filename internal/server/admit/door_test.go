@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
@@ -34,6 +33,11 @@ func (r *rig) dial() net.Conn {
 // stall sends a request over HTTP/2 and gives its answer no window. An empty body is never ended.
 // The result waits until the node has reset the stream.
 func (r *rig) stall(path, body string, fields int) (awaitReset func()) {
+	return r.stallMany(1, path, body, fields)
+}
+
+// stallMany sends the requests on one connection. The result waits until the node has reset one more of them.
+func (r *rig) stallMany(requests uint32, path, body string, fields int) (awaitReset func()) {
 	conn, block := r.dial(), new(bytes.Buffer)
 	framer, encoder := http2.NewFramer(conn, conn), hpack.NewEncoder(block)
 	header := [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", path}, {"content-type", "application/json"}}
@@ -46,9 +50,11 @@ func (r *rig) stall(path, body string, fields int) (awaitReset func()) {
 	_, err := io.WriteString(conn, http2.ClientPreface)
 	r.check(err)
 	r.check(framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
-	r.check(framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
-	if body != "" {
-		r.check(framer.WriteData(1, true, []byte(body)))
+	for i := range requests {
+		r.check(framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+		if body != "" {
+			r.check(framer.WriteData(2*i+1, true, []byte(body)))
+		}
 	}
 	return func() {
 		r.t.Helper()
@@ -82,7 +88,10 @@ func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T
 	r.door.waiting.Add(maxWaiting - 2)
 	unfinished, untaken := r.stall(healthCheck, "", 0), r.stall("/nowhere", "{}", 0)
 	r.await("both wait", func() bool { return r.door.waiting.Load() == maxWaiting })
-	r.stall(healthCheck, "", 0)()
+	r.stallMany(maxOwnWaiting+1, healthCheck, "", 0)()
+	if r.door.waiting.Load() < maxWaiting {
+		t.Error("the request that had no place was not cut off before the others' time was up")
+	}
 	r.expect(servertest.H2C(t, 0), api.CatalogServiceListTablesProcedure, http.StatusOK)
 
 	conn := r.dial()
@@ -113,5 +122,19 @@ func TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait(t *testing.T) {
 	}
 	r.check(probe())
 	r.door.waiting.Add(maxWaiting)
-	known.Bug(t, probe())
+	for range 10 {
+		r.check(probe())
+		r.expect(prober, healthCheck, http.StatusOK)
+	}
+}
+
+func TestARequestThatWaitsAtAFullDoorIsChargedToItsConnection(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	r.door.waiting.Add(maxWaiting)
+	awaitReset := r.stallMany(maxOwnWaiting+1, "/nowhere", "{}", 0)
+	awaitReset()
+	if held := r.door.lobby.strangers.Held(); held < r.door.lobby.strangerBytes+maxOwnWaiting*connectionBytes {
+		t.Errorf("the connection is charged %d bytes", held)
+	}
 }

@@ -43,6 +43,8 @@ type visitor struct {
 	// Each can be sent in a dozen bytes.
 	streams      int64
 	streamsSince time.Time
+	// ownWaiting counts its requests that wait although the door is full. Each holds as much as a connection does.
+	ownWaiting int64
 	// multiplexed is set once it has had one. Over HTTP/1, all that follows an admitted request is that request's body.
 	multiplexed bool
 	// steps counts its reads and streams since its last turn.
@@ -86,14 +88,15 @@ func (v *visitor) charge() int64 {
 	if v.gone {
 		return 0
 	}
+	unadmitted := streamBytes*v.streams + connectionBytes*min(v.ownWaiting, maxOwnWaiting)
 	if v.admitted > 0 {
-		return max(streamBytes*v.streams+min(queuedPerByte*v.unanswered, maxQueuedBytes)-busyBytes, 0)
+		return max(unadmitted+min(queuedPerByte*v.unanswered, maxQueuedBytes)-busyBytes, 0)
 	}
 	least := v.lobby.strangerBytes
 	if v.regular() {
 		least = connectionBytes
 	}
-	return least + parsedBytes*min(v.received, maxUnparsedBytes) + min(v.received, maxQueuedBytes) + streamBytes*v.streams
+	return least + parsedBytes*min(v.received, maxUnparsedBytes) + min(v.received, maxQueuedBytes) + unadmitted
 }
 
 func (v *visitor) regular() bool { return v.held.Part == v.lobby.regulars }
@@ -180,6 +183,15 @@ func (v *visitor) addStream() {
 		}
 		v.streams, v.steps, v.multiplexed = v.streams+1, v.steps+1, true
 	})
+}
+
+// addOwnWaiting changes that count, and returns it.
+func (v *visitor) addOwnWaiting(more int64) (count int64) {
+	v.update(func() {
+		v.ownWaiting += more
+		count = v.ownWaiting
+	})
+	return count
 }
 
 // forgetStreams waits until the handlers of those that were reset have surely run.
