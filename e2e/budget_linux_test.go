@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/parquet-go/parquet-go"
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -167,6 +169,39 @@ func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
 		c.check(err)
 	}
 	c.mustHaveFitted(c.leader())
+}
+
+// The original holds each text once, and its copy is ten times as large.
+func TestTheLeastWriterDeletesFromAnOriginalWithALargeDictionary(t *testing.T) {
+	needSmallMemory(t)
+	type row struct {
+		At      time.Time `parquet:"at,timestamp(microsecond)"`
+		Turbine string    `parquet:"turbine"`
+		Config  string    `parquet:"config,dict"`
+	}
+	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", "256MiB"}})
+	rows, began := make([]row, 100_000), hoursAgo(3)
+	for i := range rows {
+		rows[i] = row{began.Add(time.Duration(i) * time.Millisecond), "south", rows[i%10_000].Config}
+		for len(rows[i].Config) < 1040 {
+			rows[i].Config += rand.Text()
+		}
+	}
+	rows[0].Turbine = "north"
+	var body bytes.Buffer
+	c.check(parquet.Write(&body, rows))
+	c.upload("old/f.parquet", body.Bytes())
+	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted 1 file")
+
+	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(2)), "is removed")
+	left := 0
+	for _, file := range c.files("wind") {
+		left += int(file.Rows)
+	}
+	if left != len(rows)-1 {
+		t.Errorf("%d rows are left", left)
+	}
+	c.check(c.checkPeak(c.leader(), 256<<20))
 }
 
 func addingAMegabyte() model.Change {

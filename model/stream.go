@@ -37,6 +37,10 @@ type Abilities struct {
 // ErrTooLarge asks for a task in smaller parts. It is allowed only if the Budget is Splittable.
 var ErrTooLarge = errors.New("the task is too large for its budget")
 
+// ErrCopyTooLarge says that the copy of one file cannot be held in the outputs that its Budget allows. The job fails, and
+// the next attempt allows the most outputs.
+var ErrCopyTooLarge = errors.New("the copy is far larger than its input")
+
 // Sink takes a task's outputs. Several may be under way at once.
 type Sink interface {
 	// Create begins an output. Call it only once there is a row to write.

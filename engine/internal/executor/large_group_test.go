@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -136,11 +137,14 @@ func TestTimestampFieldsAreCountedAsTheStringsThatTheyBecome(t *testing.T) {
 // The engine's files have no dictionary for a field, and these texts repeat too far apart to compress.
 func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
 	t.Parallel()
-	err := deleteFromOriginal(t, configs(100_000, 10_000), 100_000, 1) // The file is small, so its job has one key.
-	if err != nil && !strings.Contains(err.Error(), "more memory") {
-		t.Fatal(err)
+	rows := configs(100_000, 10_000)
+	// The file is small, so its first job has one key. That error gets the next job the most.
+	if err := deleteFromOriginal(t, rows, len(rows), 1); !errors.Is(err, model.ErrCopyTooLarge) {
+		t.Errorf("the first job ends with %v", err)
 	}
-	known.Bug(t, err)
+	if err := deleteFromOriginal(t, rows, len(rows), 128); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {

@@ -33,7 +33,7 @@ func (o *boundedOutput) Write(data []byte) (int, error) {
 	o.written += int64(len(data))
 	o.sink.unfinished += int64(len(data))
 	if o.sink.unfinished > o.sink.most {
-		return 0, fmt.Errorf("the copy is far larger than its input, and takes over %d MiB: give this node more memory", o.sink.most>>20)
+		return 0, fmt.Errorf("%w, and one output takes over %d MiB: if this lasts, give this node more memory", model.ErrCopyTooLarge, o.sink.most>>20)
 	}
 	return o.OutputWriter.Write(data)
 }

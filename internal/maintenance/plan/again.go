@@ -52,7 +52,7 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer, memory 
 		case !job.hasRoomFor(file, memory):
 			return job, nil
 		default:
-			job.addRewrite(file, memory)
+			job.addRewrite(file, partsOf(view, &file, memory), memory)
 		}
 	}
 	if len(job.Rewrite) == 0 {

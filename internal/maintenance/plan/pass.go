@@ -146,7 +146,7 @@ func (p *pass) visit(t *rewriteTurn, job *Job, file model.File) bool {
 	case dropped:
 		job.Drop = append(job.Drop, file)
 	case rewritten:
-		job.addRewrite(file, t.memory)
+		job.addRewrite(file, partsOf(t.view, &file, t.memory), t.memory)
 	default:
 	}
 	for _, n := range touching {

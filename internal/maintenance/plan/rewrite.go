@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -12,8 +14,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// MaxRewrites bounds the files that one job rewrites.
-const MaxRewrites = 32
+const (
+	// MaxRewrites bounds the files that one job rewrites, and mostParts the outputs of each.
+	MaxRewrites = 32
+	mostParts   = jobs.MaxFiles / MaxRewrites
+)
 
 func rewrites(t *tables.Table) bool { return len(t.Deletes) > 0 }
 
@@ -119,7 +124,7 @@ func (t *rewriteTurn) offerTrims() {
 		case fate == dropped:
 			job.Drop = append(job.Drop, file)
 		case fate == rewritten && job.hasRoomFor(file, t.memory):
-			job.addRewrite(file, t.memory)
+			job.addRewrite(file, partsOf(t.view, &file, t.memory), t.memory)
 		}
 	}
 	if t.lane.wide = nil; len(job.Drop)+len(job.Rewrite) > 0 {
@@ -159,16 +164,27 @@ func (j *Job) hasRoomFor(file model.File, memory Pool) bool {
 // outputsFor returns how many outputs the copy of a file may have. Each is held in memory until it is whole. An adopted
 // file may have gigabytes, and a merged one follows the memory of its compactor.
 func (p Pool) outputsFor(file *model.File) int {
-	const leastBytes, adoptedBytes, most = 4 << 20, 64 << 20, jobs.MaxFiles / MaxRewrites
+	const leastBytes, adoptedBytes = 4 << 20, 64 << 20
 	each := max(p.windowMemory(), leastBytes)
 	if model.IsAlias(file.Key) {
 		each = min(each, adoptedBytes)
 	}
-	return int(min(file.Bytes/uint64(each)+1, most))
+	return int(min(file.Bytes/uint64(each)+1, mostParts))
 }
 
-func (j *Job) addRewrite(file model.File, memory Pool) {
-	parts := memory.outputsFor(&file)
+// partsOf is outputsFor, unless the last attempt has shown that too few. Only a read tells how large the copy of an
+// adopted file is, which may hold once in a dictionary what the copy spells out for every row.
+func partsOf(view *state.View, file *model.File, memory Pool) int {
+	for setback := range view.Jobs().Setbacks(jobs.Clock(view.Clock())) {
+		named := slices.ContainsFunc(setback.Job.Inputs, func(id []byte) bool { return bytes.Equal(id, file.ID[:]) })
+		if named && strings.Contains(setback.Failure, model.ErrCopyTooLarge.Error()) {
+			return mostParts
+		}
+	}
+	return memory.outputsFor(file)
+}
+
+func (j *Job) addRewrite(file model.File, parts int, memory Pool) {
 	j.Rewrite, j.Parts = append(j.Rewrite, file), append(j.Parts, parts)
 	j.Outputs = append(j.Outputs, slices.Repeat([]Place{{file.Table, file.Shard}}, parts)...)
 	j.Budget.Memory += memory.MemoryFor(file.Bytes)

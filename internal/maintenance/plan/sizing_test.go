@@ -35,7 +35,7 @@ func TestNoOutputOutgrowsTheMemoryOfASmallWriter(t *testing.T) {
 	const small, large Pool = 48 << 20, 1 << 30
 	merged := model.File{Key: "data/wind/" + model.NewID().String(), Bytes: 107 << 20}
 	var job Job
-	job.addRewrite(merged, small)
+	job.addRewrite(merged, small.outputsFor(&merged), small)
 	if each := merged.Bytes / uint64(len(job.Outputs)); each > uint64(small)/2 || large.outputsFor(&merged) != 1 {
 		t.Errorf("a small writer copies into outputs of %d MiB, and a large one into %d outputs", each>>20, large.outputsFor(&merged))
 	}
