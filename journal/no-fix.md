@@ -138,18 +138,27 @@ A second model could not refute this. Only the admin right could be allowed to b
 ## A name that another sender took first
 
 Two senders have the ingest right, which names no table. One begins a table with its own format or bucket, and the other then sends points of another. In one history the first is the owner, and in the other the second is. The requests and the rights are the same in both.
-To take both would let points overwrite each other or make them unreadable, so one is refused, and in one of the histories that is the owner. Only rights that name tables could decide it, and those would be a new feature. This is an argument by one model, and nothing was built.
+To take both would let points overwrite each other or make them unreadable, so one is refused, and in one of the histories that is the owner. To decide it, the cluster must be told beforehand whose a name is, which would be a new feature.
+
+A second model agrees, but that proves only that one of the two is refused. It does not cover the room for tables and schemas: a share for each credential would protect the others, and is a feature too, since the log does not say who made a table.
+Nor must the loser drop its points. A refusal that clients retry would keep them for a while, but would hold up that client's other tables behind a batch that can never be saved. Nothing was built.
 
 ## A token that a reader was shown
 
 Telegraf and Grafana send a token as a fixed header, and the reader ends their TLS. So the reader has every byte that the client would show to a writer, and can open a connection of its own with no certificate.
-To refuse a token beside a node's certificate would pass the test as it stands, but stop no thief, and would end every change that is passed on through a reader. To bind tokens to addresses would fail behind proxies, and for all that are issued.
-A client's certificate has no such fault, since its key is never sent. This is an argument by one model, and nothing was built.
+To refuse a token beside a node's certificate would pass the test as it stands, but stop no thief, and would end every change that is passed on through a reader. To bind tokens to addresses would fail behind proxies, and would not cover the tokens that are already issued.
+A client's certificate has no such fault, since its key is never sent, and a reader passes on no change on a certificate's behalf.
+
+A second model agrees for clients that send a fixed header. The argument does not cover Keelson's own command and Go client, which could sign each request, nor tokens that writers would refuse outright. Both would be new kinds of credential, and neither was built.
+The advice to send writes and orders to writers was too weak: a read shows the token just the same, which is how the test's reader gets it. So a reader should be shown only tokens with the read right.
 
 ## Invented readers behind one proxy
 
-All readers share a certificate and choose their own names, so behind one proxy an invented reader can send just what a real one does. The roster must be bounded, since every node holds it. Any rule that picks 2,000 of them then leaves out a real one in some history.
-Evicting the oldest would pass the test as it stands, but would let the thief push out the readers that are listed, which today keep their places. Only a credential for each reader would tell them apart. This is an argument by one model, and nothing was built.
+Readers that share a certificate choose their own names, so behind one proxy an invented reader can send just what a real one does. The roster must be bounded, since every node holds it. Any rule that picks 2,000 of them then leaves out a real one in some history.
+Evicting the oldest would pass the test as it stands, but would let the thief push out the readers that are listed. Today those keep their places until they restart, or until the whole roster is full and their host has the most.
+
+A second model agrees for readers that share a key, as they do by default. But the first had held that all readers must. `keelson issue node reader --name` already gives a reader a certificate of its own, and the places go by role and host alone.
+To count them by the certificate's name too would confine a thief to the readers whose key it has. That is possible, and was not built.
 
 ## A key that nobody can seal
 

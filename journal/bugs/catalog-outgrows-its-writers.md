@@ -12,6 +12,9 @@ A new tester (a model) then found the leader's `status` green while it refused f
 
 **Still open.** A compactor, or a follower that the others can spare, with less memory than the leader can still be outgrown (`TestACatalogDoesNotOutgrowOneSmallerFollower`, expected to fail). It loses nothing. To refuse for its sake would let the smallest node, or a stolen compactor's key, stop all writes. A compactor could page its catalog as a reader does, but its choice of merges reads every file's record.
 
+A second fixer (a model) weighed two more ways, and built neither. A spare follower could stop taking entries near its limit. But it could then never apply the removals that shrink the catalog, and to fetch a smaller one it must hold two, so it would stay behind until it got more memory, where today one whose limit no container enforces goes on voting.
+It would also have to resume, and pass its limit, as soon as the others needed it. A compactor could drop its catalog and rest, but no replica can forget its state yet, and nothing tells a compactor the catalog's size before it has loaded it.
+
 **Cost.** Such a writer takes no points until files expire or it gets more memory. Meanwhile it decodes each change once more.
 
 **Tests.** `TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles` and `TestAFullWriterTakesNoMoreFilesThroughAReader`.
