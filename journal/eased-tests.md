@@ -7,7 +7,7 @@ A reviewer (a model) that had written none of these changes compared them with r
 
 | Test | Verdict | What was done |
 |---|---|---|
-| `ALearnerCountsTowardNoMajority` | Eased by a wait of 2 s | It has its released check again, as [an expected failure](bugs/leader-outlasts-its-refusals.md). |
+| `ALearnerCountsTowardNoMajority` | Eased by a wait of 2 s | It has its released check again, in 40 seeds, and [the bug is fixed](bugs/leader-outlasts-its-refusals.md). |
 | `AMinorityThatIsLostAmongSlowDisksCostsOnlyTheSyncs` | Eased: three extra terms could all fall in the first eight seeds | It is as released, and passes. |
 | `ALearnersCredentialChangesNothing` | Eased by three attempts | It has one attempt, and demands the same leader and term. It has two writers, so that a follower cannot depose a leader for a pause. |
 | `ALeaderHandsOverBeforeItStops` | Eased by an even bucket | It has its jitter back. Other seeds may miss the 30 ms, up to 38, as a known issue. The even case stays as a second test. |

@@ -6,6 +6,9 @@
 
 **Cause.** Raft's check for a majority takes up to two periods of 750 ms. While the silent peers still count as present, a silence passes for links that have slowed, and Raft is ticked at a third of the speed. That adds about a quarter of a second.
 
-**Not fixed.** A fix was tried, and its long tests ended too late for it to go in. Once no majority has said anything for 1.45 s, it gives Raft a `MsgCheckQuorum` at each tick, from `raft.LocalAppendThread`. The released test then passed 40 of 40 seeds.
+**Fix.** Once no majority has said anything for 1.45 s, the check is made at each tick. It is Raft's own check, and to step down is always safe.
+A second model reviewed that. Pulses count as words, so only a silence is affected, and no follower waits over 1.5 s for a silent leader either.
 
-**Test.** That test, as an expected failure.
+**Cost.** A silence of a majority that lasts between 1.45 and 1.8 s now always ends the term. It used to end it in most cases.
+
+**Test.** That test, with its released check, in 40 seeds.

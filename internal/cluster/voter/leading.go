@@ -199,3 +199,28 @@ func (c *Core) LeadingTerm() uint64 {
 }
 
 func (c *Core) appliedOwnEntry() bool { return c.leading != nil && c.applied.Term == c.term() }
+
+// tickRaft never ticks a follower's Raft, since the Policy takes the place of its timer. A leader's is
+// ticked more slowly on long links, so that its check for a majority outlasts a round trip.
+//
+// A silence passes for such links at first. So that check is brought forward once the majority has long said nothing.
+// Otherwise this writer would lead on after it has refused its clients, and refuse the reads that it could serve.
+func (c *Core) tickRaft() {
+	if c.leading == nil {
+		return
+	}
+	if c.awake >= c.raftTick {
+		c.raftTick = max(c.raftTick, c.awake-timers.Tick) + timers.Tick*c.Lead.QuorumCheck()/timers.QuorumCheck
+		c.raft.Tick()
+	}
+	if !c.quorums.Quorum(c.heardLately) {
+		// Raft takes its own kinds of message only from a local sender.
+		must(c.raft.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}))
+	}
+}
+
+// heardLately stops holding a pulse before the first request that followed a voter's last word is refused.
+func (c *Core) heardLately(id uint64) bool {
+	p := c.peers.byID[id]
+	return id == c.Self.ID || p != nil && c.awake-p.heard < timers.NoLeader-timers.Pulse
+}

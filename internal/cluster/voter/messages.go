@@ -12,8 +12,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Raft is given four messages that no peer sent as they are. Each is argued where it is made: in
-// enterTerm, in withinAcknowledged, in receiveHandover and in Fetched.
+// Raft is given five messages that no peer sent as they are. Each is argued where it is made: in
+// enterTerm, in withinAcknowledged, in receiveHandover, in tickRaft and in Fetched.
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -39,25 +38,20 @@ func TestALearnerForgetsItsLeaderAndNeverCampaigns(t *testing.T) {
 	equal(t, "its campaigns", *campaigns, 0)
 }
 
-// The leader should have stepped down by the time of its refusals. In about one seed of five it has not.
+// A late step-down showed in only about one seed of five.
 func TestALearnerCountsTowardNoMajority(t *testing.T) {
 	t.Parallel()
-	var late error
-	for seed := uint64(0); seed < 100 && late == nil; seed++ {
+	for seed := range uint64(40) {
 		s := sim.Start(t, sim.Config{Writers: 2, Seed: seed})
 		leader, followers := s.Writers()
 		addLearner(s)
 		followers[0].PowerOff()
 
-		lost, read, change := s.Now(), s.Confirm(leader), s.Commit(leader)
+		read, change := s.Confirm(leader), s.Commit(leader)
 		read.IsRefused(model.NoMajority)
 		change.IsInDoubt()
-		if leader.Status().Leading {
-			late = fmt.Errorf("in seed %d it leads on after its refusals", seed)
-		}
-		s.Await("it steps down", lost+2*time.Second-s.Now(), func() bool { return !leader.Status().Leading })
+		equal(t, fmt.Sprint("leading in seed ", seed), leader.Status().Leading, false)
 	}
-	known.Bug(t, late)
 }
 
 func TestAPromotedWriterVotesBeforeItKnows(t *testing.T) {
