@@ -61,9 +61,10 @@ type Meter struct {
 	failures   int
 	// call is the age of the last call, and usualCall is the mean of those that have lately succeeded.
 	call, usualCall time.Duration
-	// lastCall is how long the last success took. failed has a bit for each of the recentCalls that failed, the latest lowest.
-	lastCall time.Duration
-	failed   uint32
+	// lastCall is how long the last success took, and callBefore the one before it.
+	lastCall, callBefore time.Duration
+	// failed has a bit for each of the recentCalls that failed, the latest lowest.
+	failed uint32
 }
 
 // Sample is what a writer sees at one tick.
@@ -158,7 +159,7 @@ func (m *Meter) Called(err error) {
 	} else {
 		m.usualCall += (min(m.call, timers.SlowBucket) - m.usualCall) / 4
 		m.reached, m.calling, m.bucketWait, m.failures = true, false, 0, 0
-		m.lastCall = m.call
+		m.lastCall, m.callBefore = m.call, m.lastCall
 	}
 }
 
@@ -178,7 +179,13 @@ func (m *Meter) luck() time.Duration {
 }
 
 // UsualCall returns the mean time of the calls to the bucket that have lately succeeded, up to timers.SlowBucket.
-func (m *Meter) UsualCall() time.Duration { return m.usualCall }
+// Beyond that it is the shorter of the last two, so one stall teaches nothing.
+func (m *Meter) UsualCall() time.Duration {
+	if both := min(m.lastCall, m.callBefore); both > timers.SlowBucket {
+		return both
+	}
+	return m.usualCall
+}
 
 // BucketFails reports whether the last call to the bucket failed.
 func (m *Meter) BucketFails() bool { return m.failures > 0 }

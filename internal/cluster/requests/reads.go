@@ -8,8 +8,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxRounds bounds the rounds whose answers are still awaited.
-const maxRounds = 32
+// maxRounds bounds the rounds whose answers are still awaited. One begins at each retry, and in a bare majority its
+// answer waits for the bucket, so it must be remembered for as long as a read may wait.
+const maxRounds = int(timers.LongAnswer / timers.Retry)
 
 // Reads batches linearizable reads into rounds, in each of which a majority confirms the commit
 // index. Rounds go on when nobody reads, since each also bounds the node's staleness.

@@ -1,7 +1,6 @@
 package voter_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -393,7 +391,7 @@ func TestReadsAreConfirmedThroughASlowBucket(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	for _, n := range []int{1, 3} {
-		for _, latency := range []time.Duration{800 * ms, 1200 * ms, 1800 * ms} {
+		for _, latency := range []time.Duration{800 * ms, 1200 * ms, 1800 * ms, 3500 * ms} {
 			t.Run(fmt.Sprint(n, " at ", latency), func(t *testing.T) {
 				s, _, followers := start(t, sim.Config{Writers: n, Readers: 1})
 				if n > 1 {
@@ -430,11 +428,30 @@ func TestReadsAreConfirmedThroughABucketThatTakesFourSeconds(t *testing.T) {
 	followers[0].Crash()
 	all(s, func(n *sim.Node) { n.BucketLatency = 4 * time.Second })
 	s.Run(30 * time.Second)
-	var wrong error
 	for range 10 {
 		read := s.Confirm(leader)
 		s.Run(15 * time.Second)
-		wrong = cmp.Or(wrong, read.Err)
+		equal(t, "the read has ended", read.Done, true)
+		equal(t, "its error", read.Err, nil)
 	}
-	known.Bug(t, wrong)
+}
+
+func TestAReadIsRefusedInTheEndWhenAVerySlowBucketHangs(t *testing.T) {
+	need.Long(t)
+	s, leader, followers := start(t, writers(3))
+	s.ExceedPromises()
+	followers[0].Crash()
+	all(s, func(n *sim.Node) { n.BucketLatency = 4 * time.Second })
+	s.Run(30 * time.Second)
+	all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+	s.Run(6 * time.Second)
+	read := s.Confirm(leader)
+	s.Run(13 * time.Second)
+	equal(t, "the read has ended", read.Done, true)
+	read.IsRefused(model.NoMajority)
+
+	followers[1].PowerOff()
+	read = s.Confirm(leader)
+	read.IsRefused(model.NoMajority)
+	atMost(t, "the time to a refusal with no majority", read.Took, 2*time.Second)
 }

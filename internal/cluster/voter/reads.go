@@ -16,6 +16,9 @@ import (
 // callsPerRead is thrice the calls to the bucket that a read may wait for: the look that is under way, and its own.
 const callsPerRead = 6
 
+// longestRead bounds that wait, so that the refusal which names the bucket comes before a caller's timers.LongAnswer ends.
+const longestRead = timers.LongAnswer - timers.NoLeader
+
 var errNoLook = model.Refuse(model.NoMajority, "only a bare majority of the writers is up, and the bucket, which must then confirm each read, has not answered in time")
 
 // mayConfirmReads guards against the library's shortcut for a sole voter, which answers with the
@@ -42,7 +45,7 @@ func (c *Core) expireReads() {
 	patience, cause := timers.NoLeader, requests.ErrNoMajority
 	if (c.leading != nil || c.leader() != nil) && c.quorums.Quorum(c.live) && !c.quorums.Strong(c.live) {
 		if cause = errNoLook; c.hasBucket() {
-			patience = max(patience, callsPerRead*c.Lead.UsualCall())
+			patience = max(patience, min(callsPerRead*c.Lead.UsualCall(), longestRead))
 		}
 	}
 	if c.refusal() == nil {
