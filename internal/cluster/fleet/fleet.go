@@ -105,9 +105,10 @@ func (f *Fleet) learnerFrom(id uint64, origin roster.Origin) *learner {
 	return l
 }
 
-func (f *Fleet) forgetSilent() {
+// forgetSilent spares the members. Short terms remove none of those, and only its report shows that one is dead.
+func (f *Fleet) forgetSilent(members roster.Roster) {
 	for id, l := range f.byID {
-		if *f.now-l.heard > 2*expireAfter {
+		if _, member := members.Member(id); !member && *f.now-l.heard > 2*expireAfter {
 			f.places.Free(id, l.origin)
 			delete(f.byID, id)
 		}
@@ -127,7 +128,7 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 	}
 	if f.changed = false; full {
 		f.nextAttendance = now + attendanceInterval
-		f.forgetSilent()
+		f.forgetSilent(members)
 	}
 	attendance := &peerpb.Attendance{}
 	f.reports, f.census = make(map[uint64]roster.Report, len(f.byID)), map[model.Role]roster.Census{}
