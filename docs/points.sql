@@ -9,13 +9,19 @@
 create table files as
 select getvariable('folder') || f.key as path, f.index, f.minTime::timestamp_ns as first, f.maxTime::timestamp_ns as last, f.pendingDeletes, f.expired
 from (select unnest(files) as f from read_json(getvariable('listing'), maximum_object_size = 1000000000, columns = {files: 'struct(
-    key text, "index" ubigint, minTime text, maxTime text, expired struct(minTime timestamptz, maxTime timestamptz)[],
-    pendingDeletes struct(minTime timestamptz, maxTime timestamptz, tags map(text, text), striping struct(tag text, stripes ubigint))[])[]'}));
+    key text, "index" ubigint, minTime text, maxTime text, expired struct(minTime text, maxTime text)[],
+    pendingDeletes struct(minTime text, maxTime text, tags map(text, text), striping struct(tag text, stripes ubigint))[])[]'}));
 set variable paths = (select coalesce(list(path), error('the listing has no files, so there are no points to read')) from files);
 
+-- DuckDB reads times in microseconds. From level 6 a file has their last three digits in _nanoseconds, or says that those are zero.
+create macro nanoseconds_of(instant, digits) as epoch_us(instant)::hugeint * 1000 + digits;
+create macro bound_of(text) as nanoseconds_of(text::timestamptz, ('0' || regexp_extract(text, '\.\d{6}(\d{3})', 1))::int);
+
 create table hidden as
-select path, unnest(pendingDeletes, max_depth := 2) from files
-union all by name select path, unnest(expired, max_depth := 2) from files;
+select * replace (minTime::timestamptz as minTime, maxTime::timestamptz as maxTime), bound_of(minTime) as first, bound_of(maxTime) as last
+from (
+    select path, unnest(pendingDeletes, max_depth := 2) from files
+    union all by name select path, unnest(expired, max_depth := 2) from files);
 
 -- A value's stripe is its CRC-32, times a constant, less all but the top six bits of 64.
 create macro crc32(value) as xor(4294967295, list_reduce(
@@ -34,7 +40,7 @@ chunks as (
     from parquet_metadata(getvariable('paths')) group by all)
 select path, footer, row_number() over (partition by path order by chunk) as position, type, filled, columns[chunk].role as role, case
     when columns is null or columns[chunk].role = 'cells' then error(path || ' is not an ordinary table of points')
-    when columns[chunk].role in ('time', 'version', 'tag') then columns[chunk].role else 'field' end as kind,
+    when columns[chunk].role in ('time', 'nanoseconds', 'version', 'tag') then columns[chunk].role else 'field' end as kind,
     columns[chunk].name || if(columns[chunk].role similar to '(count|sum|min|max|strings|integers|first|last)(_.*)?', '_' || columns[chunk].role, '') as name
 from chunks left join footers using (path) where columns[chunk].role is distinct from 'denominator';
 
@@ -43,7 +49,7 @@ insert into stored select * replace (regexp_replace(name, '_[a-z]+$', '') as nam
 
 -- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
 create table labels as
-select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row', '_tags', '_field')),
+select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_nanoseconds', '_version', '_file', '_row', '_tags', '_field')),
     '::' || row_number() over (alike order by name, kind), '') as label, filled, mixed, rounded
 from (
     select name, kind, bool_or(filled) as filled, bool_or(filled and role = 'string') and bool_or(filled and role != 'string') as mixed,
@@ -68,7 +74,7 @@ set variable reads = (
             from stored join labels using (name, kind) where stored.filled or not labels.filled)
         group by path, footer, label, suffix),
     layouts as (
-        select path, footer, string_agg(part, ', ' order by part) as layout,
+        select path, footer, string_agg(part, ', ' order by part) || if(json_exists(decode(footer), '$.microseconds'), ', 0 as _nanoseconds', '') as layout,
             -- Asked to add each row's path, DuckDB tests that in place of a column "filename". Such a file is read by itself.
             if(path in (select path from stored where lower(name) in ('filename', '_file')), path, null) as alone
         from parts group by path, footer)
@@ -88,22 +94,26 @@ create view visible as
 select _row.* replace (coalesce(_row._version, files.index) as _version)
 from (
     from query(format('select *, {} as _tags from ({})', getvariable('tags'), getvariable('reads')))
-    union all by name select null::bigint as _version where false) _row
+    union all by name select null::bigint as _version, null::bigint as _nanoseconds where false) _row
 join files on files.path = _row._file
-anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.maxTime
+anti join hidden h on h.path = _row._file
+    and coalesce(nanoseconds_of(_row.time, _row._nanoseconds) between h.first and h.last, _row.time between h.minTime and h.maxTime)
     and coalesce(len([_tag for _tag in map_entries(h.tags) if tag_of(_row, _tag.key) != _tag.value]), 0) = 0
     and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
 
 -- The rows that hold the last value of a field. After an earlier release's take-back, two files may hold the same version of a point.
--- DuckDB reads times in microseconds. Rows of one are still different points if they share a file, or if their files share no nanosecond.
+-- Where the nanoseconds are not known, rows of one microsecond are still different points if they share a file, or if their files share no nanosecond.
 create macro last_values(_field) as table
 with _filled as (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null)))),
 _copies as (
-    select distinct _filled._tags, _filled.time, _filled._version, _filled._file, files.first, files.last from _filled join files on files.path = _filled._file),
+    select distinct _filled._tags, _filled.time, _filled._nanoseconds, _filled._version, _filled._file, files.first, files.last
+    from _filled join files on files.path = _filled._file),
 _overwritten as (
     from _copies own semi join _copies other on other._tags = own._tags and other.time = own.time and other._file != own._file
+        and coalesce(other._nanoseconds = own._nanoseconds, true)
         and (other._version, own._file) > (own._version, other._file) and other.first <= own.last and own.first <= other.last)
-from _filled anti join _overwritten using (_tags, time, _version, _file);
+from _filled anti join _overwritten on _overwritten._tags = _filled._tags and _overwritten.time = _filled.time
+    and _overwritten._nanoseconds is not distinct from _filled._nanoseconds and _overwritten._version = _filled._version and _overwritten._file = _filled._file;
 
 -- A field whose other values were all overwritten or hidden has only strings, or only integers, which take its name again.
 set variable searches = (

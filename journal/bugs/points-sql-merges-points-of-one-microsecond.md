@@ -8,7 +8,13 @@
 
 **Fix.** A file holds each point once, and the listing has each file's span in nanoseconds. So a row is overwritten only from another file whose span overlaps its own.
 
-**Left.** In such files a retry and a near neighbour look alike to DuckDB. To fail there would fail every table that has had a retry.
+**Second fix.** From level 6 a file of raw points that has a finer time repeats the last three digits in a last column, `_nanoseconds`. Any other says in its footer that it has only whole microseconds.
+The writer decides as the file ends, so a merge or a rewrite of older files gains the column too. The script compares by it, and also applies the bounds of pending deletes to the nanosecond, which it had rounded.
+A second leaf over the time's own bytes would cost nothing, but was not built: other readers may refuse chunks that overlap.
+
+**Cost.** A file with finer times has one more column, of up to about 2 bytes a row before compression, and the format's version 5. Other programs see that column in some files and not in others. Every other file is 20 bytes longer.
+
+**Left.** In files from below level 6 a retry and a near neighbour look alike to DuckDB. To fail there would fail every table that has had a retry.
 
 **Tried,** with DuckDB 1.5.1 on a file that has the times 1,001 and 1,002 ns:
 
@@ -18,4 +24,4 @@
 | `read_parquet` with a `schema` that names `TIMESTAMP_NS` or `BIGINT` | It reads the zoned type first, and has no cast from that. |
 | The same file without the mark of UTC | Both times are right. But that helps no stored file, and every other program would take the times of new ones for local, so it was not built. |
 
-**Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`.
+**Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`, `TestTheDocumentedScriptTellsThemApartInFilesThatOverlap`, `TestTheDocumentedScriptGivesKeelsonsAnswerToTheNanosecond`, `TestEveryRowHasItsNanosecondsIfAnyHasSome`. `TestTheDocumentedScriptTellsThemApartInFilesOfLevel5` is expected to fail.

@@ -16,12 +16,17 @@ type fileMaker func() (*parquetfile.Writer, error)
 // chooseFormat makes raw points dense once the level allows. A rollup is small, and dashboards keep reading it, so it
 // stays in the format that is quicker to decode.
 func (e *Executor) chooseFormat(ctx context.Context, reader reading.Reader, inputs []model.File, schema parquetfile.Schema) (fileMaker, error) {
-	if e.catalog.Level() < parquetfile.DenseLevel || schema.Packed() || schema.Summarises() {
+	level := e.catalog.Level() // A row group may go into any of the outputs, so all have one format.
+	if level < parquetfile.DenseLevel || schema.Packed() || schema.Summarises() {
 		return func() (*parquetfile.Writer, error) { return parquetfile.NewWriter(inputs[0].Table, schema) }, nil
 	}
 	digits, err := digitsOf(ctx, reader, inputs)
 	return func() (*parquetfile.Writer, error) {
-		return parquetfile.NewDenseWriter(inputs[0].Table, schema, digits)
+		file, err := parquetfile.NewDenseWriter(inputs[0].Table, schema, digits)
+		if err == nil {
+			file.KeepNanoseconds(level)
+		}
+		return file, err
 	}, err
 }
 

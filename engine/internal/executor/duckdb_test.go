@@ -206,7 +206,7 @@ func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
 	need.Long(t)
 	need.Program(t, "duckdb")
-	names := strings.SplitSeq("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,label,value,text,mark,crc,byte,_tag", ",")
+	names := strings.SplitSeq("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,_filled,_overwritten,digits,first,label,value,text,mark,crc,byte,_tag", ",")
 	for name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -239,9 +239,10 @@ func TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart(t *testing.T) {
 	}
 }
 
-func TestTheDocumentedScriptTellsThemApartInFilesThatOverlap(t *testing.T) {
+func TestTheDocumentedScriptTellsThemApartInFilesOfLevel5(t *testing.T) {
 	need.Program(t, "duckdb")
 	n := newFakeNode()
+	n.AtLevel = 5
 	n.MustWrite(t, "m power=1 1001\nm power=1 5000")
 	n.MustWrite(t, "m power=1 1002")
 	var wrong error

@@ -21,6 +21,8 @@ type Encoded struct {
 	// meta has offsets into data.
 	meta format.RowGroup
 	span model.Span
+	// hasNanoseconds is set if it has a chunk of nanosecondsColumn.
+	hasNanoseconds bool
 }
 
 // Len returns its size in bytes.
@@ -66,6 +68,10 @@ func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
 			e.field(fields[c])
 			delete(fields, c)
 		}
+	}
+	group.hasNanoseconds = w.nanoseconds != nil && slices.ContainsFunc(vectors.Times, hasNanoseconds)
+	if group.hasNanoseconds {
+		w.encodeNanoseconds(e, vectors.Times)
 	}
 	group.meta.Columns = e.chunks
 	for i := range e.chunks {

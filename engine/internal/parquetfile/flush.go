@@ -51,6 +51,7 @@ func (f Flush) Encode(table string, schema Schema, v *points.Vectors, level int)
 	if err != nil {
 		return model.Output{}, err
 	}
+	w.KeepNanoseconds(level)
 	if w.compress = s2.EncodeSnappy; f.Index != 0 {
 		text, _ := json.Marshal(f) // A number and a string cannot fail.
 		w.footer.KeyValueMetadata = append(w.footer.KeyValueMetadata, format.KeyValue{Key: flushKey, Value: string(text)})

@@ -104,10 +104,13 @@ func (p *footerParser) parseLayout(meta *storedFooter) error {
 	if err := json.Unmarshal(data, &l); err != nil {
 		return fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
 	}
-	if l.Version < plainVersion || l.Version > level5Version {
-		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, level5Version)
+	if l.Version < plainVersion || l.Version > level6Version {
+		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, level6Version)
 	}
 	l.Columns = slices.DeleteFunc(l.Columns, column.isDenominator)
+	if last := len(l.Columns) - 1; last > 0 && l.Columns[last] == nanosecondsColumn {
+		l.Columns, l.unread = l.Columns[:last], 1
+	}
 	if len(l.Columns) == 0 || l.Columns[0].Role != timeRole || slices.ContainsFunc(l.Columns, func(c column) bool { return !c.known() }) {
 		return errMismatch
 	}
@@ -143,7 +146,7 @@ func groupOf(stored *storedGroup, l *layout) (rowGroup, error) {
 			leaf++ // its denominator
 		}
 	}
-	if leaf != len(stored.Columns) {
+	if leaf+l.unread != len(stored.Columns) {
 		return g, errMismatch
 	}
 	times := &stored.Columns[0].MetaData.Statistics

@@ -22,6 +22,7 @@ const (
 	packedVersion = 2
 	exactVersion  = 3 // has a part of a summary that only an exact one has
 	level5Version = 4 // is written only from level 5
+	level6Version = 5 // has nanosecondsColumn
 )
 
 // Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
@@ -41,6 +42,10 @@ type layout struct {
 	Dense    bool               `json:"dense,omitempty"`
 	Quick    bool               `json:"quick,omitempty"`
 	Decimals map[string]*Digits `json:"decimals,omitempty"`
+	// Microseconds says that every time is a whole number of those. Its absence says nothing.
+	Microseconds bool `json:"microseconds,omitempty"`
+	// unread counts the leaves after the Columns of a parsed layout.
+	unread int
 }
 
 // column is a leaf of the Parquet schema: a tag, one kind of a field's values, or a part of a Row.

@@ -37,6 +37,9 @@ type Writer struct {
 	keys   []byte
 	sealer sealer
 	span   model.Span
+	// nanoseconds is set if the file keeps them, and coarseGroups then numbers the row groups that have none.
+	nanoseconds  *format.SchemaElement
+	coarseGroups []int
 }
 
 // NewWriter starts a file of a table.
@@ -114,6 +117,9 @@ func (w *Writer) Append(group Encoded) {
 	if group.meta.NumRows == 0 {
 		return
 	}
+	if w.nanoseconds != nil && !group.hasNanoseconds {
+		w.coarseGroups = append(w.coarseGroups, len(w.footer.RowGroups))
+	}
 	group.meta.Columns = slices.Clone(group.meta.Columns)
 	keys, keyBytes := group.meta.Columns[:w.keyColumns()], int64(0)
 	for i := range keys {
@@ -179,6 +185,9 @@ func (w *Writer) Take() []byte {
 func (w *Writer) Finish() (model.Output, error) {
 	if w.footer.NumRows == 0 || w.failure != nil {
 		return model.Output{}, w.failure
+	}
+	if err := w.settleNanoseconds(); err != nil {
+		return model.Output{}, err
 	}
 	for i, group := range w.footer.RowGroups {
 		moved, err := group.moved(w.keyColumns(), w.length())
