@@ -122,7 +122,7 @@ func (r *read) noteKinds() error {
 		for _, m := range r.members {
 			rows := m.rows.Of(field)
 			for i := range rows {
-				if err := rows[i].Inexact(in.function == "mean" && all.Has(points.Text)); err != nil && needsOf[in.function]&query.Sums != 0 {
+				if err := rows[i].Inexact(in.function == "mean" && (all.Has(points.Text) || rows[i].ShowsTexts())); err != nil && needsOf[in.function]&query.Sums != 0 {
 					return err
 				}
 				switch p := valueOf(rows[i], in.function, all); {

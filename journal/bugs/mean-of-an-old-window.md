@@ -10,4 +10,13 @@
 A tester (a model) then showed that "old" goes only by the window's time. The refusal hit fields that never had a string, and even a table that was made and backfilled at level 6.
 That broke the usual panel for every converted cluster, to guard against a field that mixes strings with numbers. A narrower refusal needs each file to say which level made it.
 
-**Test.** `TestAMeanOfAnOldWindowTakesNoStringForZero` is expected to fail. It also demands the mean of a plain field.
+**Fix, in part.** Facts were being thrown away. Only a whole row was judged, where other windows hide what one shows, and only by whether its mean left its bounds.
+Now each old window is judged by itself, and by a tighter rule: its numbers include its minimum and its maximum, so 5, 10 and a third cannot add up to 15. A window with a count and no number shows strings too.
+InfluxQL refuses the mean of a row with such a window. That refuses only means which were wrong.
+
+**Cost.** A query of sums looks at each old window once more.
+
+**Why no rule does the rest.** A window that passes has the totals of some list of plain numbers, so it has the same bytes as a window that never had a string. 0, 10 and `"on"` are 0, 10 and 0.
+To refuse every window that could also hide one would refuse nearly all: 60 readings can, unless their sum is within one reading of the least or the most that their bounds allow. A mark of the level in new files would spare only the windows that are not old.
+
+**Test.** `TestAMeanIsRefusedIfOneOfItsOldWindowsShowsAString`. `TestAMeanOfAnOldWindowTakesNoStringForZero` is expected to fail. It also demands the mean of a plain field.

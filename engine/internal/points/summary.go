@@ -246,10 +246,28 @@ func (s *Summary) MayBeRounded() bool {
 
 // HidesTexts reports whether the mean is outside the bounds, which shows that some of the supposed numbers were strings.
 func (s *Summary) HidesTexts() bool {
-	const rounding = 1e-6 // of a plain sum of billions
-	mean, slack := s.Total()/float64(s.Count-s.Texts), rounding*max(-s.Min, s.Max)
+	mean, slack := s.Total()/float64(s.Count-s.Texts), sumRounding*max(-s.Min, s.Max)
 	return !math.IsInf(mean, 0) && (mean < s.Min-slack || mean > s.Max+slack)
 }
+
+// ShowsTexts reports whether one window is proved to have strings that it has not counted. It has no number at all, or
+// its sum is beyond the reach of so many numbers, of which one is its Min and one its Max.
+func (s *Summary) ShowsTexts() bool {
+	numbers := float64(s.Count - s.Texts)
+	if !s.hasMin || numbers == 0 {
+		return numbers > 0
+	}
+	mean, slack := s.Total()/numbers, sumRounding*max(-s.Min, s.Max)
+	pull := s.Max/numbers - s.Min/numbers
+	return !math.IsInf(mean, 0) && slack >= leastNormal && (mean < s.Min+pull-slack || mean > s.Max-pull+slack)
+}
+
+const (
+	// sumRounding is that of a plain sum of billions.
+	sumRounding = 1e-6
+	// Below leastNormal a double has too few digits for that.
+	leastNormal = 0x1p-1022
+)
 
 func (s *Summary) restOfSum() float64 {
 	if s.Integers+s.Texts != s.Count {

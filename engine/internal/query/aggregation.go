@@ -79,7 +79,12 @@ type Row struct {
 	First, Last Point
 	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
 	old bool
+	// showsTexts is set if one such window proves to have done the latter.
+	showsTexts bool
 }
+
+// ShowsTexts reports whether one of its windows from below level 3 proves to have counted a string as a number.
+func (r *Row) ShowsTexts() bool { return r.showsTexts }
 
 // Inexact refuses a row whose sums are known to be imprecise, since it counts windows from below level 3.
 // If textsMatter is set, it also refuses one that only may have counted strings as numbers.

@@ -39,7 +39,7 @@ type rowEnd struct {
 type rowSums struct {
 	start int64
 	points.Summary
-	old bool
+	old, showsTexts bool
 }
 
 // partial returns a copy of its rows.
@@ -57,7 +57,7 @@ func (a *aggregate) partial() *partial {
 		p.lines[i] = partialLine{int32(len(l.tags)), int32(len(l.field)), int32(len(l.rows))}
 		p.lineHash, text = chain(p.lineHash, l.lineKey), append(append(text, l.tags...), l.field...)
 		for _, row := range l.rows {
-			p.sums = append(p.sums, rowSums{row.Start, row.Summary, row.old})
+			p.sums = append(p.sums, rowSums{row.Start, row.Summary, row.old, row.showsTexts})
 			p.lasts = model.Span{Min: min(p.lasts.Min, row.Last.Time), Max: max(p.lasts.Max, row.Last.Time)}
 			for end, point := range [...]*Point{&row.First, &row.Last} {
 				if p.ends[end] != nil {
@@ -100,6 +100,7 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 			if err != nil {
 				return err
 			}
+			row.showsTexts = row.showsTexts || sums.showsTexts
 			if row.Start, row.old = min(row.Start, sums.start), row.old || sums.old; row.Count == 0 {
 				row.Summary = sums.Summary
 			} else {

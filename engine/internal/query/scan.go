@@ -85,7 +85,31 @@ func (s *scanner) sumField(counts *points.Column) error {
 		}
 	}
 	s.addField(counts.Field)
+	if s.roundedUntil != 0 && s.Needs&Sums == Sums {
+		s.noteTexts(counts.Field)
+	}
 	return nil
+}
+
+// noteTexts judges each old window by itself. In a sum of many, the others hide what one of them shows.
+func (s *scanner) noteTexts(field string) {
+	var parts []*points.Column
+	for i := range s.group.Columns {
+		if c := &s.group.Columns[i]; c.Field == field && !c.Kind.IsFirst() && !c.Kind.IsLast() {
+			parts = append(parts, c)
+		}
+	}
+	for _, seg := range s.segments {
+		for row := seg.from; row < seg.to && s.group.Times[row] < s.roundedUntil && !seg.into.showsTexts; row++ {
+			var window points.Summary
+			for _, c := range parts {
+				if cell := c.CellAt(row); cell < len(c.Bits) && c.Row(cell) == row {
+					window.Add(c.Kind, c.Bits[cell])
+				}
+			}
+			seg.into.showsTexts = window.ShowsTexts()
+		}
+	}
 }
 
 func (s *scanner) lineOf(row uint32, field string) *line {
