@@ -13,6 +13,8 @@ type State interface {
 	Read() Read
 	// Files lists a selection. One with no span is of all time. Whatever can fail does so before it returns.
 	Files(context.Context, Selection) (iter.Seq[File], error)
+	// FirstFile returns the first of a table's listing, if it has any. It fetches little of a paged catalog.
+	FirstFile(ctx context.Context, table string) (_ File, found bool, _ error)
 	// Tables names, in order, the tables that have a file.
 	Tables(context.Context) ([]string, error)
 	// Lineage places a table among its rollups.

@@ -162,7 +162,11 @@ func (s *selection) addTables(ctx context.Context, l *level, m *influxql.Measure
 func (s *selection) namesOf(ctx context.Context, l *level, table string) (names.Schema, error) {
 	if !l.hasWildcard {
 		declared, err := s.names.Schema(ctx, s.snapshot, table, l.reach)
-		if err != nil || !slices.ContainsFunc(l.tested, func(name string) bool { return declared[name] == 0 }) {
+		looksFurther := slices.ContainsFunc(l.tested, func(name string) bool { return declared[name] == 0 })
+		if err == nil && !looksFurther && len(declared) == 0 { // A window of such a copy may reach the range from before it.
+			looksFurther, err = s.snapshot.IsOldCopy(ctx, table)
+		}
+		if err != nil || !looksFurther {
 			return declared, err
 		}
 	}

@@ -1,7 +1,6 @@
 package influx_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -255,9 +253,11 @@ func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
 func TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts(t *testing.T) {
 	c := withOlderCopy(t)
 	_, err := c.Query.Query(t.Context(), connect.NewRequest(&api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}))
-	var wrong error
-	if err == nil {
-		wrong = errors.New("a range that begins within the last window is answered without its points")
+	if api.RefusalIn(err) == nil || !strings.Contains(err.Error(), "cuts the window") {
+		t.Errorf("a range that begins within the last window gives %v", err)
 	}
-	known.Bug(t, wrong)
+	for _, what := range []string{"count(kw)", "last(kw)", "kw"} {
+		c.refuses("SELECT "+what+" FROM copy WHERE time >= 30h", "cuts the window")
+		c.answers("SELECT "+what+" FROM copy WHERE time >= 2d", "")
+	}
 }

@@ -10,8 +10,11 @@
 
 **Cost.** A delete from the middle of such a copy is refused even if it gives whole windows.
 
-**Left.** The table is known for a copy by its first file, so one that has since been given raw rows may be missed. A query that begins in a file's last window does not list that file. To find it, every query of a raw table would have to list all earlier files.
+**Left.** The table is known for a copy by its first file, so one that has since been given raw rows may be missed. A window with no last value does not say how far its points reach, so a query counts it at its start.
 
-**Test.** `TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts` is expected to fail.
+**A query within a file's last window** listed no file, and answered that there were no points. It was thought that only a listing of all earlier files could tell. But the table's first file shows whether it is such a copy, and `State.FirstFile` fetches only that.
+A query of raw rows that finds no file now asks for it, which can cost a paged reader one more fetch of its catalog. The check skips the files whose windows ended before the range.
+
+**Test.** `TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyCutsNoWindowThatHasNoLastValue` is expected to fail.
 
 **What the fix first got wrong.** Its refusal advised a range from the first row on, and did not say what that deletes. A tester (a model) followed it, and lost 138 points that were meant to stay. The refusal now says so, and gives the form for the other end too.

@@ -11,8 +11,11 @@ import (
 )
 
 // checkOldCopy is for the copy of a rollup that an earlier release made. That does not say how long its windows are, so each
-// counts at its start. The query is refused where a window's last point shows that to be wrong.
-func (e *execution) checkOldCopy(ctx context.Context, leg Leg) error {
+// counts at its start. The query is refused where a window's last point shows that to be wrong. It is given the leg's files.
+func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.File) error {
+	if isCopy, err := e.readsOldCopy(ctx, leg, files); !isCopy || err != nil {
+		return err
+	}
 	return e.readTable(ctx, leg.Table, e.within(model.Span{Min: math.MinInt64, Max: leg.Span.Max}), func(ctx context.Context, l listed) error {
 		s := scanner{aggregate: newAggregate(shape{Aggregation: Aggregation{Needs: Last}, grain: 1}, l.held)}
 		checkField := func(counts *points.Column) error {
@@ -28,6 +31,36 @@ func (e *execution) checkOldCopy(ctx context.Context, leg Leg) error {
 		}
 		l.selection.NoVersions, l.selection.NoSums, l.selection.NoFirst = true, true, true
 		l.files = slices.DeleteFunc(slices.Clone(l.files), func(file *model.File) bool { return file.Shard != model.RollupShard })
+		l.files = withoutEnded(l.files, leg.Span.Min)
 		return l.inTurn(ctx, func(g *reading.Group) error { return s.eachField(g, checkField) })
 	})
+}
+
+// readsOldCopy asks about the table if the leg has no file. The span of a file ends where its last window begins,
+// so a leg within that window does not list it.
+func (s *Snapshot) readsOldCopy(ctx context.Context, leg Leg, files []*model.File) (bool, error) {
+	if len(files) > 0 {
+		return leg.Grain == 1 && hasWindows(files), nil
+	}
+	return s.IsOldCopy(ctx, leg.Table)
+}
+
+// IsOldCopy reports whether a table's first file has windows, though the table does not say how long they are.
+func (s *Snapshot) IsOldCopy(ctx context.Context, table string) (bool, error) {
+	if s.tier(table).Grain > 1 {
+		return false, nil
+	}
+	first, found, err := s.state.FirstFile(ctx, table)
+	return found && first.Shard == model.RollupShard, err
+}
+
+// withoutEnded leaves out the files whose windows have all ended by a time. Any window ends before a later one begins.
+func withoutEnded(files []*model.File, by int64) []*model.File {
+	begun := int64(math.MinInt64)
+	for _, file := range files {
+		if file.Span.Min <= by {
+			begun = max(begun, file.Span.Min)
+		}
+	}
+	return slices.DeleteFunc(files, func(file *model.File) bool { return file.Span.Max < begun })
 }

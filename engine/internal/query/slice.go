@@ -48,10 +48,8 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 		return nil, err
 	}
 	e.releases = append(e.releases, release)
-	if leg.Grain == 1 && hasWindows(files) {
-		if err := e.checkOldCopy(ctx, leg); err != nil {
-			return nil, err
-		}
+	if err := e.checkOldCopy(ctx, leg, files); err != nil {
+		return nil, err
 	}
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })

@@ -1,0 +1,26 @@
+package query
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAQueryOfAnOlderCopyCutsNoWindowThatHasNoLastValue(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1 1\nm f=1 8")
+	n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "copy", Window: 10, Span: model.AllTime()})
+	delete(n.Grains, "copy")
+	n.Files[len(n.Files)-1].Shard = model.RollupShard
+	if got := n.Total(t, "copy", "f"); got.Count != 2 {
+		t.Fatalf("the copy has %v", got)
+	}
+	var wrong error
+	if rows, err := n.Query(&api.QueryRequest{Table: "copy", Field: "f", MinTime: api.TimeOf(5)}); err == nil && len(rows) == 0 {
+		wrong = errors.New("a range that begins within the window is answered without its points")
+	}
+	known.Bug(t, wrong)
+}
