@@ -14,5 +14,5 @@
 
 **What this fix missed,** by a tester (a model).
 
-- Once the misread rows had expired or were deleted, the mapping was not compared (`adopted-before-after-the-misread-rows-went`). It is now. With no record, the footer must show that this run gives the file no other times. `TestAMisreadOriginalWasNotAdoptedBeforeOnceItsRowsHaveGone`.
+- Once the misread rows had expired or were deleted, the mapping was not compared (`adopted-before-after-the-misread-rows-went`). It is now. With no record, the footer must show that this run gives the file no other times. `TestAMisreadOriginalWasNotAdoptedBeforeOnceItsRowsHaveGone` was seen to fail with that comparison taken out.
 - At level 5 it refused this build's own originals once they were rewritten (`level-5-adoption-refuses-its-own-files`). A file's id, which that level keeps, now ends in a checksum of its mapping. `TestARewrittenOriginalIsKnownByItsMappingAtEachLevel`.

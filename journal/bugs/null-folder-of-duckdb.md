@@ -12,6 +12,6 @@
 
 **Test.** `TestOnlyAnOlderDuckDBSpellsANullFolderAsNULL`.
 
-**What this fix broke,** from a model's lead. A table that had `site=NULL` as a value from level 5 got no site from the same folder at level 6, so one series became two. Such a file is now refused while the table has rows with that value, if an earlier release may have adopted such a folder. A drop and a new adoption give one series. The test is `TestANullFolderIsOneSeriesAcrossAnUpgrade`.
+**What this fix broke,** from a model's lead. A table that had `site=NULL` as a value from level 5 got no site from the same folder at level 6, so one series became two. Such a file is now refused while the table has rows with that value, if an earlier release may have adopted such a folder. A drop and a new adoption give one series. The test is `TestANullFolderIsOneSeriesAcrossAnUpgrade`. It was seen to fail with `NullIsValue` left unset.
 
 The first try went by the table's remembered originals. A tester (a model) showed that those which were handed over lose their table once they are deleted (`null-folder-splits-once-originals-are-deleted`, `TestANullFolderIsRememberedOnceItsOriginalsAreDeleted`). So the table's tags are read now, in each run that has such a file. Its rollups are not searched.
