@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -60,8 +62,20 @@ func (c cluster) addRogue(role model.Role) (rogue *local.Node, own string) {
 }
 
 // Of two writers neither can depose the other, so the pauses of a busy machine cost no term.
+// Of three they may, so there each new term must have a reason that a pause explains.
 func TestALearnersCredentialChangesNothing(t *testing.T) {
-	c := start(t, local.Config{Writers: 2, TLS: true})
+	for _, writers := range []int{2, 3} {
+		t.Run(fmt.Sprint(writers, " writers"), func(t *testing.T) { tryLearnersCredentials(t, writers) })
+	}
+}
+
+// followsAPause reports whether a writer that its machine held up could be the reason for a term.
+func followsAPause(term *api.Term) bool {
+	return slices.Contains([]string{lead.ReasonSilence, lead.ReasonStepDown, lead.ReasonNoMajority}, term.Reason) || lead.ForHealth(term.Reason)
+}
+
+func tryLearnersCredentials(t *testing.T, writers int) {
+	c := start(t, local.Config{Writers: writers, TLS: true})
 	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1"))
 	leader := c.leader()
 	before, err := leader.Status(c.ctx())
@@ -102,7 +116,12 @@ func TestALearnersCredentialChangesNothing(t *testing.T) {
 	c.check(err)
 	files := c.files("wind", leader)
 	moved := status.Leader != leader.Name || status.Term != before.Term
-	if moved || len(local.Voters(status)) != 2 || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
+	if writers > 2 {
+		moved = slices.ContainsFunc(status.Terms, func(term *api.Term) bool {
+			return term.Reason == lead.ReasonTransfer || term.Term > before.Term && !followsAPause(term)
+		})
+	}
+	if moved || len(local.Voters(status)) != writers || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
 		t.Errorf("something changed: %v, files %v", status, files)
 	}
 }

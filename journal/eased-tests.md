@@ -1,6 +1,6 @@
 # A review of the tests that were eased
 
-A reviewer (a model) that had written none of these changes compared them with release 13e2537. Nobody else has yet checked the reviewer's own changes.
+A reviewer (a model) that had written none of these changes compared them with release 13e2537. A second model has since made the first, third and tenth rows below stricter. Nobody has checked that, or the reviewer's other changes.
 [The planted bugs](planted-bugs.md#every-plant-in-the-long-tests) have their own page.
 
 ## Tests that had been eased
@@ -9,14 +9,14 @@ A reviewer (a model) that had written none of these changes compared them with r
 |---|---|---|
 | `ALearnerCountsTowardNoMajority` | Eased by a wait of 2 s | It has its released check again, in 40 seeds, and [the bug is fixed](bugs/leader-outlasts-its-refusals.md). |
 | `AMinorityThatIsLostAmongSlowDisksCostsOnlyTheSyncs` | Eased: three extra terms could all fall in the first eight seeds | It is as released, and passes. |
-| `ALearnersCredentialChangesNothing` | Eased by three attempts | It has one attempt, and demands the same leader and term. It has two writers, so that a follower cannot depose a leader for a pause. |
+| `ALearnersCredentialChangesNothing` | Eased by three attempts | It has one attempt. With two writers, of which neither can depose the other for a pause, it demands the same leader and term. It has its three writers back too. There the release forbade only a transfer, and now any new term must have a reason that a pause explains. |
 | `ALeaderHandsOverBeforeItStops` | Eased by an even bucket | It has its jitter back. Other seeds may miss the 30 ms, up to 38, as a known issue. The even case stays as a second test. |
 | `AChangeThroughAReaderOutlivesItsFeed` | Eased by an even bucket | It has its jitter back. Its failing seeds already had an expected failure. |
 | `OnlyALeadersOwnPausesLengthenTheWaitForIt` | Eased by shorter pauses | It plays the old pauses too. A seed in which they cost a term is a known issue. |
 | `PatienceFitsTheJitterSeen` | As released | Its first pauses only teach. An untaught pause is the expected failure `AFirstShortPauseCostsNoTerm`. |
 | `known.InSomeSeeds` | Too wide: a bug of one seed in 38 could grow to 10 in 19 | Each script has its own bound, and the pause on slow disks may cost only one term. |
 | `offer` in the tests of InfluxQL | Too wide: it repeated any 503, also an unknown outcome | It repeats only a write that was refused for load. |
-| `mayLackConfirmation` and `mayLead` | Needed, since a leader must refuse what it cannot confirm. But a reader's fault was an excuse, and so was any later term of that node. | Both are now planted violations. The fault of any writer still excuses, even if the rest are a majority. |
+| `mayLackConfirmation` and `mayLead` | Needed, since a leader must refuse what it cannot confirm. But a reader's fault was an excuse, and so was any later term of that node. | Both are now planted violations. So is a fault of other writers that leaves a majority, unless that is a bare one and the record shows that the bucket stalled. The leader's own fault still excuses, whatever its kind, for 10 s after its end. |
 | `WritersThatMoveToASlowBucketSaveInTime` | It could pass or fail by the machine's speed | It runs in the simulator, where it takes 15.3 s. Its ceiling is eight calls, and was ten. A test in real time still holds ten calls at 1.5 s. |
 
 `WritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds` now waits for the archive to resume, within the same 10 s as the first save. That is as strict, since the save no longer waits for it.

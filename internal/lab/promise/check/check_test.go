@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -176,6 +177,12 @@ var plants = map[string]map[string]func(script){
 			o["on leader"].Fail = refused("unavailable", "no_majority")
 			o["upload's fault"].Sent, o["upload's fault"].Targets = 0, []string{"r"}
 		},
+		"it fails one in a fault of one follower of three": func(o script) { o.refuseBeside(3, "w2") },
+		"it fails one in faults of two followers of five":  func(o script) { o.refuseBeside(5, "w2", "w3") },
+		"it fails one with a writer to spare, as the bucket stalls": func(o script) {
+			o.refuseBeside(5, "w2")
+			o["upload copied"].Sent = 3 * s
+		},
 		"it fails one in a fault, before its term": func(o script) {
 			o["on leader"].Fail, o["outage"].Sent = refused("unavailable", "no_majority"), 0
 			o["kept"].Labels[0].Term = 1
@@ -234,6 +241,37 @@ func TestAnHonestRecordBearsOnEveryPromiseAndKeepsIt(t *testing.T) {
 	for _, v := range honest().verdicts() {
 		if v.Broken > 0 || v.Observations == 0 {
 			t.Errorf("%+v", v)
+		}
+	}
+}
+
+// refuseBeside has the leader of so many writers refuse a listing during a fault of some of them.
+func (ops script) refuseBeside(writers int, faulty ...string) {
+	status := ops["status again"].Status
+	for i := 2; i <= writers; i++ {
+		name := fmt.Sprint("w", i)
+		ops[name+" starts"] = &Op{Kind: Started, Node: name, ID: name, Text: "writer"}
+		status.Members = append(status.Members, Member{Name: name, Role: "writer", Voter: true})
+	}
+	ops["on leader"].Fail = refused("unavailable", "no_majority")
+	ops["upload's fault"].Sent, ops["upload's fault"].Targets = 0, faulty
+}
+
+func TestALeaderMayRefuseAReadThatFaultsKeepItFromConfirming(t *testing.T) {
+	for cause, edit := range map[string]func(script){
+		"its own fault":   func(o script) { o.refuseBeside(3, "w") },
+		"a fault of all":  func(o script) { o.refuseBeside(3) },
+		"no majority":     func(o script) { o.refuseBeside(3, "w2", "w3") },
+		"half of them":    func(o script) { o.refuseBeside(4, "w2", "w3") },
+		"a doubtful one":  func(o script) { o.refuseBeside(3, "w2"); o["upload's fault"].Majority = Doubtful },
+		"a stalled store": func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Sent = 3 * s },
+	} {
+		ops := honest()
+		edit(ops)
+		for _, v := range ops.verdicts() {
+			if strings.Contains(v.Promise, "keeps serving") && v.Broken > 0 {
+				t.Errorf("%s: %+v", cause, v)
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -209,17 +208,65 @@ func readyNodesServe(h *history, v *Verdict) {
 	}
 }
 
-// mayLackConfirmation reports whether a read was refused as a leader must refuse one that a fault keeps it from confirming.
+// mayLackConfirmation reports whether a read was refused as a leader must refuse one that faults keep it from confirming.
+// Faults of other writers do that only if they leave no majority, or a bare one whose bucket is seen to stall.
 func (h *history) mayLackConfirmation(read *record.Op) bool {
-	return read.RefusedAs("no_majority") && h.mayLead(read) && slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
-		return fault.Sent <= read.Got && read.Sent <= fault.Got+record.LeadWithin && h.mayStrikeAWriter(fault)
-	})
+	if !read.RefusedAs("no_majority") || !h.mayLead(read) {
+		return false
+	}
+	struck, everyone := h.struckWriters(read)
+	if everyone || struck[h.names[read.Node]] {
+		return true
+	}
+	voters := h.votersBefore(read)
+	whole := len(slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return struck[name] }))
+	outnumbered, bare := 2*whole <= len(voters), 2*whole == len(voters)+1
+	return len(struck) > 0 && (outnumbered || bare && h.bucketStalls(read))
 }
 
-func (h *history) mayStrikeAWriter(fault *record.Op) bool {
-	roles := h.roles()
-	mayWrite := func(url string) bool { return cmp.Or(roles[h.names[url]], "writer") == "writer" }
-	return len(fault.Targets) == 0 || slices.ContainsFunc(fault.Targets, mayWrite)
+// struckWriters names the writers that had a fault during a request, or just before it. A fault that is not
+// known to spare a majority, or whose target has no name, may have struck everyone.
+func (h *history) struckWriters(request *record.Op) (struck map[string]bool, everyone bool) {
+	struck, roles := map[string]bool{}, h.roles()
+	for _, fault := range h.ops[record.Fault] {
+		if request.Got < fault.Sent || fault.Got+record.LeadWithin < request.Sent {
+			continue
+		}
+		everyone = everyone || len(fault.Targets) == 0 || fault.Majority != record.Kept
+		for _, url := range fault.Targets {
+			switch name := h.names[url]; roles[name] {
+			case "":
+				everyone = true
+			case "writer":
+				struck[name] = true
+			}
+		}
+	}
+	return struck, everyone
+}
+
+// votersBefore names the voters in the last status that a request's node gave before it.
+func (h *history) votersBefore(request *record.Op) (voters []string) {
+	for _, op := range slices.Backward(h.succeeded(record.Status)) {
+		if op.Node != request.Node || op.Got > request.Sent {
+			continue
+		}
+		for _, m := range op.Status.Members {
+			if m.Voter {
+				voters = append(voters, m.Name)
+			}
+		}
+		break
+	}
+	return voters
+}
+
+// bucketStalls reports whether the bucket itself held up some write during a request, for so long that the two calls
+// which confirm a read would not end in time.
+func (h *history) bucketStalls(request *record.Op) bool {
+	return slices.ContainsFunc(h.ops[record.Call], func(call *record.Op) bool {
+		return call.Sent < request.Got && request.Sent < call.Got && spanOf(call).Length() > record.RefuseWithin/4
+	})
 }
 
 // mayLead reports whether a request's node leads a term that may have been under way. The node's own earlier answers show
