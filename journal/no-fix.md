@@ -39,15 +39,30 @@ at the cost of the whole bucket. So the fence is turned around: a DELETE only ev
 ## A plain commit and the loss of every disk
 
 The bucket is down, all writers are up, and a plain commit arrives. In one history the bucket returns, and P4, as the last release promises it, demands that the commit was confirmed meanwhile. In the other every disk is then lost,
-and a confirmed commit is gone, since nothing else could hold it. The writers see the same in both, so no default keeps both.
+and a confirmed commit is gone. The writers see the same in both, so no default keeps both.
+
+A second model could not refute this, but it covers less than its title. It holds only for commits that are confirmed while the bucket is down, and only while the promise of P4 is kept.
+It also needs a history in which no reader or compactor outlives the disks. One that does may have the commit in memory, and `backup --stale` saves it from there. That is no default, since a cluster may have none.
+It does not show that the last 0.4 s must be lost while the bucket works. The expected failure, too, shows only the outage.
 
 To make waiting for the archive the default is one line, and [was tried](restore-evidence.md#what-stays). Two of the four regression cases that were run on it stopped, since three writers saved nothing without the bucket.
-To wait only while the bucket answers would end the loss of the last 0.4 s but not that of an outage, and takes a commit [from 17 to 113 ms](archive.md). That was not built. `--archive-commits` makes the other choice.
+To wait only while the bucket answers is possible, and was not built. It would take a commit [from 17 to 113 ms](archive.md), and end the loss of the last 0.4 s on a bucket that works.
+It would promise no single commit more: a write that is held up looks like an outage, so the wait needs a deadline, after which the same success is given with no archive. `--archive-commits` makes the other choice.
 
 ## A backup that is killed after its last byte
 
 A backup's file and its hold are on two machines. The node hears nothing after some last message. In one history the command has died just before it published its file, and in the other just after. The hold must go in the first, and stand in the second.
-A confirmation only moves that instant. A hold that lapses without one would leave a checked file whose objects get deleted, which is worse than objects that stay too long.
+So some kill leaves either a hold with no published file, or a published file with no hold. The second is worse, since its objects get deleted.
+
+A second model could not refute that, but found that it does not rule out a partial fix. Today the gap lasts while the command receives, syncs and checks the file, and a kill in it may leave no whole file.
+If the hold became final only after that check, and before the rename, the gap would be one round trip. Every lasting hold would then have a checked file, at worst under its `.partial` name.
+
+| Weighed | Why it was not built |
+|---|---|
+| Ask for the hold only after the check, as the client of a reader could | Nothing holds the objects during the transfer. A backup that outlasts the delete grace is whole today, and would not be. |
+| Place a short hold, which a confirmation lengthens | It needs a new order and a new request, and must not apply to released clients, which never confirm. |
+
+The expected failure kills nothing. It discards the bytes of a call that succeeds, and no fix may release that hold, since a program that keeps them makes the same call. A fix would need a test that kills the command.
 
 ## Writers that run on through a restore
 

@@ -37,5 +37,5 @@ The test also found [a bug in one of the fixes](bugs/restore-without-the-last-se
 - **A restored cluster whose first writer loses its disk** does not form. That writer may only be cut off, so a second founder would make two logs with the same epoch, terms and indexes. A safe takeover needs a new epoch and the watch before it,
   which is what a second restore does. Writers that restore by themselves were not built.
 - **A backup that is killed after its last byte** keeps its hold. Its file and its hold are on two machines, so a kill can always fall between them. A hold that lapses unless it is confirmed would
-  leave a checked file with no objects, which is worse than objects that stay too long.
+  leave a checked file with no objects, which is worse than objects that stay too long. [The gap could be shortened](no-fix.md#a-backup-that-is-killed-after-its-last-byte).
 - **Writers that run on through a restore** [cannot know of it](no-fix.md#writers-that-run-on-through-a-restore).

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -50,6 +51,33 @@ func TestALateCopyOfADeadLeadersUploadIsRefusedAfterTheSweep(t *testing.T) {
 		c.elect()
 		c.until("the orphan has left the bucket", 20*time.Minute, func() bool { return c.size(uploaded[0].Key) <= 0 })
 		c.all412("the late copy", []error{(<-held)()})
+	})
+}
+
+func TestALateDeleteRemovesNoSealThatALateCopyNeeds(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		upload, deletes := make(chan func() error, 1), make(chan func() error, 1000)
+		old := c.elect(holdFirstUpload(upload), on("delete", func(ctx context.Context, call func() error) error {
+			deletes <- call
+			return hang(ctx, call)
+		}))
+		c.await("sums", 3)
+		key := c.files("sums")[0].Key
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		c.until("a delete is on its way", 5*time.Minute, func() bool { return len(deletes) > 0 })
+		old.stop()
+		c.elect()
+		c.until("its key is sealed", 5*time.Minute, func() bool { return c.size(key) == 0 })
+
+		for len(deletes) > 0 {
+			c.check((<-deletes)())
+		}
+		var stored error
+		if (<-upload)() == nil {
+			stored = errors.New("the old term's upload is stored")
+		}
+		known.Bug(t, stored)
 	})
 }
 
