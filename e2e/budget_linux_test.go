@@ -171,7 +171,7 @@ func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
 	c.mustHaveFitted(c.leader())
 }
 
-// The original holds each text once, and its copy is ten times as large.
+// The original holds each text once, and its copy is dozens of times as large.
 func TestTheLeastWriterDeletesFromAnOriginalWithALargeDictionary(t *testing.T) {
 	needSmallMemory(t)
 	type row struct {
@@ -180,7 +180,7 @@ func TestTheLeastWriterDeletesFromAnOriginalWithALargeDictionary(t *testing.T) {
 		Config  string    `parquet:"config,dict"`
 	}
 	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", "256MiB"}})
-	rows, began := make([]row, 100_000), hoursAgo(3)
+	rows, began := make([]row, 400_000), hoursAgo(3)
 	for i := range rows {
 		rows[i] = row{began.Add(time.Duration(i) * time.Millisecond), "south", rows[i%10_000].Config}
 		for len(rows[i].Config) < 1040 {

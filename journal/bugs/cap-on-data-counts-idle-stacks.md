@@ -24,9 +24,9 @@ Work waits for a collection once the heap is past the collector's goal by half o
 | The listing's list alone | 916, 940 | | |
 | And lists and JSON of the right size | 856, 896, 929 | | |
 | And events let go | 809, 832, 853, 860, 892, 893 | 979, 1,076, 1,077, 1,094, **1,895**, **1,979** | 1,130, 1,174 |
-| And the brake and the setting | 757, 849, 852, 901 | 914 to 1,288 in twelve runs | 928, 1,158 |
+| And the brake and the setting | 757, 796, 849, 852, 861, 901, 916 | 914 to 1,288 in twelve runs | 928, 1,158 |
 
-So the least margin of the first test went from 64 to 123 MiB, and that of the second from 69 to 760.
+So the least margin of the first test went from 64 to 108 MiB, and its median from 80 to 172. The least of the second went from 69 to 760.
 
 **Wrong guess.** The listing's garbage was the lead, but it is made slowly and before the peak, and by itself gained next to nothing.
 
