@@ -10,7 +10,7 @@
 
 **Cost.** A delete from the middle of such a copy is refused even if it gives whole windows.
 
-**Left.** The table is known for a copy by its first file, so one that has since been given raw rows may be missed. A window with no last value does not say how far its points reach, so a query counts it at its start.
+**Left.** A write, and a query that lists no file, know the table for a copy by its first file. So they miss one to which an earlier release has added a point before its first window. To find that, each would have to list all files of every raw table. `TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite` and `TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut` are expected to fail. A window with no last value does not say how far its points reach, so a query counts it at its start.
 
 **A query within a file's last window** listed no file, and answered that there were no points. It was thought that only a listing of all earlier files could tell. But the table's first file shows whether it is such a copy, and `State.FirstFile` fetches only that.
 A query of raw rows that finds no file now asks for it, which can cost a paged reader one more fetch of its catalog. The check skips the files whose windows ended before the range.
@@ -18,3 +18,9 @@ A query of raw rows that finds no file now asks for it, which can cost a paged r
 **Test.** `TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts`. `TestAQueryOfAnOlderCopyCutsNoWindowThatHasNoLastValue` is expected to fail.
 
 **What the fix first got wrong.** Its refusal advised a range from the first row on, and did not say what that deletes. A tester (a model) followed it, and lost 138 points that were meant to stay. The refusal now says so, and gives the form for the other end too.
+
+**One write ended the guard.** A tester (a model) wrote a point before the first window of such a copy. It was taken, and a delete of 10 s then took all 30 points of a window. The table was known for a copy by its first file alone.
+A delete now looks past raw files for the first file of windows. And the door refuses a write if the table's first file holds windows, unless the table is a mixed one from below level 3. Neither changes what an entry does.
+The tests are `TestAnEarlierRawPointInAnOlderCopyOfARollupLetsNoDeleteCutAWindow` and `TestAnOlderCopyOfARollupTakesNoWriteUntilItIsDropped`.
+
+That has a cost. A delete from a raw table lists its files up to the range's end, which a paged reader must fetch. A write lists one file of each of its tables. A program that wrote to such a copy is now refused.

@@ -38,11 +38,15 @@ func (v *View) SpanInCopy(table string, d *logpb.RowDelete, files jobs.Lister) (
 // The log goes by their starts, so it keeps a window that the range's start cuts, and widens to one that its end cuts. The
 // caller must have asked for that.
 func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jobs.Lister) error {
-	if d.Shard != nil && *d.Shard != model.RollupShard || !v.isOldCopy(table, files) {
+	t := v.Table(table)
+	if d.Shard != nil && *d.Shard != model.RollupShard || t.knowsItsWindows() {
 		return nil
 	}
-	first := v.shown(files, table, model.AllTime()).Min
-	mayKeep, mayWiden := d.MinTime > first, first <= d.MaxTime && d.MaxTime < math.MaxInt64
+	first, found := t.firstWindow(files, table, d.MaxTime)
+	if !found {
+		return nil
+	}
+	mayKeep, mayWiden := d.MinTime > first, d.MaxTime < math.MaxInt64
 	if mayKeep && d.Cut != logpb.RowDelete_CUT_KEEP || mayWiden && d.Cut != logpb.RowDelete_CUT_WIDEN {
 		return model.Refuse(model.Precondition, "table %q is the copy of a rollup that an earlier release made, which does not say how long its windows are, so the range may cut one: "+
 			`make the copy again. Only if all earlier rows are to go too, begin at %s and set cutWindows (--cut-windows) to "widen". `+
@@ -51,26 +55,45 @@ func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jo
 	return nil
 }
 
-// isOldCopy goes by the first file that shows rows, so that a delete from a raw table lists no others.
-func (v *View) isOldCopy(table string, files jobs.Lister) bool {
-	t := v.Table(table)
-	if t.Rollup != nil || t.IsCopyOfRollup() {
-		return false
-	}
-	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+func (t *Table) knowsItsWindows() bool { return t.Rollup != nil || t.IsCopyOfRollup() }
+
+// firstWindow returns the start of the first file of windows that shows rows, if that is no later than a time. It looks
+// past all raw files, since earlier releases let a copy take writes.
+func (t *Table) firstWindow(files jobs.Lister, table string, until int64) (start int64, found bool) {
+	for file := range files.Files(model.Selection{Table: table, Shard: new(model.RollupShard), Span: model.Span{Min: math.MinInt64, Max: until}}) {
 		if !t.HidesAll(&file) {
-			return file.Shard == model.RollupShard
+			return file.Span.Min, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // checkNoCopy refuses raw rows for the copy of a rollup, whose windows may count them already.
 func (t *Table) checkNoCopy() error {
 	if t.IsCopyOfRollup() {
-		return model.Refuse(model.Precondition, "table %q is the copy of a rollup, and takes no other rows", t.Name)
+		return refuseRowsInCopy(t.Name)
 	}
 	return nil
+}
+
+// checkNoOldCopy is checkNoCopy for one that an earlier release made. Every write pays for it, so it goes by the first file.
+// A mixed table is a raw one, whichever file comes first.
+func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
+	t := v.Table(table)
+	if t.knowsItsWindows() || v.IsMixed(table) {
+		return nil
+	}
+	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		if file.Shard == model.RollupShard && !t.HidesAll(&file) {
+			return refuseRowsInCopy(table)
+		}
+		break
+	}
+	return nil
+}
+
+func refuseRowsInCopy(table string) error {
+	return model.Refuse(model.Precondition, "table %q is the copy of a rollup, and takes no other rows", table)
 }
 
 // CheckRollupOfCopy refuses a rollup whose windows would cut those that the table has copied.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -130,10 +131,12 @@ type door struct {
 	view  *View
 	table string
 	files jobs.Lister
+	// checkNoOldCopy lists once, however many times a write asks about.
+	checkNoOldCopy func() error
 }
 
 func (d door) Closed(span model.Span) (model.Span, error) {
-	if reason := d.view.Table(d.table).checkNoCopy(); reason != nil {
+	if reason := cmp.Or(d.view.Table(d.table).checkNoCopy(), d.checkNoOldCopy()); reason != nil {
 		return span, reason
 	}
 	if part, reason := d.view.closed(d.table, span, d.files); reason != nil {
@@ -145,7 +148,8 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 // Policy returns what a write to a table must respect.
 func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.Policy {
 	t := v.Table(table)
-	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
+	checkNoOldCopy := sync.OnceValue(func() error { return v.checkNoOldCopy(table, files) })
+	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files, checkNoOldCopy}}
 	policy.Full, policy.Schema = v.checkOriginRoom(table) != nil, v.Table(v.Root(table)).Schema
 	for r := range v.RollupsOf(table) {
 		if window := time.Duration(r.Window); !r.Cleared && (policy.Window == 0 || window < policy.Window) {

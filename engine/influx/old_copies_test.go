@@ -1,0 +1,72 @@
+package influx_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAnOlderCopyOfARollupTakesNoWriteUntilItIsDropped(t *testing.T) {
+	c := withOlderCopy(t)
+	for _, at := range []int{-1, 1, 100} {
+		if r := c.offer("/write", fmt.Sprint("copy,turbine=t1 kw=1 ", hour(at).UnixNano())); r.status != http.StatusBadRequest || !strings.Contains(r.body, "copy of a rollup") {
+			t.Errorf("a point at hour %d got %d %s", at, r.status, r.body)
+		}
+	}
+	_, err := c.Maintenance.DropTable(t.Context(), connect.NewRequest(&api.DropTableRequest{Id: model.NewID().String(), Table: "copy"}))
+	check(t, err)
+	c.write("copy,turbine=t1 kw=1 1")
+	c.answers("SELECT count(kw) FROM copy", "copy [0 1]")
+}
+
+func withEarlierPointInOlderCopy(t *testing.T) cluster {
+	c := withOlderCopy(t)
+	c.write(fmt.Sprint("stray,turbine=t1 kw=1 ", hour(-2).UnixMilli()))
+	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{ // as if the last release had taken that write
+		Id: model.NewID().String(), Into: "copy", Files: api.FilesOf(c.list(t.Context(), "stray", model.AllTime()).Files),
+	}))
+	check(t, err)
+	return c
+}
+
+func TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite(t *testing.T) {
+	var wrong error
+	if r := withEarlierPointInOlderCopy(t).offer("/write", fmt.Sprint("copy,turbine=t1 kw=1 ", hour(1).UnixNano())); r.status == http.StatusNoContent {
+		wrong = errors.New("it takes a point that its window may count already")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut(t *testing.T) {
+	request := &api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}
+	var wrong error
+	if _, err := withEarlierPointInOlderCopy(t).Query.Query(t.Context(), connect.NewRequest(request)); err == nil {
+		wrong = errors.New("a range that begins within the last window is answered without its points")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestAnEarlierRawPointInAnOlderCopyOfARollupLetsNoDeleteCutAWindow(t *testing.T) {
+	c := withEarlierPointInOlderCopy(t)
+	erase := func(from, to int) error {
+		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(hour(from).UnixNano()), MaxTime: api.TimeOf(hour(to).UnixNano()),
+		}))
+		return err
+	}
+	for _, err := range []error{erase(23, 25), erase(30, 31), erase(-3, 1)} {
+		if api.RefusalIn(err) == nil || !strings.Contains(err.Error(), "may cut one") {
+			t.Fatalf("a delete that cuts a window gives %v", err)
+		}
+	}
+	check(t, erase(-3, -1))
+	c.answers("SELECT count(kw) FROM copy", "copy [0 48]")
+}
