@@ -1,7 +1,10 @@
 package recovery_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -10,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // isInGrace fails unless the offer of an undo agrees with the tombstones.
@@ -111,5 +115,43 @@ func TestADeadlineStandsAfterTheGraceIsShortened(t *testing.T) {
 	}
 	if early := r.Now.Sub(shown); early < 0 || early > time.Minute {
 		t.Errorf("the history has shown a deadline that is %v too early", early)
+	}
+}
+
+func runWithoutMemory(t *testing.T, undo recovery.Undo) error {
+	memory := newMeteredMemory()
+	undo.Memory, memory.full = memory, true
+	_, err := undo.Run(t.Context())
+	return err
+}
+
+func TestTheDayThatAFailedUndoPromisesOutlastsARestore(t *testing.T) {
+	r, mistake := mistaken(t)
+	r.archive(t)
+	if err := runWithoutMemory(t, r.undoOf(t, nil, mistake)); !strings.Contains(fmt.Sprint(err), "are kept until") {
+		t.Fatalf("got %v", err)
+	}
+	r = r.apply(t, must(recovery.Plan(t.Context(), on(r.store), recovery.Request{})), recovery.Options{}) // r.restore would archive first.
+	if r.State.View().DescribeExtension(mistake) == "" {
+		t.Error("the restore has forgotten the day")
+	}
+}
+
+func TestAFailedUndoPromisesNoDayThatTheArchiveLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		undo := r.undoOf(t, nil, mistake)
+		undo.Writer = outage{undo.Writer, time.Now().Add(time.Hour)}
+		if err := runWithoutMemory(t, undo); model.ReasonOf(err) == "" || strings.Contains(err.Error(), "are kept until") || !strings.Contains(err.Error(), "not yet in the archive") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAFailedUndoOfTwoOrdersNamesTheEarlier(t *testing.T) {
+	r, mistake := mistaken(t)
+	later := r.erase(t, "wind", at(9))
+	if err := runWithoutMemory(t, r.undoOf(t, nil, mistake, later)); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("since index %d ", mistake)) {
+		t.Errorf("an undo of %d and %d gives %v", mistake, later, err)
 	}
 }

@@ -105,7 +105,7 @@ func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure erro
 	if err != nil {
 		return failure
 	}
-	switch notice := view.DescribeExtension(slices.Max(u.Indexes)); {
+	switch notice := u.describeExtension(ctx, view); {
 	case notice == "":
 		return failure
 	case model.ReasonOf(failure) == "":
@@ -113,6 +113,20 @@ func (u Undo) extendDeadline(ctx context.Context, view *state.View, failure erro
 	default:
 		return model.Refuse(model.ReasonOf(failure), "%v\n%s", failure, notice)
 	}
+}
+
+const unarchivedExtension = "The day that this failure adds is not yet in the archive, so a restore may forget it: run the undo again"
+
+// describeExtension promises a day only once the archive has it, since a restore knows nothing else.
+func (u Undo) describeExtension(ctx context.Context, view *state.View) string {
+	notice := view.DescribeExtension(slices.Max(u.Indexes))
+	if notice == "" {
+		return ""
+	}
+	if err := u.persist(ctx, func() error { return u.Writer.AwaitArchived(ctx, view.Position().Index) }); err != nil {
+		return unarchivedExtension
+	}
+	return notice
 }
 
 // earnsExtension reports whether an undo that began at a view has failed for a fault, and not for the orders that it names.

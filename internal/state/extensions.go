@@ -102,11 +102,12 @@ func (s *State) extendBeforeSetBack(wall int64) {
 }
 
 // DescribeExtension says until when the longest extension of an order up to an index holds up deletion. It is empty if none does.
+// The orders come from the newest, so of those that end together it names the earliest, which holds up the most.
 func (v *View) DescribeExtension(through uint64) string {
 	var longest extension
 	if v.extensions.anyBefore(through + 1) {
 		for order := range v.undoable() {
-			if left := v.extensions.leftTo(order.Index); order.Index <= through && left > longest.left {
+			if left := v.extensions.leftTo(order.Index); order.Index <= through && left >= longest.left {
 				longest = extension{order.Index, left}
 			}
 		}

@@ -22,3 +22,8 @@ and an erasure counts as done by its place in that queue. To let other tables pa
 On real processes with a grace of 10 s, an undo was denied the packs of its checkpoint, and the leader was killed. It brought back all 600 rows 170 s later, and deletion then went on.
 
 **Test.** `TestListingsThatAreDeniedStopTheGrace`, `TestAnUndoCanBeMadeOnceALostSegmentIsPutBack`, `TestAnUndoThatTheBucketFailsCanBeMadeForADay` and `TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects`.
+
+**The day was promised before it was archived.** A tester (a model) stopped the writer straight after the refusal, and made a plain restore. That forgot the day, and the dropped rows were deleted at the end of the ordinary grace.
+The notice was worded from the replicated state, with no wait for the archive. It now waits, as the answer to any order does. If the archive does not take the entry in time, the refusal promises nothing, and says to run the undo again. So a failure can be answered up to 10 s later.
+The notice also named the later of two orders that end together, and now names the earlier.
+The tests are `TestTheDayThatAFailedUndoPromisesOutlastsARestore`, `TestAFailedUndoPromisesNoDayThatTheArchiveLacks` and `TestAFailedUndoOfTwoOrdersNamesTheEarlier`.
