@@ -80,7 +80,10 @@ func (c *comparison) account(ctx context.Context, u Undo) (*logpb.Undone, error)
 		c.countExpiring(table)
 		undone.Tables = append(undone.Tables, table)
 	}
-	return undone, cmp.Or(c.checkUnlisted(ctx, u, unlisted), u.checkKept(ctx, kept))
+	if err := cmp.Or(c.checkUnlisted(ctx, u, unlisted), u.checkKept(ctx, kept)); err != nil {
+		return nil, err
+	}
+	return undone, c.checkReplacements(ctx, u)
 }
 
 func errGraceEnded(key string) error {
