@@ -36,6 +36,8 @@ The test also found [a bug in one of the fixes](bugs/restore-without-the-last-se
   then stopped, since three writers saved nothing without the bucket. It was taken out again. `--archive-commits` makes the other choice.
 - **A restored cluster whose first writer loses its disk** does not form. That writer may only be cut off, so a second founder would make two logs with the same epoch, terms and indexes. A safe takeover needs a new epoch and the watch before it,
   which is what a second restore does. Writers that restore by themselves were not built.
+  To let no writer found the epoch until a second has left a witness was tried, and taken out. The test of this bug then passed, but only because its writer had not founded yet. A founder can still lose its disk
+  before the second has joined, and a dead writer's witness lets the next one found alone. It also hid a lone writer's full disk, so `TestAWriterWithNoRoomLeavesTheFoundingToAnother` failed.
 - **A backup that is killed after its last byte** keeps its hold. Its file and its hold are on two machines, so a kill can always fall between them. A hold that lapses unless it is confirmed would
   leave a checked file with no objects, which is worse than objects that stay too long. [The gap could be shortened](no-fix.md#a-backup-that-is-killed-after-its-last-byte).
 - **Writers that run on through a restore** [cannot know of it](no-fix.md#writers-that-run-on-through-a-restore).
