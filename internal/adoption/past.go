@@ -21,13 +21,15 @@ type past struct {
 	drops map[string][]uint64
 	// deletes has those that reach adopted files, and are not shown to be drops. Their rows must not return.
 	deletes map[string][]*logpb.RowDelete
+	// idle has the indexes of those that are shown to have taken nothing.
+	idle map[uint64]bool
 	// forgotten is an index after which every delete is remembered.
 	forgotten uint64
 	cutoffs   map[string]int64
 }
 
 func pastOf(view *state.View) past {
-	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, cutoffs: map[string]int64{}}
+	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, idle: map[uint64]bool{}, cutoffs: map[string]int64{}}
 	isDrop := map[string]bool{} // Only its order tells a drop from a delete of all time.
 	for order := range view.Jobs().Orders() {
 		if id := order.GetDrop(); id != nil {
@@ -38,6 +40,7 @@ func pastOf(view *state.View) past {
 		d, table := erasure.Delete, erasure.Table
 		if !isDrop[string(d.Id)] && d.GetShard() == "" {
 			p.deletes[table] = append(p.deletes[table], d)
+			p.idle[d.Index] = tookNothing(erasure)
 		}
 		if garbage.Empties(d) && erasure.Finished != 0 {
 			p.drops[table] = append(p.drops[table], d.Index)
@@ -47,6 +50,12 @@ func pastOf(view *state.View) past {
 		}
 	}
 	return p
+}
+
+// tookNothing reports whether a delete has finished, and met no row in its table or in a rollup of that.
+func tookNothing(erasure *logpb.Erasure) bool {
+	metRows := func(part *logpb.Erasure_Part) bool { return part.Rows > 0 || part.Files > 0 || part.Remade || part.Kept }
+	return erasure.Finished != 0 && !slices.ContainsFunc(erasure.Parts, metRows)
 }
 
 // dropAfter returns the index of a table's first drop after another index, or never.
@@ -103,13 +112,14 @@ func (p past) cutoffOf(table string) int64 {
 	return p.cutoffs[table]
 }
 
-// deletesFrom returns those that may have taken rows of an original: they came between its adoption and the drop of its table.
-// A restore repeats orders under new indexes, so a drop ends that only after the last restore that went back. One that
+// deletesFrom returns those that may have taken rows of an original: they came after its adoption. Its rows can outlive a drop,
+// in a rollup or a backup's copy, so a delete after the drop is left out only if it took nothing.
+// A restore repeats orders under new indexes, so that holds only after the last restore that went back. A drop that
 // it has repeated may have preceded the adoption, and any earlier drop may be such a one.
 func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []*logpb.RowDelete) {
 	through := max(p.dropAfter(table, original.GetSeen()), p.view.Jobs().Forked())
 	for _, d := range p.deletes[table] {
-		if rank < d.Index && d.Index <= through && spans.Of(d).Overlaps(spans.Of(original)) {
+		if rank < d.Index && (d.Index <= through || !p.idle[d.Index]) && spans.Of(d).Overlaps(spans.Of(original)) {
 			deletes = append(deletes, d)
 		}
 	}

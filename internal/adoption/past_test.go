@@ -61,11 +61,21 @@ func TestADeleteAfterTheDropDoesNotTouchTheNextAdoption(t *testing.T) {
 	r := newRig(t, 1)
 	r.expect(false, 1, 0)
 	r.drop()
-	r.rewrite()
-	r.erase()
+	r.erase() // It meets no file.
 	r.rewrite()
 	r.drop()
 	r.expect(true, 1, 0)
+}
+
+func TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn(t *testing.T) {
+	r := newRig(t, 1)
+	r.expect(false, 1, 0)
+	r.drop()
+	r.rewrite() // The catalog cannot tell this from a backup's copy of the original's rows.
+	r.erase()
+	r.rewrite()
+	r.drop()
+	r.expect(true, 0, 0, "would return")
 }
 
 func TestADeleteBeforeTheDropBarsTheNextAdoption(t *testing.T) {
