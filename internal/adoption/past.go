@@ -54,7 +54,9 @@ func pastOf(view *state.View) past {
 
 // tookNothing reports whether a delete has finished, and met no row in its table or in a rollup of that.
 func tookNothing(erasure *logpb.Erasure) bool {
-	metRows := func(part *logpb.Erasure_Part) bool { return part.Rows > 0 || part.Files > 0 || part.Remade || part.Kept }
+	metRows := func(part *logpb.Erasure_Part) bool {
+		return part.Rows > 0 || part.Files > 0 || part.Remade || part.Kept
+	}
 	return erasure.Finished != 0 && !slices.ContainsFunc(erasure.Parts, metRows)
 }
 
