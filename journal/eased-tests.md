@@ -1,6 +1,6 @@
 # A review of the tests that were eased
 
-A reviewer (a model) that had written none of these changes compared them with release 13e2537. A second model has since made the first, third and tenth rows below stricter. Nobody has checked that, or the reviewer's other changes.
+A reviewer (a model) that had written none of these changes compared them with release 13e2537. A second model has since made the first, third and tenth rows below stricter. A third [has checked that](#a-check-of-the-stricter-tests). Nobody has checked the reviewer's other changes.
 [The planted bugs](planted-bugs.md#every-plant-in-the-long-tests) have their own page.
 
 ## Tests that had been eased
@@ -20,6 +20,20 @@ A reviewer (a model) that had written none of these changes compared them with r
 | `WritersThatMoveToASlowBucketSaveInTime` | It could pass or fail by the machine's speed | It runs in the simulator, where it takes 15.3 s. Its ceiling is eight calls, and was ten. A test in real time still holds ten calls at 1.5 s. |
 
 `WritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds` now waits for the archive to resume, within the same 10 s as the first save. That is as strict, since the save no longer waits for it.
+
+## A check of the stricter tests
+
+A third model read commits c95242a3 and 0f747dc4, which it had not written. Nobody has checked its own two changes, which are the last two rows.
+
+| Test | Verdict |
+|---|---|
+| `ALearnersCredentialChangesNothing` | It is stricter. Two writers are judged as before. Three fail on a transfer, as in the release, and now on other reasons too. This was read, and not run. |
+| The two expected failures for late copies | They are new and replace nothing. Each stops showing under [a trial fix](bugs/late-copies-that-no-seal-stops.md), so each fails for its own reason. |
+| `mayLackConfirmation`, as it was made stricter | It excused nothing new, but failed on refusals that P5 and the API's reference allow. `ARestartedWriterCompletesAMajorityOnASlowBucket` failed in 3 of 3 runs. Its bucket suddenly takes a second, and the rig adds that delay outside the time that the checker measured. A follower that the host starves in a bare majority was no excuse either. |
+| `mayLackConfirmation`, now | A write of a voter with no fault is timed from when it reached the rig. A voter whose probe took a second or more during the read does not count toward the majority. Both still need a writer's fault, so it stays stricter than before c95242a3. The three failed records pass, the earlier plants are caught, and four new ones bound the two excuses. |
+| `mayHaveACopy` | It also accepts [the sender's log of an unanswered request](bugs/seal-with-no-reason-in-the-record.md) for that very upload. |
+
+One allowed refusal can still fail the check: that of a bare majority whose reads of the ledger stall while no write does. The record holds no reads of the bucket. No run has shown it.
 
 ## Tests that are gone
 

@@ -79,6 +79,7 @@ func (s *Stage) End() error {
 			s.autopsy()
 		}
 	}
+	s.recordUnanswered()
 	defer s.Close()
 	return s.Err()
 }

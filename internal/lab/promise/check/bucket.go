@@ -150,13 +150,19 @@ func writesOf(key string, calls []*record.Op) []*record.Op {
 // answerLag is how long after a write a fault may still keep its answer from the sender.
 const answerLag = 100 * time.Millisecond
 
-// mayHaveACopy reports whether the writes of one key may have had a copy that nobody saw answered. Either the
-// bucket has seen a second write, or the upload met a fault of its sender or of the whole cluster.
+// mayHaveACopy reports whether the writes of one key may have had a copy that nobody saw answered. The bucket has
+// seen a second write, or the sender has logged one, or the upload met a fault of its sender or of the whole cluster.
 func (h *history) mayHaveACopy(writes []*record.Op) bool {
 	if len(writes) != 1 {
 		return len(writes) > 1
 	}
 	upload := writes[0]
+	isCopy := func(op *record.Op) bool {
+		return op.Node == upload.Node && op.ID == upload.Call.Key && op.Size == int64(upload.Call.Size)
+	}
+	if slices.ContainsFunc(h.ops[record.Unanswered], isCopy) {
+		return true
+	}
 	isSender := func(url string) bool { return h.names[url] == upload.Node }
 	return slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
 		during := fault.Sent <= upload.Got+answerLag && upload.Call.Left <= fault.Got

@@ -105,8 +105,12 @@ var plants = map[string]map[string]func(script){
 		"garbage stays":                    func(o script) { o["garbage"].Fail, o["garbage"].Size = nil, 9 },
 		"a dead key is sealed":             func(o script) { o["late seal"].Call.Left = 14400 * time.Millisecond },
 		"nobody has sealed it":             func(o script) { delete(o, "late seal") },
-		"it was emptied and never deleted": func(o script) { o["collection"].Call.Deletes = []string{"old", "sealed", "faulted"} },
+		"it was emptied and never deleted": func(o script) { o["collection"].Call.Deletes = []string{"old", "sealed", "faulted", "logged"} },
 		"an upload with no copy is sealed": func(o script) { delete(o, "copy") },
+		"no copy was logged":               func(o script) { delete(o, "logged copy") },
+		"the logged copy is another key's": func(o script) { o["logged copy"].ID = "copied" },
+		"another node logged it":           func(o script) { o["logged copy"].Node = "reader" },
+		"what was logged is the seal":      func(o script) { o["logged copy"].Size = 0 },
 		"the fault was another node's":     func(o script) { o["upload's fault"].Targets = []string{"r"} },
 		"the fault had ended":              func(o script) { o["upload's fault"].Got = 6 * s },
 	},
@@ -183,6 +187,22 @@ var plants = map[string]map[string]func(script){
 			o.refuseBeside(5, "w2")
 			o["upload copied"].Sent = 3 * s
 		},
+		"it fails one as only a faulty writer's way to the bucket is slow": func(o script) {
+			o.refuseBeside(3, "w2")
+			o["upload copied"].Node, o["upload copied"].Call.Left = "w2", 3*s
+		},
+		"it fails one with a majority beside a starved follower": func(o script) {
+			o.refuseBeside(5, "w2")
+			o.holdUpThird(3*s, 4500*time.Millisecond)
+		},
+		"it fails one after a follower was starved": func(o script) {
+			o.refuseBeside(3, "w2")
+			o.holdUpThird(s, 3*s)
+		},
+		"it fails one as a follower is only a little slow": func(o script) {
+			o.refuseBeside(3, "w2")
+			o.holdUpThird(3*s, 3900*time.Millisecond)
+		},
 		"it fails one in a fault, before its term": func(o script) {
 			o["on leader"].Fail, o["outage"].Sent = refused("unavailable", "no_majority"), 0
 			o["kept"].Labels[0].Term = 1
@@ -257,14 +277,21 @@ func (ops script) refuseBeside(writers int, faulty ...string) {
 	ops["upload's fault"].Sent, ops["upload's fault"].Targets = 0, faulty
 }
 
+// holdUpThird adds a probe that the third writer answers late.
+func (ops script) holdUpThird(from, to Time) {
+	ops["late probe"] = &Op{Kind: Ready, Node: "w3", Sent: from, Got: to}
+}
+
 func TestALeaderMayRefuseAReadThatFaultsKeepItFromConfirming(t *testing.T) {
 	for cause, edit := range map[string]func(script){
-		"its own fault":   func(o script) { o.refuseBeside(3, "w") },
-		"a fault of all":  func(o script) { o.refuseBeside(3) },
-		"no majority":     func(o script) { o.refuseBeside(3, "w2", "w3") },
-		"half of them":    func(o script) { o.refuseBeside(4, "w2", "w3") },
-		"a doubtful one":  func(o script) { o.refuseBeside(3, "w2"); o["upload's fault"].Majority = Doubtful },
-		"a stalled store": func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Sent = 3 * s },
+		"its own fault":      func(o script) { o.refuseBeside(3, "w") },
+		"a fault of all":     func(o script) { o.refuseBeside(3) },
+		"no majority":        func(o script) { o.refuseBeside(3, "w2", "w3") },
+		"half of them":       func(o script) { o.refuseBeside(4, "w2", "w3") },
+		"a doubtful one":     func(o script) { o.refuseBeside(3, "w2"); o["upload's fault"].Majority = Doubtful },
+		"a stalled store":    func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Sent = 3 * s },
+		"a slow way to it":   func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Call.Left = 3 * s },
+		"a starved follower": func(o script) { o.refuseBeside(3, "w2"); o.holdUpThird(3*s, 4500*time.Millisecond) },
 	} {
 		ops := honest()
 		edit(ops)

@@ -202,7 +202,7 @@ func readyNodesServe(h *history, v *Verdict) {
 			continue
 		}
 		probes := h.probesAround(op.Node, spanOf(op))
-		if probes != nil && slowest(probes) < time.Second && !slices.ContainsFunc(probes, func(op *record.Op) bool { return !op.OK() }) {
+		if probes != nil && slowest(probes) < heldUp && !slices.ContainsFunc(probes, func(op *record.Op) bool { return !op.OK() }) {
 			v.observe(op.OK() || h.mayLackConfirmation(op), op, "the node was ready throughout: %+v", op.Fail)
 		}
 	}
@@ -219,9 +219,20 @@ func (h *history) mayLackConfirmation(read *record.Op) bool {
 		return true
 	}
 	voters := h.votersBefore(read)
-	whole := len(slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return struck[name] }))
-	outnumbered, bare := 2*whole <= len(voters), 2*whole == len(voters)+1
-	return len(struck) > 0 && (outnumbered || bare && h.bucketStalls(read))
+	whole := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return struck[name] || h.isHeldUp(name, read) })
+	outnumbered, bare := 2*len(whole) <= len(voters), 2*len(whole) == len(voters)+1
+	return len(struck) > 0 && (outnumbered || bare && h.bucketStalls(read, whole))
+}
+
+// heldUp is how long a probe takes of a node that its machine does not let run.
+const heldUp = time.Second
+
+// isHeldUp reports whether the probes show that of a node during a request.
+func (h *history) isHeldUp(name string, request *record.Op) bool {
+	return slices.ContainsFunc(h.ops[record.Ready], func(probe *record.Op) bool {
+		during := probe.Sent < request.Got && request.Sent < probe.Got
+		return during && h.names[probe.Node] == name && spanOf(probe).Length() >= heldUp
+	})
 }
 
 // struckWriters names the writers that had a fault during a request, or just before it. A fault that is not
@@ -262,10 +273,14 @@ func (h *history) votersBefore(request *record.Op) (voters []string) {
 }
 
 // bucketStalls reports whether the bucket itself held up some write during a request, for so long that the two calls
-// which confirm a read would not end in time.
-func (h *history) bucketStalls(request *record.Op) bool {
+// which confirm a read would not end in time. The way to the bucket counts too, for the writers that have no fault.
+func (h *history) bucketStalls(request *record.Op, whole []string) bool {
 	return slices.ContainsFunc(h.ops[record.Call], func(call *record.Op) bool {
-		return call.Sent < request.Got && request.Sent < call.Got && spanOf(call).Length() > record.RefuseWithin/4
+		took := spanOf(call)
+		if slices.Contains(whole, call.Node) {
+			took.From = min(took.From, call.Call.Left)
+		}
+		return took.From < request.Got && request.Sent < took.To && took.Length() > record.RefuseWithin/4
 	})
 }
 
