@@ -316,3 +316,20 @@ func TestACopyFromABackupLeavesOutRowsThatWereErasedSince(t *testing.T) {
 	expect(all, "--undo-all")
 	c.try("backups", "copy", backup, "wind", "--into", "other", "--undo", "1").expect(t, 1, "nothing was changed")
 }
+
+func TestACopyOfARollupKeepsNoRowThatWasErasedBeforeItsBackup(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	from := hoursAgo(2)
+	written := readings(from, 10)
+	c.write("wind", written)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.awaitRollups(c.client(), "wind_1m", written)
+	c.keelson("policy", "pause", "rollup", "wind")
+	cut := c.deleteTurbine("north", from, from.Add(5*time.Second))
+	backup, _ := c.backUp()
+	c.try("backups", "copy", backup, "wind_1m", "--into", "again").expect(t, 1, "nothing was changed", "--undo "+cut)
+	c.keelson("backups", "copy", backup, "wind_1m", "--into", "again", "--undo", cut)
+	c.check(holdsExactly(c.ctx(), c.client(), "again", time.Minute, written))
+}

@@ -47,7 +47,10 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	source := c.sourceIn(backup.State.View())
+	source, err := c.sourceIn(backup.State.View(), span)
+	if err != nil {
+		return unchanged(err)
+	}
 	total, read := &api.CopyFilesResponse{}, 0
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
@@ -71,12 +74,16 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	return c.report(s, total)
 }
 
-func (c *backupsCopy) sourceIn(backup *state.View) *api.CopySource {
+func (c *backupsCopy) sourceIn(backup *state.View, span model.Span) (*api.CopySource, error) {
 	if c.UndoAll {
-		return nil
+		return nil, nil
+	}
+	undo, err := recovery.CheckRemade(backup, c.Table, span, c.Undo)
+	if err != nil {
+		return nil, err
 	}
 	chain := recovery.ChainOf(backup, c.Table)
-	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: c.Undo, EarlierDeletes: recovery.DeletesFrom(backup, chain)}
+	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: undo, EarlierDeletes: recovery.DeletesFrom(backup, chain)}, nil
 }
 
 func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {

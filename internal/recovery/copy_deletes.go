@@ -47,6 +47,19 @@ func DeletesFrom(view *state.View, chain []string) (ids [][]byte) {
 	return ids
 }
 
+// CheckRemade refuses to copy a rollup's windows that a backup holds with erased rows, since nothing would ever make
+// them again. The caller may name those deletes in undo. It returns the rest of undo, which must be later deletes.
+func CheckRemade(backup *state.View, table string, span model.Span, undo []uint64) (later []uint64, _ error) {
+	unremade := backup.Jobs().UnremadeDeletes(table, span, backup)
+	for _, index := range unremade {
+		if !slices.Contains(undo, index) {
+			return nil, model.Refuse(model.Precondition, "the backup was taken before %q had made its windows again after the delete at index %d, so they may count erased rows: "+
+				"copy the raw table or a later backup, leave those windows out with --from and --to, or add --undo %[2]d to copy them as they were", table, index)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(undo), func(index uint64) bool { return slices.Contains(unremade, index) }), nil
+}
+
 // erasuresOf includes the deletes that stand after a restore, or did until a drop. Those have an order and no erasure.
 // Once its order is forgotten, one takes the restore's index.
 func erasuresOf(view *state.View, wanted func(table string) bool) (all []*logpb.Erasure) {

@@ -1,9 +1,12 @@
 package recovery_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -104,4 +107,43 @@ func TestACopyDoesNotGuessWhetherAForgottenOrderWasADrop(t *testing.T) {
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
 		t.Errorf("with --undo it repeats %v", got)
 	}
+}
+
+func TestOnlyTheWindowsThatStillCountErasedRowsAreNotCopied(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, r ruin) {
+		secondHour := model.Span{Min: hour, Max: 2*hour - 1}
+		r.save(t, firstHour)
+		r.save(t, secondHour)
+		r.rollUp(t, "hours", firstHour)
+		r.land(t, "hours", secondHour)
+		r.erase(t, "wind", secondHour) // It takes a whole window at once.
+		cut := r.erase(t, "wind", at(1))
+		try := func(table string, span model.Span, undo ...uint64) ([]uint64, error) {
+			return recovery.CheckRemade(r.State.View(), table, span, undo)
+		}
+		if _, err := try("hours", model.AllTime()); model.ReasonOf(err) != model.Precondition {
+			t.Errorf("got %v", err)
+		}
+		must(try("wind", model.AllTime()))
+		must(try("hours", secondHour))
+		if later := must(try("hours", model.AllTime(), cut, 999)); !slices.Equal(later, []uint64{999}) {
+			t.Errorf("the later deletes to undo are %v", later)
+		}
+		r.land(t, "hours", firstHour)
+		must(try("hours", model.AllTime()))
+	})
+}
+
+func TestACopyOfARawTableRepeatsADeleteFromItsRollup(t *testing.T) {
+	r := newRuin(t)
+	file := r.save(t, at(1))
+	r.rollUp(t, "hours", firstHour)
+	source := r.sourceOf("wind")
+	r.expire(t, file)
+	r.erase(t, "hours", firstHour)
+	var wrong error
+	if len(must(source.LaterDeletes(r.State.View()))) == 0 {
+		wrong = errors.New("the points of the deleted window return")
+	}
+	known.Bug(t, wrong)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -94,6 +95,35 @@ func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
 
 func refuseRowsInCopy(table string) error {
 	return model.Refuse(model.Precondition, "table %q is the copy of a rollup, and takes no other rows", table)
+}
+
+// UnremadeDeletes returns the indexes of the deletes whose rows a rollup may still count within a span, since it has yet
+// to make their windows again.
+func (v *View) UnremadeDeletes(table string, span model.Span, files jobs.Lister) (indexes []uint64) {
+	r := v.Table(table).Rollup
+	for _, erasure := range v.erasures {
+		if r == nil || garbage.PartOf(erasure, table) < 0 {
+			continue
+		}
+		if reached := r.align(spans.Of(erasure.Delete)); reached.Overlaps(span) && v.showsOwed(r, spans.Clip(reached, span), files) {
+			indexes = append(indexes, erasure.Delete.Index)
+		}
+	}
+	return indexes
+}
+
+// showsOwed reports whether a rollup has rows within a span in a window that it owes, or that is made from one which is owed.
+func (v *View) showsOwed(r *Tier, span model.Span, files jobs.Lister) bool {
+	for tier := range v.chain(r.Into) {
+		for waiting := range tier.dirty.Within(r.align(span)) {
+			if windows := r.align(waiting.Span); waiting.IsOwed() && windows.Overlaps(span) {
+				if _, held := v.shows(files, r.Into, spans.Clip(windows, span)); held {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // CheckRollupOfCopy refuses a rollup whose windows would cut those that the table has copied.
