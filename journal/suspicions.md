@@ -8,7 +8,7 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bugs/old-pre-votes-end-a-term.md) |
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
-| The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
+| The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. So were three more, each with eight paused leaders and denied uploads of rollups. | Not traced |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
 | Undo | A write once took 10 s during an undo, under faults on overloaded cores. In 20 more undos on such cores, 15 of them while a writer froze for 3 s, the slowest write to another writer took 3.2 s, against 2.2 s with no undo. On a store that allows 100 requests a second it took 1.7 s. | The redo reads hundreds of segments, and so slows a weak store for all. To queue its reads as maintenance changed nothing. |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |
