@@ -138,7 +138,8 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	go n.arrivals.Watch(member)
 	if n.config.Role == model.Writer {
 		go recovery.ReadWatch{
-			Runtime: machine.System(), Store: n.transfers.As(transfer.Archive), Logger: n.config.Logger, View: n.replica.View, Report: n.consensus.NoteUnreadable,
+			Runtime: machine.System(), Store: n.transfers.As(transfer.Archive), Logger: n.config.Logger, View: n.replica.View,
+			Report: n.consensus.NoteUnreadable, Share: n.consensus.NoteUndoReads,
 		}.Run(member)
 	}
 	go n.budget.Follow(member, n.countFiles)

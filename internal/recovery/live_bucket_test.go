@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -236,6 +237,39 @@ func TestListingsThatAreDeniedStopTheGrace(t *testing.T) {
 			t.Error("the grace runs on")
 		}
 	})
+}
+
+func TestAWriterVouchesOnlyForReadsThatItHasMade(t *testing.T) {
+	for name, c := range map[string]struct {
+		at      level.Level
+		ordered bool
+		listing error
+		after   time.Duration
+		want    roster.UndoReads
+	}{
+		"it lists":          {level.Six, true, nil, time.Minute, roster.UndoReadsWork},
+		"it need not try":   {level.Six, false, nil, time.Minute, roster.UndoReadsUnknown},
+		"it is at level 5":  {level.Five, true, bucket.ErrDenied, time.Minute, roster.UndoReadsUnknown},
+		"a short failure":   {level.Six, true, bucket.ErrDenied, 10 * time.Second, roster.UndoReadsUnknown},
+		"a lasting failure": {level.Six, true, bucket.ErrDenied, time.Minute, roster.UndoReadsFail},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuinAt(t, c.at)
+			if r.save(t, at(1)); c.ordered {
+				r.erase(t, "wind", firstHour)
+			}
+			var shared atomic.Value
+			store := bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), func(context.Context) error { return c.listing }}}
+			go recovery.ReadWatch{
+				Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View,
+				Report: func(bool) {}, Share: func(reads roster.UndoReads) { shared.Store(reads) },
+			}.Run(t.Context())
+			time.Sleep(c.after)
+			if shared.Load() != c.want {
+				t.Errorf("%s: it shares %v, want %v", name, shared.Load(), c.want)
+			}
+		})
+	}
 }
 
 func TestAnUndoOutwaitsAnOutageThatBeginsAtItsSwitch(t *testing.T) {

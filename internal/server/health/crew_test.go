@@ -131,3 +131,16 @@ func streamOf(t *testing.T, view *state.View) *bytes.Buffer {
 	}
 	return &stream
 }
+
+func TestStatusNamesAWriterThatCouldMakeNoUndo(t *testing.T) {
+	members := roster.Found("test", 1, servertest.Founder, 1)
+	for reads, want := range map[roster.UndoReads]int{roster.UndoReadsUnknown: 0, roster.UndoReadsWork: 0, roster.UndoReadsFail: 1} {
+		var found problems
+		for range 2 { // The second time, a fault of the bucket has been named.
+			found.inUndoReads(members, map[uint64]roster.Report{servertest.Founder.ID: {Live: true, UndoReads: reads}})
+		}
+		if len(found) != want {
+			t.Errorf("reads of kind %d raise %v", reads, found)
+		}
+	}
+}
