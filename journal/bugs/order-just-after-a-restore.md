@@ -17,6 +17,10 @@ And a seed still has the members of the cluster that ended, so the later changes
 
 - `restore --to` an index before that checkpoint is refused. It promises the exact state, and nothing in the bucket has the founder's record.
 - The first segment may begin later than the cluster formed, if its writer has loaded a later snapshot, or over 4 MiB were saved before the checkpoint. A client's entries may then be missing, so the undo is refused, though `history` offers it.
-  To hold back every order until the epoch has a checkpoint would cure that, but would refuse orders for as long as the bucket refuses a checkpoint. It was not tried.
+  A new cluster, or one that has come from level 4, has no such entries at all. Since the next fix, this takes a first checkpoint of over 5 s.
 
-**Test.** `TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone`, `TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint` and `TestNoEntryOfAClustersFoundingIsUndone`.
+**A twin.** The same tester lost later points to a retention that a new cluster took before its first checkpoint, in 3 runs of 8. There is no seed to begin at. So a node now holds back an order that can be undone until the epoch has a checkpoint, for up to 5 s.
+It also keeps such an order out of the log's queue until the cluster has formed. The first form let a node with no state pass it on, and failed 3 runs of 6. The last passed 12 of 12.
+To wait without a limit would refuse every delete and pause for as long as the bucket refuses a checkpoint. The cost is that wait, and that a node with no state refuses these orders after 1.5 s.
+
+**Test.** `TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone`, `TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint`, `TestNoEntryOfAClustersFoundingIsUndone`, `TestAnOrderWaitsForTheFirstCheckpoint` and `TestNoOrderIsQueuedWhileTheClusterForms`.

@@ -60,6 +60,11 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 	if err != nil {
 		return 0, err
 	}
+	if state.IsUndoable(order) {
+		if err := s.awaitFirstCheckpoint(ctx); err != nil {
+			return 0, err
+		}
+	}
 	at, err := s.node.Propose(ctx, command)
 	if err == nil && wantsReceipt(order) {
 		if unknown := s.leaveReceipt(ctx, at.Index); unknown != nil && needsReceipt(order) {
