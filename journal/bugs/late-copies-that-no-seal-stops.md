@@ -9,9 +9,27 @@
 | The held-up first copy of a write's upload arrives after its file was deleted. | Only a job's end names keys with an unanswered copy. `Upload` drops that fact, and a commit has no place for it. |
 | An old leader's DELETE arrives after its successor has sealed the key, and then its upload does. | The seal is put at a key that an unanswered DELETE names. |
 
-**Not fixed.** Both were reported in the round's last minutes, and no fix was built. One is possible for each.
+**Not fixed.** A fixer (a model) built a trial fix for each, of under 50 lines. Each made its expected failure stop showing. Neither was shown to be safe, so both were left out.
 
-- The first needs the fact carried from the upload through the commit into the state, which is a change of level 6. To send the rows again under a new key does not help, since the sweep would free the first.
-- The second needs such a key never to be deleted, but its object swapped for the seal. That is the first write which can replace a data object, and an old term could make it too.
+## The trial for a write's upload
+
+When `Objects.Upload` had stored its object and a request was unanswered, it proposed a `Note` with that key before it returned, from level 6. The state added the key to those of the jobs, and the collection sealed it. The commit did not change.
+
+| Why it was left | What a fix needs |
+|---|---|
+| A 503 counts as unanswered, and writes meet far more of those than jobs do. With one 503 for each upload, 20 writes left 20 seals. So a store that throttles would get one more PUT for each such file, and its collections would wait for those. | A measure of deletes under throttling, or a rule that tells a 503 from a request that is still on its way. |
+| By the code, those keys push the jobs' keys out of the 16,384 that are remembered. That would reopen the bug that is fixed. | A list of their own. |
+| Each such upload waits for an entry of the log, and fails with it. That was not tried with no majority or on a reader, and the simulator does not run `Objects.Upload`. | The keys in the commit itself. |
+
+To send the rows again under a new key does not help, since the sweep would free the first.
+
+## The trial for a late DELETE
+
+A collection left the keys that need a seal out of its DELETE. It read each, and swapped the object for an empty one with `If-Match`, or created the seal if there was no object. So no DELETE names such a key while it needs its seal, and the key is never free.
+The other short tests of `internal/maintenance` passed. No format changes.
+
+It was left because it adds a second way to destroy data, which the checks of safety do not see. The simulator's `checkDelete` judges only deletes for a live file and for the grace, and `checkPut` takes any empty write for a harmless seal.
+The checker of `keelson chaos` finds the deletion of a live file in the same way, and has "it was emptied and never deleted" as a planted violation. A fix must first teach both to judge such a swap as a delete, and then pass their seeds and plants.
+The trial also read each whole object for its ETag, where one byte would do.
 
 **Tests.** The expected failures `TestALateCopyOfAWritesUploadIsRefusedAfterItsObjectIsDeleted` and `TestALateDeleteRemovesNoSealThatALateCopyNeeds`.

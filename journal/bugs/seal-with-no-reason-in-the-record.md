@@ -15,4 +15,5 @@ The cancelled request itself left no trace, so it is inferred. A connection that
 
 **Cost.** The logs of a chaos run now hold the lines of the Raft library too, about ten a second on a writer under a quarter of the load.
 
-**Tests.** `TestASealForARequestThatTheBucketNeverSawIsNoGarbage` swallows one of each upload's two requests, and announces no fault. Four new planted records must fail: one with no line, and those whose line is of another key, of another node, or of the seal itself.
+**Tests.** `TestASealForARequestThatTheBucketNeverSawIsNoGarbage` swallows one of each upload's two requests, and announces no fault. Under the old check it failed on 9 seals. Four new planted records must fail: one with no line, and those whose line is of another key, of another node, or of the seal itself.
+A build that sealed every job's key failed the original test on 93 seals. The unchanged build passed it twice.
