@@ -27,10 +27,12 @@ type compactor struct {
 	worker
 	// member is the process's id in the roster.
 	member uint64
-	tasks  machine.Group
-	room   mergeRoom
-	queue  mergeQueue
-	pace   mergePace
+	// started is the index at which it began to work.
+	started uint64
+	tasks   machine.Group
+	room    mergeRoom
+	queue   mergeQueue
+	pace    mergePace
 }
 
 // Compact merges files until ctx ends, for the member of an id.
@@ -55,6 +57,7 @@ func (w *Runner) Compact(ctx context.Context, log Log, member uint64) error {
 
 func (c *compactor) run(ctx context.Context, view *state.View) {
 	defer c.tasks.Wait()
+	c.started = view.Position().Index
 	for seen := uint64(0); ; view = c.Replica.View() {
 		c.settleStrays(ctx, view)
 		c.watchAdded(view, seen)
@@ -71,7 +74,11 @@ func (c *compactor) settleStrays(ctx context.Context, view *state.View) {
 	self := roster.Member{ID: c.member, Name: c.Node}
 	for _, job := range view.Jobs().Open() {
 		if job.Kind == jobs.Compaction && rights.MayEnd(view, self, job) && (job.Member != 0 || !hasNamesake(view, self)) {
-			c.settle(ctx, c.tasks, view, job)
+			var failure error
+			if job.Member != c.member || job.Index <= c.started { // A writer that merges keeps its id.
+				failure = errInterrupted
+			}
+			c.settle(ctx, c.tasks, view, job, failure)
 		}
 	}
 }

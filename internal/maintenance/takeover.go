@@ -164,7 +164,11 @@ func (l *leader) settleStrays(ctx context.Context) {
 	}
 	for _, job := range view.Jobs().Open() {
 		if job.LeaseEnd <= view.Clock().Now || isForfeit(view, job) {
-			l.settle(ctx, l.tasks, view, job)
+			var failure error
+			if hasLostItsCompactor(view, job) {
+				failure = errInterrupted
+			}
+			l.settle(ctx, l.tasks, view, job, failure)
 		}
 	}
 }
@@ -191,8 +195,13 @@ const shortestLease = 30 * time.Second
 // isForfeit reports whether a claim ends before its lease, since its compactor has been dropped from the members, or since a
 // delete waits for it beyond the usual lease. If the compactor goes on, the seals fence it as they would at the lease's end.
 func isForfeit(view *state.View, claim *logpb.Job) bool {
-	_, present := view.Roster().Member(claim.Member)
 	held := jobs.LeaseOf(claim) - time.Duration(claim.LeaseEnd-view.Clock().Now)
 	waits := func(erasure *logpb.Erasure) bool { return view.Jobs().WaitsForClaim(erasure, claim) }
-	return claim.Member != 0 && !present && held >= shortestLease || held >= jobs.Lease && slices.ContainsFunc(view.Jobs().OpenErasures(), waits)
+	return hasLostItsCompactor(view, claim) && held >= shortestLease || held >= jobs.Lease && slices.ContainsFunc(view.Jobs().OpenErasures(), waits)
+}
+
+// hasLostItsCompactor reports whether a job is the claim of a process that is not among the members.
+func hasLostItsCompactor(view *state.View, job *logpb.Job) bool {
+	_, present := view.Roster().Member(job.Member)
+	return job.Member != 0 && !present
 }

@@ -187,8 +187,12 @@ func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
 	w.close(ctx, job, failure, w.withContent(ctx, taken)...)
 }
 
-// settle abandons an open job in a task of its own, unless a task has the job already.
-func (w *worker) settle(ctx context.Context, tasks machine.Group, view *state.View, job *logpb.Job) {
+// errInterrupted is the failure of a merge whose process has ended. That process could report nothing, and the merge may be
+// what ends it each time. Only the count in the log outlives it, and a landing clears that, so a restart parks nothing.
+var errInterrupted = errors.New("its compactor stopped or was cut off before the merge had landed, perhaps for want of memory")
+
+// settle abandons an open job in a task of its own, unless a task has the job already. The failure may be nil.
+func (w *worker) settle(ctx context.Context, tasks machine.Group, view *state.View, job *logpb.Job, failure error) {
 	if w.isOwned(job.Id) || sealBacksOff(view, job) {
 		return
 	}
@@ -196,7 +200,7 @@ func (w *worker) settle(ctx context.Context, tasks machine.Group, view *state.Vi
 	tasks.Go(func() {
 		defer w.disown(job.Id)
 		if w.Replica.View().Jobs().Job(job.Id) != nil { // its owner may have ended it meanwhile
-			w.abandon(ctx, job, nil)
+			w.abandon(ctx, job, failure)
 			_ = w.Runtime.Sleep(ctx, firstRetry) // spaces the attempts while the log refuses them
 		}
 	})
