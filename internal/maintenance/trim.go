@@ -23,14 +23,14 @@ const (
 
 // trimIfDue follows a checkpoint, and starts to delete the segments of the archive that no checkpoint precedes any more.
 // A checkpoint outlives its successors by the grace, so that is how far back a restore can go. A term's first checkpoint
-// starts none, since a takeover has more urgent work for the bucket.
+// starts none as a rule, since a takeover has more urgent work for the bucket. The view is from before the checkpoint.
 func (l *leader) trimIfDue(ctx context.Context, view *state.View) {
 	now := l.Runtime.Now()
 	switch {
-	case l.nextTrim.IsZero():
+	case l.nextTrim.IsZero() && !inheritsTrim(view):
 		l.nextTrim = now
 	case !now.Before(l.nextTrim) && l.trimming.CompareAndSwap(false, true):
-		l.nextTrim = now.Add(max(minTrimInterval, view.Settings().Grace/trimsPerGrace))
+		l.nextTrim = now.Add(trimInterval(view))
 		l.tasks.Go(func() {
 			defer l.trimming.Store(false)
 			if err := l.trimArchives(ctx, view); err != nil && ctx.Err() == nil {
@@ -38,6 +38,17 @@ func (l *leader) trimIfDue(ctx context.Context, view *state.View) {
 			}
 		})
 	}
+}
+
+func trimInterval(view *state.View) time.Duration {
+	return max(minTrimInterval, view.Settings().Grace/trimsPerGrace)
+}
+
+// inheritsTrim reports whether a term's first checkpoint must start a trim, since the term before wrote only one too. Otherwise
+// short terms would never trim. They share no memory, so the log's clock spaces their trims: one in each interval.
+func inheritsTrim(view *state.View) bool {
+	interval := int64(trimInterval(view))
+	return view.Jobs().CheckpointOpenedItsTerm() && view.Jobs().Checkpoint().Wall/interval != view.Clock().Wall/interval
 }
 
 // trimArchives leaves those of earlier epochs whole while the sweep is held, since the restore may yet be made again.

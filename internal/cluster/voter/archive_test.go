@@ -458,6 +458,27 @@ func TestTheArchiveIsTrimmedToItsOldestCheckpointAndKeepsItsOrders(t *testing.T)
 	}
 }
 
+func TestTheArchiveIsTrimmedThoughNoTermHoldsTwoCheckpoints(t *testing.T) {
+	need.Long(t)
+	s, _, _ := start(t, sim.Config{Writers: 3, Settings: roster.Settings{Grace: time.Minute}})
+	for range 14 {
+		leader, followers := s.Writers()
+		s.Send(leader, s.NewWrite()).Succeeds(time.Second)
+		s.Run(24 * time.Second)
+		s.MoveLead(leader, followers[0].Name).Succeeds(promised)
+		s.Run(time.Second)
+	}
+	chain, kept := s.Chain(), segments(t, s)
+	if kept[0] == 1 {
+		t.Errorf("all %d segments are left", len(kept))
+	}
+	oldest, err := checkpoint.OldestIndex(t.Context(), chain.Store, chain.Epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	equal(t, "how far the oldest checkpoint is replayed", replay(t, s, oldest+1), s.Archived().Last.Index)
+}
+
 func TestAHeadThatIsLostInAnOutageWhichTheLogDoesNotOutlastIsReplaced(t *testing.T) {
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
 	s.Send(leader, s.NewWrite()).Succeeds(time.Second)

@@ -17,6 +17,12 @@ func (v *Bin) Checkpoint() *logpb.Checkpoint {
 	return v.checkpoints[len(v.checkpoints)-1]
 }
 
+// CheckpointOpenedItsTerm reports whether the newest checkpoint follows one of an earlier term.
+func (v *Bin) CheckpointOpenedItsTerm() bool {
+	n := len(v.checkpoints)
+	return n > 1 && v.checkpoints[n-1].Term != v.checkpoints[n-2].Term
+}
+
 // BuriedAtCheckpointBefore counts the keys that had been buried by the last checkpoint before an index. It is zero if that
 // checkpoint is no longer kept.
 func (v *Bin) BuriedAtCheckpointBefore(index uint64) uint64 {
