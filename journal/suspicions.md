@@ -17,3 +17,10 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | Queries to a restarted leader once failed for 70 s. No log was kept, and five more runs were clean. | Other clusters shared its range of ports. |
 | Status | `criticalZones` was sometimes empty while a bare majority saved, once just after an outage of the bucket. | The writers still reported the bucket as failing. |
 | Memory | At 256 MiB, rollups of 20 tables of 300 fields, or of 800,000 series, were still 3 minutes late 170 s after an overload. A writer once peaked at 257 MiB, and a compactor at 260. | Not traced |
+| Rollups | One gap between rollups was 15.4 s, when two leaders in a row had their writes held and were then stopped, on starved cores. It did not repeat. | Not traced |
+| Rollups | With 1,020 chains past capacity and a new term every 15 s, some tables' first window did not land in 190 s, while later work did. `policy_late` was raised. | Each term's planner may start with the same tables. |
+| InfluxQL | Two queries were refused where a checker wanted an answer, on a table whose rollup was being cleared and set again. | The clearing or the retention may justify it. |
+| Deletes | Half a delete a second left 120 parts pending, with only 2 or 3 rewrites open at a time on writers of 1 GiB. All finished. | Not traced |
+| Status | `keelson_maintenance_late_seconds` was under 10 s while `wholeUntil` of a one-minute rollup was 87 s old. | That may be right for the width. |
+| Status | Read only: nothing names readers that keep crashing and return within 10 s, or a compactor that always dies before its first claim. | [A member that a namesake replaces is not lost](bugs/compactor-that-dies-at-each-merge.md) |
+| Memory | A writer with `--memory 384MiB` once peaked at 385 MiB, with 240,000 series. | Not traced |
