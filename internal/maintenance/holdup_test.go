@@ -40,3 +40,42 @@ func TestACheckThatKeepsALeaderFromStartingIsNamed(t *testing.T) {
 		c.until("it has ended", time.Second, func() bool { return runner.Holdup() == "" })
 	})
 }
+
+// leadInTurn gives each of some terms of 20 s to the next of the writers, and calls look at its end.
+func (c *cluster) leadInTurn(writers []*node, terms int, look func(leader *node)) {
+	for term := range terms {
+		leader := writers[term%len(writers)].lead()
+		c.sleep(20 * time.Second)
+		look(leader)
+		leader.stop()
+		<-leader.done
+	}
+}
+
+func TestAGateThatFailsThroughShortTermsIsNamedUntilItWorks(t *testing.T) {
+	scenarioAt(t, level.Four, func(c *cluster) {
+		writers := []*node{c.writer("writer-1"), c.writer("writer-2"), c.writer("writer-3")}
+		unnamed := func(leader *node) { c.equal("the holdup", leader.runner.Holdup(), "") }
+		c.leadInTurn(writers, 3, unnamed)
+		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
+		c.check(err)
+		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+		c.leadInTurn(writers, 3, unnamed)
+		c.leadInTurn(writers, 3, func(leader *node) {
+			c.equal("it is named", strings.Contains(leader.runner.Holdup(), errHeadMissing.Error()), true)
+		})
+
+		_, err = c.store.Create(c.ctx, layout.HeadKey, head)
+		c.check(err)
+		c.leadInTurn(writers, 3, unnamed)
+	})
+}
+
+func TestBriefHoldupsDoNotAddUpAcrossACheckpoint(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		well, faulty := c.writer("well"), c.writer("faulty", onBucket(failWith(errLost)))
+		c.leadInTurn([]*node{well, faulty}, 12, func(leader *node) {
+			c.equal("the holdup", leader.runner.Holdup(), "")
+		})
+	})
+}

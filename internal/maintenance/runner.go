@@ -32,6 +32,7 @@ type Runner struct {
 	terms atomic.Int64
 	// leading is the progress of its last term.
 	leading     atomic.Pointer[progress]
+	heldUp      heldUp
 	trials      trials
 	comparisons *comparisons
 	folds       *plan.Folds

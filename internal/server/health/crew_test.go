@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -120,6 +121,33 @@ func TestACheckpointThatIsLongOverdueIsAProblem(t *testing.T) {
 		status.CheckpointTime, status.Terms[0].Since = ago(c.checkpoint), ago(c.term)
 		if got := kindsOf(ProblemsOf(status)); !slices.Equal(got, c.want) {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestAnOverdueCheckpointIsAProblemUnderShortTerms(t *testing.T) {
+	members, _ := servertest.Fleet(1, 0)
+	status := startWith(t, members).Status()
+	ago := func(d time.Duration) *timestamppb.Timestamp {
+		return timestamppb.New(status.ClusterTime.AsTime().Add(-d))
+	}
+	status.CheckpointTime = ago(time.Hour)
+	for name, c := range map[string]struct {
+		terms  int
+		length time.Duration
+		want   []string
+	}{
+		"a few after an outage": {4, 25 * time.Second, nil},
+		"for over five minutes": {13, 25 * time.Second, []string{maintenanceStuck}},
+		"all that are recorded": {63, 2 * time.Second, []string{maintenanceStuck}},
+	} {
+		status.Terms = []*api.Term{{Since: ago(48 * time.Hour), Until: ago(time.Hour - 20*time.Second)}}
+		for left := time.Duration(c.terms); left > 0; left-- {
+			status.Terms = append(status.Terms, &api.Term{Since: ago(left * c.length), Until: ago((left - 1) * c.length)})
+		}
+		status.Terms[c.terms].Until = nil
+		if got := kindsOf(ProblemsOf(status)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// maxRestoredClockLag holds while the sweep is held, as it is after a restore, whose gap is worth naming however short.
 	maxRestoredClockLag = 10 * time.Second
 	certificateNotice   = 14 * 24 * time.Hour
+	// maxTermsWithoutCheckpoint is for terms so short that all which the roster records do not add up to maxLateness.
+	maxTermsWithoutCheckpoint = 32
 )
 
 // The kinds of problem.
@@ -206,16 +208,34 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	}
 }
 
-// inCheckpoints finds that none is being written, for whatever reason. A leader that follows a long outage
-// gets time for its first.
+// inCheckpoints finds that none is being written, for whatever reason. The leaders that follow a long outage
+// get time for the first, all of them together.
 func (p *problems) inCheckpoints(status *api.GetStatusResponse) {
 	if status.CheckpointTime == nil || status.Leader == "" || len(status.Terms) == 0 || status.Work.GetHalted() != "" {
 		return
 	}
-	now, led := status.ClusterTime.AsTime(), status.Terms[len(status.Terms)-1].Since.AsTime()
-	if age := now.Sub(status.CheckpointTime.AsTime()); age > maxCheckpointAge && now.Sub(led) > maxLateness {
+	now, last := status.ClusterTime.AsTime(), status.CheckpointTime.AsTime()
+	led, terms := ledBetween(status.Terms, last, now)
+	if age := now.Sub(last); age > maxCheckpointAge && (led > maxLateness || terms > maxTermsWithoutCheckpoint) {
 		p.add(maintenanceStuck, "The newest checkpoint is %v old, so a restore has that much to replay, and the archive is not trimmed. The leader's log says why.", age.Round(time.Second))
 	}
+}
+
+// ledBetween returns for how long there has been a leader between a time and now, and in how many terms.
+func ledBetween(terms []*api.Term, from, now time.Time) (led time.Duration, count int) {
+	for i, term := range terms {
+		since, until := term.Since.AsTime(), term.Until.AsTime()
+		if i == len(terms)-1 {
+			until = now
+		}
+		if since.After(from) {
+			count++
+		} else {
+			since = from
+		}
+		led += max(0, until.Sub(since))
+	}
+	return led, count
 }
 
 func describeLate(policy *api.Policy, all []*api.Policy) advice {
