@@ -24,3 +24,6 @@ A delete now looks past raw files for the first file of windows. And the door re
 The tests are `TestAnEarlierRawPointInAnOlderCopyOfARollupLetsNoDeleteCutAWindow` and `TestAnOlderCopyOfARollupTakesNoWriteUntilItIsDropped`.
 
 That has a cost. A delete from a raw table lists its files up to the range's end, which a paged reader must fetch. A write lists one file of each of its tables. A program that wrote to such a copy is now refused.
+
+**That fix took a mixed table for a copy.** A tester (a model) found that a raw table with a former rollup's windows, from below level 3, refused a delete of its raw rows, and the cure that `status` names. The guard had already done so if a window came first.
+Writes and deletes now share one rule, which passes over mixed tables (`TestAMixedTableIsNotTakenForAnOlderCopyOfARollup`). So a delete goes by the starts of such a table's leftover windows, as it does in the last release.

@@ -39,11 +39,10 @@ func (v *View) SpanInCopy(table string, d *logpb.RowDelete, files jobs.Lister) (
 // The log goes by their starts, so it keeps a window that the range's start cuts, and widens to one that its end cuts. The
 // caller must have asked for that.
 func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jobs.Lister) error {
-	t := v.Table(table)
-	if d.Shard != nil && *d.Shard != model.RollupShard || t.knowsItsWindows() {
+	if d.Shard != nil && *d.Shard != model.RollupShard || !v.mayBeOldCopy(table) {
 		return nil
 	}
-	first, found := t.firstWindow(files, table, d.MaxTime)
+	first, found := v.Table(table).firstWindow(files, table, d.MaxTime)
 	if !found {
 		return nil
 	}
@@ -56,7 +55,11 @@ func (v *View) CheckDeleteFromOldCopy(table string, d *logpb.RowDelete, files jo
 	return nil
 }
 
-func (t *Table) knowsItsWindows() bool { return t.Rollup != nil || t.IsCopyOfRollup() }
+// mayBeOldCopy is false of a table that knows its windows, and of a mixed one, which is raw whichever file comes first.
+func (v *View) mayBeOldCopy(table string) bool {
+	t := v.Table(table)
+	return t.Rollup == nil && !t.IsCopyOfRollup() && !v.IsMixed(table)
+}
 
 // firstWindow returns the start of the first file of windows that shows rows, if that is no later than a time. It looks
 // past all raw files, since earlier releases let a copy take writes.
@@ -78,14 +81,12 @@ func (t *Table) checkNoCopy() error {
 }
 
 // checkNoOldCopy is checkNoCopy for one that an earlier release made. Every write pays for it, so it goes by the first file.
-// A mixed table is a raw one, whichever file comes first.
 func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
-	t := v.Table(table)
-	if t.knowsItsWindows() || v.IsMixed(table) {
+	if !v.mayBeOldCopy(table) {
 		return nil
 	}
 	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-		if file.Shard == model.RollupShard && !t.HidesAll(&file) {
+		if file.Shard == model.RollupShard && !v.Table(table).HidesAll(&file) {
 			return refuseRowsInCopy(table)
 		}
 		break

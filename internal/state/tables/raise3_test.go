@@ -167,3 +167,21 @@ func TestARollupThatWasClearedAfterARestoreIsNotMadeAgainFromWhatIsLeft(t *testi
 	p.land("minutes")
 	p.equal("files", len(p.files("minutes", hour)), 1)
 }
+
+func TestAMixedTableIsNotTakenForAnOlderCopyOfARollup(t *testing.T) {
+	for _, rawAt := range []int{-5, 5} {
+		p, hour := rolledUpAtLevel2(t)
+		p.clearRollup("raw")
+		p.add("minutes", model.Span{Min: hour.Min + int64(rawAt)*int64(time.Minute), Max: hour.Max})
+		p.raise()
+		p.equal("mixed", p.jobs().IsMixed("minutes"), true)
+		for _, d := range []*logpb.RowDelete{
+			{MinTime: hour.Max - 1, MaxTime: hour.Max},
+			{MinTime: 0, MaxTime: p.Now.UnixNano(), Shard: new(model.RollupShard)},
+		} {
+			if err := p.jobs().CheckDeleteFromOldCopy("minutes", d, p.State.View()); err != nil {
+				t.Errorf("with raw rows from minute %d: %v", rawAt, err)
+			}
+		}
+	}
+}
