@@ -15,6 +15,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -181,15 +183,7 @@ func TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile(t *testing.
 
 func TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles(t *testing.T) {
 	need.Long(t)
-	c := newSettledCluster(t)
-	c.uploadSaved()
-	for range 20 {
-		c.save("w1")
-	}
-	c.checkSaved()
-	c.stopAll()
-	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
-	servesOnlyWithTheLastObject(c)
+	servesOnlyWithTheLastObject(withoutWitnessOrNewestObjects(t))
 }
 
 func TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere(t *testing.T) {
@@ -206,6 +200,49 @@ func TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere(t *testing.T) {
 	c.stopAll()
 	c.startWriters(threeWriters...)
 	c.awaitReady()
+}
+
+// withoutWitnessOrNewestObjects returns running writers whose bucket has only the objects of their first files.
+func withoutWitnessOrNewestObjects(t *testing.T) *cluster {
+	c := newSettledCluster(t)
+	c.uploadSaved()
+	for range 20 {
+		c.save("w1")
+	}
+	c.checkSaved()
+	c.stopAll()
+	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
+	c.startWriters(threeWriters...)
+	return c
+}
+
+func TestADropEndsTheWaitForATablesObjects(t *testing.T) {
+	need.Long(t)
+	c := withoutWitnessOrNewestObjects(t)
+	c.await("the lack is named", func() bool { return strings.Contains(c.nodes["w1"].Status().Waiting, "older copy") })
+	all := &logpb.RowDelete{Id: model.NewID().Bytes(), MinTime: model.AllTime().Min, MaxTime: model.AllTime().Max}
+	order := &logpb.Order{Table: "t", Action: &logpb.Order_Delete{Delete: all}}
+	drop, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	c.must(err)
+	c.await("the drop is saved", func() bool {
+		_, err := c.nodes["w1"].Propose(c.Context(), drop)
+		return err == nil
+	})
+	c.awaitReady()
+}
+
+func TestALostWitnessStopsNoClusterThatKeepsSomeObjectsElsewhere(t *testing.T) {
+	need.Long(t)
+	c := withoutWitnessOrNewestObjects(t)
+	var waits error
+	c.await("it is ready or names a file", func() bool {
+		waiting := c.nodes["w1"].Status().Waiting
+		if strings.Contains(waiting, "older copy") {
+			waits = errors.New(waiting)
+		}
+		return waiting == "" || waits != nil
+	})
+	known.Bug(t, waits)
 }
 
 func TestNoWriterStartsOnACopyFromJustBeforeACrashThatLacksOnlyAnotherProgramsFile(t *testing.T) {

@@ -103,7 +103,11 @@ func (n *Node) absentOfNewest(ctx context.Context, view *state.View, through uin
 	if !n.witnessLost.Load() {
 		return nil, nil
 	}
-	isOther := func(file model.File) bool { return !n.maintainer.private || !n.maintainer.owns(file) }
+	isOther := func(file model.File) bool {
+		// A dropped file stays listed until maintenance removes it, and that waits for this check.
+		dropped := view.Jobs().Table(file.Table).HidesAll(&file)
+		return !dropped && (!n.maintainer.private || !n.maintainer.owns(file))
+	}
 	newest := newestFiles(view, 0, through, isOther)
 	absent, err := search.ask(ctx, newest)
 	if err != nil || len(absent) < len(newest) || len(newest) == 0 {

@@ -34,3 +34,10 @@ As after a move, those count only if some such file has an object here. The dire
 
 **Tests.** `TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile` now passes, as do `TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles` and `TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere`.
 `TestNoWriterStartsOnACopyFromJustBeforeACrashThatLacksOnlyAnotherProgramsFile` is expected to fail.
+
+## What the second attempt broke
+
+The next tester (a model) committed one file with its object here and 20 with theirs in another bucket, and deleted the witness. The writer was not ready until all 20 had been dropped one by one. A drop of their table did not help, since its files stay listed until maintenance runs.
+
+Files that a drop hides no longer count (`TestADropEndsTheWaitForATablesObjects`). The wait itself stays, as the expected failure `TestALostWitnessStopsNoClusterThatKeepsSomeObjectsElsewhere`: it has the very set-up of `TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles`, so only one of them can pass.
+To judge each table alone would pass a copy that lacks all of a new table. The fix was kept because the old bug was a loss, and this one is a stop that names its cause.
