@@ -12,6 +12,7 @@ import (
 
 // A file that an undo withdraws is deleted, on the word that its rows are in the files which return. So their objects must
 // be there. Those of other times replace nothing, and to refuse for one of them would give up all the rest.
+// The same holds for a rollup's windows that can be made again.
 
 // checkedAtOnce bounds the files that are held for the check.
 const checkedAtOnce = 1024
@@ -24,8 +25,9 @@ func (c *comparison) checkReplacements(ctx context.Context, u Undo) error {
 	}
 	var batch []model.File
 	for _, name := range c.redo.tables {
+		rollup := c.new.Jobs().Table(name).Rollup
 		for d := range c.old.Catalog().DifferencesTo(c.new.Catalog(), name) {
-			if d.Arrives && withdrawn.Overlaps(d.Span) {
+			if d.Arrives && withdrawn.Overlaps(d.Span) && !rollup.CanRemake(d.Span) {
 				batch = append(batch, d.File)
 			}
 			if len(batch) < checkedAtOnce {
@@ -66,9 +68,13 @@ func (u Undo) checkWhole(ctx context.Context, files []model.File) error {
 		case errors.Is(err, bucket.ErrRange) && file.Bytes == 0:
 			return nil
 		case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrRange):
-			return model.Refuse(model.Precondition, "the undo would replace sound files with %q, whose object is lost or cut short: put that back first, or %s",
-				model.ObjectKey(file.Key), useBackup)
+			return errNotWhole(file)
 		}
 		return err
 	})
+}
+
+func errNotWhole(file model.File) error {
+	return model.Refuse(model.Precondition, "the undo would replace sound files with %q, whose object is lost or cut short: put that back first, or %s",
+		model.ObjectKey(file.Key), useBackup)
 }

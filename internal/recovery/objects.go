@@ -45,6 +45,9 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkNoneCutShort(inventory); err != nil {
+		return err
+	}
 	if r.Copy {
 		r.uncopied = absentDeadKeys(inventory, source)
 	}
@@ -193,6 +196,19 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 		return tooLate(gone[0])
 	}
 	return err
+}
+
+// checkNoneCutShort refuses a redo that brings a file back whose object has lost its end.
+func (r *Restore) checkNoneCutShort(inventory *Inventory) error {
+	if r.RedoneFrom == 0 {
+		return nil
+	}
+	for file, size := range inventory.Mismatches() {
+		if size != Absent && uint64(size) < file.Bytes && !isLive(r.past.latest, file) {
+			return errNotWhole(file)
+		}
+	}
+	return nil
 }
 
 // Untaken counts the objects whose rows the restores have given up, while only the sweep's hold keeps them.

@@ -11,6 +11,10 @@ To check every returning file was rejected: one lost object would then keep all 
 
 **Cost.** One read for each such file, 64 at once, in the dry run and again while the tables' maintenance is frozen. Another program's file at those times must have its object in this bucket too.
 
-**Left.** Damage that keeps an object's size is not noticed, nor is a loss after the check. By reading, `restore --undo` notices a lost object, but not one that is cut short.
+**Left.** Damage that keeps an object's size is not noticed, nor is a loss after the check.
 
-**Tests.** `TestAnUndoReplacesNoSoundFileWithALostObject` and `TestALostObjectThatReplacesNothingStopsNoUndo`.
+**The fix went too far, and not far enough.** The next tester (a model) showed both on real processes.
+A rollup's lost object refused the undo of sound raw rows, though `drop-file` has such windows made again. They are now passed over, unless they are frozen or the rollup is cleared.
+And `restore --undo` still swapped in an object that was cut short. It now compares the sizes in the listing that it already takes.
+
+**Tests.** `TestAnUndoReplacesNoSoundFileWithALostObject`, `TestALostObjectThatReplacesNothingStopsNoUndo`, `TestALostObjectOfWindowsThatCanBeMadeAgainStopsNoUndo`, `TestAnUndoReplacesNoFrozenWindowWithALostObject` and `TestARestoreThatUndoesBringsBackNoObjectThatIsCutShort`.

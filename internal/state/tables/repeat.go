@@ -31,6 +31,11 @@ func WholeWindows(span model.Span, size time.Duration, widen bool) model.Span {
 // HasFrozen reports whether a window of a span is frozen. It is false of nil.
 func (r *Tier) HasFrozen(span model.Span) bool { return r != nil && r.frozen.Overlaps(span) }
 
+// CanRemake reports whether a rollup can make all windows of a span again from the rows below. The rollup may be nil.
+func (r *Tier) CanRemake(span model.Span) bool {
+	return r != nil && !r.Cleared && !r.frozen.Overlaps(r.align(span))
+}
+
 // IsFrozen reports whether every window of a span is frozen. It is false of nil.
 func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.allFrozen(r.align(span)) }
 
