@@ -130,3 +130,23 @@ func TestAMisreadOriginalWasNotAdoptedBeforeOnceItsRowsHaveGone(t *testing.T) {
 	c.adopt("wind", "old", "--yes", "--time-unit", "s").expect(t, 3, "Adopted before: 0", "--time-unit ms")
 	c.adopt("wind", "old", "--yes", "--time-unit", "ms").expect(t, 0, "Adopted before: 1")
 }
+
+func TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	points := readings(hoursAgo(5), 60)
+	c.upload("old/f.parquet", c.parquetOf(points))
+	leaveOnlyARollup := func(into string) {
+		c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted 1 file")
+		c.keelson("policy", "rollup", "wind", "--into", into, "--window", "1m")
+		c.awaitExactly(into, time.Minute, points)
+		c.keelson("policy", "clear", "rollup", "wind", "--into", into)
+		c.awaitDelete(c.dropWind(), "is removed")
+	}
+	leaveOnlyARollup("dropped")
+	c.keelson("drop", "dropped", "--yes")
+	leaveOnlyARollup("erased")
+	c.awaitDelete(c.delete(append([]string{"erased", "--tag", "turbine=north"}, between(hoursAgo(6), hoursAgo(4))...)...), "is removed")
+	c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
+}

@@ -21,6 +21,8 @@ type past struct {
 	drops map[string][]uint64
 	// deletes has those that reach adopted files, and are not shown to be drops. Their rows must not return.
 	deletes map[string][]*logpb.RowDelete
+	// above has, by raw table, the deletes that were ordered on its rollups and may have taken rows.
+	above map[string][]*logpb.Erasure
 	// idle has the indexes of those that are shown to have taken nothing.
 	idle map[uint64]bool
 	// forgotten is an index after which every delete is remembered.
@@ -30,6 +32,7 @@ type past struct {
 
 func pastOf(view *state.View) past {
 	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, idle: map[uint64]bool{}, cutoffs: map[string]int64{}}
+	p.above = map[string][]*logpb.Erasure{}
 	isDrop := map[string]bool{} // Only its order tells a drop from a delete of all time.
 	for order := range view.Jobs().Orders() {
 		if id := order.GetDrop(); id != nil {
@@ -41,6 +44,9 @@ func pastOf(view *state.View) past {
 		if !isDrop[string(d.Id)] && d.GetShard() == "" {
 			p.deletes[table] = append(p.deletes[table], d)
 			p.idle[d.Index] = tookNothing(erasure)
+		}
+		if root := view.Jobs().Root(table); root != table && !isDrop[string(d.Id)] && !tookNothing(erasure) {
+			p.above[root] = append(p.above[root], erasure)
 		}
 		if garbage.Empties(d) && erasure.Finished != 0 {
 			p.drops[table] = append(p.drops[table], d.Index)
@@ -123,6 +129,12 @@ func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOrigina
 	for _, d := range p.deletes[table] {
 		if rank < d.Index && (d.Index <= through || !p.idle[d.Index]) && spans.Of(d).Overlaps(spans.Of(original)) {
 			deletes = append(deletes, d)
+		}
+	}
+	for _, erasure := range p.above[table] { // A rollup may have been all that was left of the rows.
+		windows := spans.Align(spans.Of(erasure.Delete), max(int64(p.view.Lineage(erasure.Table).Grain), 1))
+		if rank < erasure.Delete.Index && windows.Overlaps(spans.Of(original)) {
+			deletes = append(deletes, erasure.Delete)
 		}
 	}
 	return deletes

@@ -10,4 +10,7 @@
 
 **Cost.** The catalog cannot tell copied rows from new ones. So a matching delete of rows that were written after the drop gets the original refused too. The refusal says how to go on.
 
-**Test.** `TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn`. `TestADeleteAfterTheDropDoesNotTouchTheNextAdoption` demanded an adoption after that very history, and now demands it after a delete that took nothing.
+**What it first missed,** by a tester (a model). A delete that was ordered on the rollup itself did not count. It does now, before or after the drop, if it took rows from a window of the file's span. To drop the rollup bars nothing.
+That also forgets whose rollup it was, so its earlier deletes no longer count.
+
+**Test.** `TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption`, `TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn`. `TestADeleteAfterTheDropDoesNotTouchTheNextAdoption` demanded an adoption after that very history, and now demands it after a delete that took nothing.
