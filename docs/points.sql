@@ -108,9 +108,9 @@ with _filled as (from visible where list_bool_or(list_value(unpack(columns(lambd
 _copies as (
     select distinct _filled._tags, _filled.time, _filled._nanoseconds, _filled._version, _filled._file, files.first, files.last
     from _filled join files on files.path = _filled._file),
-_overwritten as (
-    from _copies own semi join _copies other on other._tags = own._tags and other.time = own.time and other._file != own._file
-        and coalesce(other._nanoseconds = own._nanoseconds, true)
+_overwritten as ( -- As a semi join, DuckDB would compare every row with every other.
+    select distinct own.* from _copies own join _copies other on other._tags = own._tags and other.time = own.time
+    where other._file != own._file and coalesce(other._nanoseconds = own._nanoseconds, true)
         and (other._version, own._file) > (own._version, other._file) and other.first <= own.last and own.first <= other.last)
 from _filled anti join _overwritten on _overwritten._tags = _filled._tags and _overwritten.time = _filled.time
     and _overwritten._nanoseconds is not distinct from _filled._nanoseconds and _overwritten._version = _filled._version and _overwritten._file = _filled._file;

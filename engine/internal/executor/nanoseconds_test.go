@@ -71,3 +71,21 @@ func TestTheDocumentedScriptCountsAPointOnceAcrossAnUpgrade(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestTheDocumentedScriptComparesNoRowWithEveryOther(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := nodeAtLevel6()
+	n.MustWrite(t, "m,site=a power=1 1001\nm,site=b power=1 5000")
+	n.MustWrite(t, "m,site=a power=1 1002")
+	plan := askDuckDB(t, n, "m", "explain (format json) select count(*) from points('power')")
+	for join := range strings.SplitSeq(plan, `"Join Type"`) {
+		// A nested loop has one "Condition", and a join by hash has "Conditions". Only the few deletes may take the former.
+		details, _, _ := strings.Cut(join, "}")
+		if strings.Contains(details, `"Condition"`) && !strings.Contains(details, "_file = path") {
+			t.Errorf("the rows meet in a nested loop: %s", details)
+		}
+	}
+	if !strings.Contains(plan, `"Conditions"`) {
+		t.Errorf("the plan has another form: %s", plan)
+	}
+}
