@@ -188,6 +188,7 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 	if status.FailureTolerance == nil || status.Leader == "" {
 		return
 	}
+	judges := judgesSilence(status)
 	for _, role := range []struct {
 		role         model.Role
 		kind, effect string
@@ -200,7 +201,7 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 		for _, m := range status.Members {
 			switch r := m.Report; {
 			case m.Role != string(role.role):
-			case r.GetSilence().AsDuration() > maxLearnerSilence || r.GetStaleness().AsDuration() > service.MaxStaleness:
+			case judges && r.GetSilence().AsDuration() > maxLearnerSilence || r.GetStaleness().AsDuration() > service.MaxStaleness:
 				lost = append(lost, m.Name)
 			default:
 				working++
@@ -216,6 +217,12 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 				len(lost), len(lost)+working, role.role, strings.Join(lost[:min(len(lost), 3)], ", "), role.effect)
 		}
 	}
+}
+
+// judgesSilence reports whether the answering node may take a learner's silence for its loss. Each reports to one writer,
+// so a node that misses a writer misses its learners too. It names that writer, and leaves those to the leader's record.
+func judgesSilence(status *api.GetStatusResponse) bool {
+	return status.Name == status.Leader || !slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Voter && !m.Report.GetLive() })
 }
 
 // inLearnersWork finds the readers and compactors that follow the log, and yet cannot do their work.
