@@ -98,7 +98,7 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	for _, id := range s.Earlier {
 		earlier[string(id)] = true
 	}
-	for _, erasure := range erasuresOf(now, func(table string) bool { return slices.Contains(s.Tables, table) }) {
+	for _, erasure := range s.erasuresIn(now) {
 		d := erasure.Delete
 		switch {
 		case d.Index <= s.Index || earlier[string(d.Id)]:
@@ -126,6 +126,70 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	}
 	slices.SortFunc(deletes, func(a, b model.Delete) int { return cmp.Compare(a.Index, b.Index) })
 	return deletes, nil
+}
+
+// erasuresIn returns the deletes on the source's chain, and those on a rollup above it.
+func (s CopySource) erasuresIn(now *state.View) []*logpb.Erasure {
+	if len(s.Tables) == 0 {
+		return nil
+	}
+	inChain := func(table string) bool { return slices.Contains(s.Tables, table) }
+	all, seen := erasuresOf(now, inChain), map[string]bool{}
+	for _, erasure := range all {
+		seen[string(erasure.Delete.Id)] = true
+	}
+	others := slices.DeleteFunc(erasuresOf(now, func(table string) bool { return !inChain(table) }), func(erasure *logpb.Erasure) bool {
+		return seen[string(erasure.Delete.Id)] // A restore has repeated it on the raw table.
+	})
+	return append(all, loweredTo(now, s.Tables[0], others)...)
+}
+
+// loweredTo returns the erasures whose tables were rolled up from a table when they were ordered, each as it applies
+// to that table's rows. A drop ends a link, so the orders that the state remembers are followed up to each.
+func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lowered []*logpb.Erasure) {
+	links, standing := chainsOf(view), map[string]time.Duration{}
+	var orders []*logpb.Order // The newest comes first.
+	for order, status := range view.Standings() {
+		if status.UndoneAt != 0 {
+			continue
+		}
+		orders = append(orders, order)
+		if order.GetDrop() != nil {
+			delete(links, order.Table) // Its present link says nothing of the time before.
+		}
+	}
+	for _, d := range view.Jobs().StandingDeletes() {
+		if d.Root == table {
+			standing[string(d.Delete.Id)] = time.Duration(d.Window)
+		}
+	}
+	slices.SortFunc(erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
+	for _, erasure := range erasures {
+		d := erasure.Delete
+		for len(orders) > 0 && orders[len(orders)-1].Index < d.Index {
+			links.follow(orders[len(orders)-1])
+			orders = orders[:len(orders)-1]
+		}
+		window, above := standing[string(d.Id)]
+		if !above {
+			window, above = links[erasure.Table].window, slices.Contains(links.below(erasure.Table), table)
+		}
+		if above && (d.Shard == nil || *d.Shard == model.RollupShard) {
+			lowered = append(lowered, lowerErasure(erasure, window))
+		}
+	}
+	return lowered
+}
+
+// lowerErasure takes the points that a delete on a rollup took from its windows, whatever their shard.
+func lowerErasure(erasure *logpb.Erasure, window time.Duration) *logpb.Erasure {
+	d := proto.CloneOf(erasure.Delete)
+	d.Shard = nil
+	if d.Cut == logpb.RowDelete_CUT_WIDEN {
+		widened := tables.WholeWindows(spans.Of(d), window, true)
+		d.MinTime, d.MaxTime = widened.Min, widened.Max
+	}
+	return &logpb.Erasure{Table: erasure.Table, Delete: d}
 }
 
 // isDrop refuses if the state has forgotten the order, since only that tells a drop from a delete of all time.

@@ -134,13 +134,79 @@ func TestOnlyTheWindowsThatStillCountErasedRowsAreNotCopied(t *testing.T) {
 	})
 }
 
-func TestACopyOfARawTableRepeatsADeleteFromItsRollup(t *testing.T) {
-	r := newRuin(t)
+// expiredBelowARollup returns the raw table in a backup. Its rows have since expired.
+func (r ruin) expiredBelowARollup(t *testing.T) recovery.CopySource {
 	file := r.save(t, at(1))
 	r.rollUp(t, "hours", firstHour)
 	source := r.sourceOf("wind")
 	r.expire(t, file)
+	return source
+}
+
+func TestACopyOfARawTableRepeatsADeleteFromItsRollup(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, r ruin) {
+		source := r.expiredBelowARollup(t)
+		r.erase(t, "solar", firstHour)
+		widened := &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: 5, MaxTime: 6, Cut: logpb.RowDelete_CUT_WIDEN, Shard: new(model.RollupShard)}
+		index := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: widened}})
+		expect := func(when string) {
+			got := must(source.LaterDeletes(r.State.View()))
+			if len(got) != 1 || got[0].Index != index || got[0].Span != firstHour || got[0].Shard != nil {
+				t.Errorf("%s it repeats %v", when, got)
+			}
+		}
+		expect("at first")
+		r.clearRollups(t)
+		expect("once the rollup is cleared")
+		r.drop(t, "hours")
+		r.erase(t, "hours", firstHour) // That name is no rollup any more.
+		expect("once the rollup is dropped")
+		source.Undo = []uint64{index}
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
+			t.Errorf("with --undo it repeats %v", got)
+		}
+	})
+}
+
+func TestACopyRepeatsNoDeleteFromATableThatWasNotAboveIt(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "beside")
+	raw, rollup := r.sourceOf("wind"), r.sourceOf("beside", "wind")
 	r.erase(t, "hours", firstHour)
+	r.drop(t, "hours")
+	r.setRollup(t, "hours")
+	if got := must(raw.LaterDeletes(r.State.View())); len(got) != 0 {
+		t.Errorf("from before the table was a rollup, it repeats %v", got)
+	}
+	r.erase(t, "hours", firstHour)
+	if got := must(rollup.LaterDeletes(r.State.View())); len(got) != 0 {
+		t.Errorf("from a rollup beside it, it repeats %v", got)
+	}
+}
+
+func TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	source := r.sourceOf("wind")
+	order := &logpb.Order{Table: "sums", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: firstHour.Max}}}
+	r.State.Repeat(func() { r.State.Stand(order, time.Hour, []string{"wind"}) })
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
+		t.Errorf("it repeats %v", got)
+	}
+}
+
+func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T) {
+	r := newRuin(t)
+	source := r.expiredBelowARollup(t)
+	for i := range int64(10_000) {
+		r.retain(t, "solar", (i+1)*hour)
+	}
+	r.erase(t, "hours", firstHour)
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
+		t.Fatalf("before the drop it repeats %v", got)
+	}
+	r.clearRollups(t)
+	r.drop(t, "hours")
 	var wrong error
 	if len(must(source.LaterDeletes(r.State.View()))) == 0 {
 		wrong = errors.New("the points of the deleted window return")

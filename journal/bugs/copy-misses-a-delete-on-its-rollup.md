@@ -1,12 +1,16 @@
-# The copy of a raw table misses a later delete on its rollup
+# The copy of a raw table missed a later delete on its rollup
 
-**Found** by a tester (a model), by reading. Another model reproduced it on real processes. It is open.
+**Found** by a tester (a model), by reading. Another model reproduced it on real processes.
 
 **How it showed.** After a backup, the raw rows expired, and one of two turbines was deleted from the rollup, which then counted 90 points. The raw table's copy from that backup had all 180, and the command named no delete.
 
-**Cause.** `CopySource.LaterDeletes` takes only the deletes on the copied table and on those that it is made from.
+**Cause.** `CopySource.LaterDeletes` took only the deletes on the copied table and on those that it is made from.
 
-**Why it is open.** No fix was tried. A restore keeps such raw rows on purpose, but it says so, and their retention takes them again. A copy has no retention.
-To repeat the delete needs the tables that were above the copied one when it was ordered, and their windows. An erasure records neither, so the present state gives them only while that rollup exists. A full fix needs them recorded, or read from the orders as a restore does.
+**Fix.** It also takes the deletes on each table that was rolled up from the copied one when they were ordered. The links come from the present state, the orders that it remembers, and the deletes that stand after a restore. Such a delete takes its own range, or all of the rollup's windows if it was widened. The command lists it, and `--undo INDEX` leaves it out.
+To refuse would have stopped copies of ranges that the delete does not touch.
 
-**Test.** `TestACopyOfARawTableRepeatsADeleteFromItsRollup` is expected to fail.
+**Cost.** Whoever deleted from a rollup only to make room must now name that delete to get the raw rows back. A restore keeps such raw rows, but it says so, and their retention takes them again. A copy has no retention.
+
+**Left.** An erasure does not record its table's links. They are lost once the rollup is dropped and the order that set it is forgotten, after 10,000 more. `TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten` is expected to fail. To refuse there would refuse for the deletes of any dropped table.
+
+**Tests.** `TestACopyOfARawTableRepeatsADeleteFromItsRollup`, which was an expected failure, `TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt` and `TestACopyRepeatsNoDeleteFromATableThatWasNotAboveIt`.
