@@ -191,6 +191,22 @@ func TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds(t *testing.T) {
 	}
 }
 
+func TestTheDocumentedScriptGivesARollupsLargeIntegerBoundsExactly(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := newFakeNode()
+	n.MustWrite(t, "m at=1i 0\nm at=9007199254740993i 5000")
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 5000, Span: model.AllTime()})
+	var wrong error
+	switch got := askDuckDB(t, n, "r", "select max(at_max)::hugeint from visible"); got {
+	case "9007199254740993\n":
+	case "9007199254740992\n":
+		wrong = fmt.Errorf("the bound is rounded to %s", got)
+	default:
+		t.Fatalf("the bound is %s", got)
+	}
+	known.Bug(t, wrong)
+}
+
 func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 	need.Program(t, "duckdb")
 	n := newFakeNode()

@@ -147,6 +147,30 @@ func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
 	}
 }
 
+// The outputs share the rows out evenly, and all the texts fall to the first of them.
+func TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs(t *testing.T) {
+	t.Parallel()
+	const outputs, perOutput, texts = 128, 2000, 500
+	rows := make([]configRow, outputs*perOutput)
+	for i := range rows {
+		rows[i] = configRow{Time: int64(i), Turbine: "t1"}
+	}
+	for i := range texts {
+		var text strings.Builder
+		for text.Len() < 40<<10 {
+			text.WriteString(rand.Text())
+		}
+		for row := i; row < perOutput; row += texts {
+			rows[row].Config = text.String()
+		}
+	}
+	err := deleteFromOriginal(t, rows, len(rows), outputs)
+	if err != nil && !errors.Is(err, model.ErrCopyTooLarge) {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
+}
+
 func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {
 	t.Parallel()
 	n, group, schema := newFakeNode(), new(points.Vectors), parquetfile.NewSchema()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
@@ -107,25 +108,48 @@ func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T
 	r.expect(servertest.H2C(t, 0), healthCheck, http.StatusOK)
 }
 
-func TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait(t *testing.T) {
-	t.Parallel()
-	r, protocols := start(t), new(http.Protocols)
+// prober returns a client that keeps one connection over HTTP/2, and a probe through it.
+func (r *rig) prober() (_ *http.Client, probe func() error) {
+	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	prober := &http.Client{Transport: &http.Transport{Protocols: protocols}}
-	defer prober.CloseIdleConnections()
-	probe := func() error {
+	r.t.Cleanup(prober.CloseIdleConnections)
+	return prober, func() error {
 		answer, err := prober.Get(r.url + "/livez")
 		if err != nil {
 			return err
 		}
 		return answer.Body.Close()
 	}
+}
+
+func TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	prober, probe := r.prober()
 	r.check(probe())
 	r.door.waiting.Add(maxWaiting)
 	for range 10 {
 		r.check(probe())
 		r.expect(prober, healthCheck, http.StatusOK)
 	}
+}
+
+func TestAProbeIsAnsweredOnAConnectionThatAFloodShares(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	_, probe := r.prober()
+	r.check(probe())
+	r.await("the first probe has left the door", func() bool { return r.door.waiting.Load() == 0 })
+	r.door.waiting.Add(maxWaiting)
+	for v := range r.door.lobby.visitors.Range {
+		v.(*visitor).addOwnWaiting(maxOwnWaiting)
+	}
+	err := probe()
+	if err != nil && !strings.Contains(err.Error(), "INTERNAL_ERROR") {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
 }
 
 func TestARequestThatWaitsAtAFullDoorIsChargedToItsConnection(t *testing.T) {
