@@ -72,3 +72,8 @@ func TestAMeanOfAnOldWindowTakesNoStringForZero(t *testing.T) {
 	check(t, lacks("SELECT mean(h) FROM old", "how many of their points are strings"))
 	known.Bug(t, lacks("SELECT mean(f) FROM old WHERE time < 10", "how many of their points are strings"))
 }
+
+func TestARangeWithinTheLastWindowOfATableWithNoSchemaIsNotEmpty(t *testing.T) {
+	lacks := askOld(t, "m f=1 1\nm f=1 5\nm f=1 8", 10)
+	check(t, lacks("SELECT count(f) FROM old WHERE time >= 3 AND time < 7", "cuts this rollup's window"))
+}

@@ -27,3 +27,5 @@ That has a cost. A delete from a raw table lists its files up to the range's end
 
 **That fix took a mixed table for a copy.** A tester (a model) found that a raw table with a former rollup's windows, from below level 3, refused a delete of its raw rows, and the cure that `status` names. The guard had already done so if a window came first.
 Writes and deletes now share one rule, which passes over mixed tables (`TestAMixedTableIsNotTakenForAnOlderCopyOfARollup`). So a delete goes by the starts of such a table's leftover windows, as it does in the last release.
+
+**A later raw point hides the copy,** as a tester (a model) showed. A range that lists only that point's file is taken for one of a raw table. To ask for the first file in every raw query would cure it, but makes each depend on one more page of a paged catalog, and there was no time to test that. `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut` is expected to fail.

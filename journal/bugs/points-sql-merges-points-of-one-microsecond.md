@@ -25,3 +25,5 @@ A second leaf over the time's own bytes would cost nothing, but was not built: o
 | The same file without the mark of UTC | Both times are right. But that helps no stored file, and every other program would take the times of new ones for local, so it was not built. |
 
 **Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`, `TestTheDocumentedScriptTellsThemApartInFilesThatOverlap`, `TestTheDocumentedScriptGivesKeelsonsAnswerToTheNanosecond`, `TestEveryRowHasItsNanosecondsIfAnyHasSome`. `TestTheDocumentedScriptTellsThemApartInFilesOfLevel5` is expected to fail.
+
+**What the second fix broke,** by a tester (a model). DuckDB's plain read of several files fails if the first has the column and another lacks it. To give every file the column would still fail across an upgrade, and was not tried. The fix stays, since this failure is loud and the old answer was wrong in silence. `TestDuckDBReadsFilesOfFineAndWholeTimesTogether` is expected to fail.

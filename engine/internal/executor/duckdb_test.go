@@ -267,3 +267,17 @@ func TestTheDocumentedScriptTellsThemApartInFilesOfLevel5(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestDuckDBReadsFilesOfFineAndWholeTimesTogether(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := nodeAtLevel6()
+	n.MustWrite(t, "m power=1 1001")
+	n.MustWrite(t, "m power=1 2000")
+	const read = "select count(columns(*)) from read_parquet(getvariable('paths')%s)"
+	askDuckDB(t, n, "m", fmt.Sprintf(read, ", union_by_name = true"))
+	var wrong error
+	if out, err := runDuckDB(t, n, "m", fmt.Sprintf(read, "")); err != nil && strings.Contains(out, "schema mismatch") {
+		wrong = fmt.Errorf("it says %s", out)
+	}
+	known.Bug(t, wrong)
+}

@@ -72,7 +72,11 @@ func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table stri
 
 // told is Schema with no guess, and without the columns that are leaving.
 func (x *Index) told(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Schema, error) {
-	replicated := snapshot.State().Lineage(table).Schema
+	lineage := snapshot.State().Lineage(table)
+	if span.Min <= span.Max { // A file's span ends where its last window begins.
+		span.Min = points.WindowStart(span.Min, max(lineage.Grain, 1))
+	}
+	replicated := lineage.Schema
 	schema := schemaOf(replicated.Known())
 	unknown, some := replicated.Unknown()
 	if !some || !unknown.Overlaps(span) || span.Min > span.Max {

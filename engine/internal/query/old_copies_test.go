@@ -24,3 +24,21 @@ func TestAQueryOfAnOlderCopyCutsNoWindowThatHasNoLastValue(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1 1\nm f=1 8")
+	n.AtLevel = 5
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "copy", Window: 10, Span: model.AllTime()})
+	delete(n.Grains, "copy")
+	n.Files[len(n.Files)-1].Shard = model.RollupShard
+	n.MustWrite(t, "copy f=1 50")
+	if _, err := n.Query(&api.QueryRequest{Table: "copy", Field: "f", MinTime: api.TimeOf(5), MaxTime: api.TimeOf(20)}); err == nil {
+		t.Fatal("a range that leaves out the later point is answered too")
+	}
+	var wrong error
+	if _, err := n.Query(&api.QueryRequest{Table: "copy", Field: "f", MinTime: api.TimeOf(5)}); err == nil {
+		wrong = errors.New("the range is answered without the points of the window that it cuts")
+	}
+	known.Bug(t, wrong)
+}
