@@ -139,7 +139,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	if n.config.Role == model.Writer {
 		go recovery.ReadWatch{
 			Runtime: machine.System(), Store: n.transfers.As(transfer.Archive), Logger: n.config.Logger, View: n.replica.View,
-			Report: n.consensus.NoteUnreadable, Share: n.consensus.NoteUndoReads,
+			Report: n.consensus.NoteUnreadable, Share: n.consensus.NoteCannotUndo,
 		}.Run(member)
 	}
 	go n.budget.Follow(member, n.countFiles)

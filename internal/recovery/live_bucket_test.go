@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -239,19 +238,19 @@ func TestListingsThatAreDeniedStopTheGrace(t *testing.T) {
 	})
 }
 
-func TestAWriterVouchesOnlyForReadsThatItHasMade(t *testing.T) {
+func TestAWriterSharesOnlyALastingFailureOfItsReads(t *testing.T) {
 	for name, c := range map[string]struct {
 		at      level.Level
 		ordered bool
 		listing error
 		after   time.Duration
-		want    roster.UndoReads
+		want    bool
 	}{
-		"it lists":          {level.Six, true, nil, time.Minute, roster.UndoReadsWork},
-		"it need not try":   {level.Six, false, nil, time.Minute, roster.UndoReadsUnknown},
-		"it is at level 5":  {level.Five, true, bucket.ErrDenied, time.Minute, roster.UndoReadsUnknown},
-		"a short failure":   {level.Six, true, bucket.ErrDenied, 10 * time.Second, roster.UndoReadsUnknown},
-		"a lasting failure": {level.Six, true, bucket.ErrDenied, time.Minute, roster.UndoReadsFail},
+		"it lists":          {level.Six, true, nil, time.Minute, false},
+		"it need not try":   {level.Six, false, nil, time.Minute, false},
+		"it is at level 5":  {level.Five, true, bucket.ErrDenied, time.Minute, false},
+		"a short failure":   {level.Six, true, bucket.ErrDenied, 10 * time.Second, false},
+		"a lasting failure": {level.Six, true, bucket.ErrDenied, time.Minute, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRuinAt(t, c.at)
@@ -262,7 +261,7 @@ func TestAWriterVouchesOnlyForReadsThatItHasMade(t *testing.T) {
 			store := bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), func(context.Context) error { return c.listing }}}
 			go recovery.ReadWatch{
 				Runtime: machine.System(), Store: store, Logger: slog.New(slog.DiscardHandler), View: r.State.View,
-				Report: func(bool) {}, Share: func(reads roster.UndoReads) { shared.Store(reads) },
+				Report: func(bool) {}, Share: func(lasting bool) { shared.Store(lasting) },
 			}.Run(t.Context())
 			time.Sleep(c.after)
 			if shared.Load() != c.want {

@@ -179,6 +179,21 @@ func TestNoUndoIsOfferedAcrossDamageThatTheSurveyHasYetToReach(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
+// These are the ticks of a leader whose listings alone are denied.
+func TestDeletionThatAStoppedGraceHoldsUpForHoursIsReportedLate(t *testing.T) {
+	r, _ := mistaken(t)
+	for range 3 * 60 {
+		r.Now = r.Now.Add(time.Minute)
+		r.Apply(state.Tick{Wall: r.Now, Elapsed: time.Minute, BucketDown: true}.Encode(r.State.Level()))
+	}
+	view := r.State.View()
+	var wrong error
+	if late := view.Jobs().CollectionLate(view.Clock().Grace, r.Now); late < time.Hour {
+		wrong = fmt.Errorf("after three hours, the deletion of %d objects is %v late", view.Jobs().TombstoneCount(), late)
+	}
+	known.Bug(t, wrong)
+}
+
 func TestAnUndoFreesTheTombstonesOfTheFilesThatReturn(t *testing.T) {
 	const files = 5000
 	r := newRuin(t)

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
@@ -37,8 +36,8 @@ type ReadWatch struct {
 	View func() *state.View
 	// Report is told again and again whether the grace must stand still.
 	Report func(unreadable bool)
-	// Share, unless nil, is told as often what the other writers and the status should know.
-	Share func(roster.UndoReads)
+	// Share, unless nil, is told as often whether the failure has lasted long enough for the status.
+	Share func(lasting bool)
 }
 
 // Run returns once ctx has ended.
@@ -46,36 +45,21 @@ func (w ReadWatch) Run(ctx context.Context) {
 	worked, failing := w.Runtime.Now(), false
 	patience := timers.ArchiveAnswer
 	for w.Runtime.Sleep(ctx, readWatchInterval) == nil {
-		began, view := w.Runtime.Now(), w.View()
-		err := w.try(ctx, view, patience)
+		began := w.Runtime.Now()
+		err := w.try(ctx, patience)
 		// A hang is noticed soon, and yet a store that always lists slowly is soon given the time that it needs.
 		patience = min(max(2*w.Runtime.Now().Sub(began), timers.ArchiveAnswer), longestListing)
 		if err == nil {
 			worked = w.Runtime.Now()
 		} else if !failing && ctx.Err() == nil {
-			w.Logger.Warn("an undo could not read the bucket, so the delete grace stands still while this writer leads, unless another can read it", "error", err)
+			w.Logger.Warn("an undo could not read the bucket, so the delete grace stands still while this writer leads", "error", err)
 		}
 		failing = err != nil
 		w.Report(failing && w.Runtime.Now().Sub(worked) < w.longestOutage())
 		if w.Share != nil {
-			w.Share(undoReadsOf(view, err, w.Runtime.Now().Sub(worked)))
+			w.Share(failing && w.Runtime.Now().Sub(worked) >= lastingFailure)
 		}
 	}
-}
-
-// undoReadsOf judges a try. Below level 6 none vouches for an undo, since one that then fails on the leader gains no time.
-func undoReadsOf(view *state.View, err error, sinceWorked time.Duration) roster.UndoReads {
-	switch {
-	case err == nil && needsWatch(view) && view.Level() >= level.Six:
-		return roster.UndoReadsWork
-	case err != nil && sinceWorked >= lastingFailure:
-		return roster.UndoReadsFail
-	}
-	return roster.UndoReadsUnknown
-}
-
-func needsWatch(view *state.View) bool {
-	return view != nil && (view.OldestUndoable() != 0 || view.NeedsTimeStopped())
 }
 
 func (w ReadWatch) longestOutage() time.Duration {
@@ -86,8 +70,9 @@ func (w ReadWatch) longestOutage() time.Duration {
 }
 
 // try gives a listing some patience. At level 5 it takes a denied one for no outage, since that does not end by itself.
-func (w ReadWatch) try(ctx context.Context, view *state.View, patience time.Duration) error {
-	if !needsWatch(view) {
+func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
+	view := w.View()
+	if view == nil || view.OldestUndoable() == 0 && !view.NeedsTimeStopped() {
 		return nil
 	}
 	reading, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)

@@ -7,9 +7,10 @@
 **Cause.** It came with [the fix that stops the grace while an undo could not list](failed-undo-loses-its-objects.md). The leader put its own view into each tick, although the other writers could make an undo.
 `collection_late` is measured against the grace as it has been lengthened, so it stays at zero through any standstill. And `bucket_fails` left listings out.
 
-**Fix.** Each writer tells the others how its last try has fared. The leader lets the grace run if a live writer has just read and listed. Silence is no such evidence, so an earlier release, or a writer that has not tried, vouches for nothing.
-A writer whose tries have failed for 30 s is named under `bucket_fails`, by every writer.
+**Fix of the silence.** A writer whose tries have failed for 30 s says so in its pulse, and every writer names it under `bucket_fails`.
 
-**Cost.** A field in the pulse. An operator may have to send the undo to a sound writer, and gains a day if it fails on the other. Level 5 has no such day, so there the leader still goes by its own view, for up to an hour, and only the report is new.
+**What was taken back.** At first the leader also let the grace run if another live writer had just read and listed. The next tester (a model) made the leader's listings hang, and asked it for an undo 27 s before the deadline.
+The dry run waited, held no lease, and nothing sent it to the sound writer. The rows were deleted, in 3 runs of 3. That another writer could undo does not show that the operator's undo gets there.
+The stall only keeps objects for longer, so it is the lesser bug, and it stays open.
 
-**Test.** `TestTheGraceRunsWhileAnotherWriterCouldUndo`, `TestAWriterVouchesOnlyForReadsThatItHasMade` and `TestStatusNamesAWriterThatCouldMakeNoUndo`.
+**Tests.** `TestAWriterSharesOnlyALastingFailureOfItsReads` and `TestStatusNamesAWriterThatCouldMakeNoUndo`. `TestDeletionThatAStoppedGraceHoldsUpForHoursIsReportedLate` is expected to fail.

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/clock"
@@ -13,20 +12,11 @@ import (
 func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
-	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown() || c.nobodyReadsForUndo()}
+	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown() || c.Unreadable}
 	if view := c.Replica.View(); tick.BucketDown && view != nil && view.NeedsTimeStopped() {
 		tick.Elapsed, tick.Vouched = 0, time.Time{}
 	}
 	return tick.Encode(c.roster.Level)
-}
-
-// nobodyReadsForUndo reports whether the bucket fails this writer's reads for an undo, and no other has shown that it could make one.
-func (c *Core) nobodyReadsForUndo() bool {
-	couldUndo := func(p *peer) bool {
-		_, member := c.roster.Member(p.ID)
-		return member && p.live() && roster.UndoReads(p.pulse.GetUndoReads()) == roster.UndoReadsWork
-	}
-	return c.Unreadable && !slices.ContainsFunc(c.peers.all, couldUndo)
 }
 
 // checkClock compares this writer's clock with the other voters'.

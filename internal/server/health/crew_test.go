@@ -162,13 +162,13 @@ func streamOf(t *testing.T, view *state.View) *bytes.Buffer {
 
 func TestStatusNamesAWriterThatCouldMakeNoUndo(t *testing.T) {
 	members := roster.Found("test", 1, servertest.Founder, 1)
-	for reads, want := range map[roster.UndoReads]int{roster.UndoReadsUnknown: 0, roster.UndoReadsWork: 0, roster.UndoReadsFail: 1} {
+	for cannot, want := range map[bool]int{false: 0, true: 1} {
 		var found problems
 		for range 2 { // The second time, a fault of the bucket has been named.
-			found.inUndoReads(members, map[uint64]roster.Report{servertest.Founder.ID: {Live: true, UndoReads: reads}})
+			found.inUndoReads(members, map[uint64]roster.Report{servertest.Founder.ID: {Live: true, CannotUndo: cannot}})
 		}
 		if len(found) != want {
-			t.Errorf("reads of kind %d raise %v", reads, found)
+			t.Errorf("with CannotUndo %v, it raises %v", cannot, found)
 		}
 	}
 }

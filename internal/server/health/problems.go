@@ -129,8 +129,8 @@ func (p *problems) inUndoReads(members roster.Roster, reports map[uint64]roster.
 		return
 	}
 	for _, writer := range members.Writers() {
-		if report := reports[writer.ID]; report.Live && report.UndoReads == roster.UndoReadsFail {
-			p.add(bucketFails, "%s cannot read or list the bucket, so it can make no undo. While no writer can, the delete grace stands still, and no object is deleted. Check its rights; its log has the error.", writer.Name)
+		if report := reports[writer.ID]; report.Live && report.CannotUndo {
+			p.add(bucketFails, "%s cannot read or list the bucket, so it can make no undo. While it leads, the delete grace stands still, and no object is deleted. Check its rights; its log has the error.", writer.Name)
 		}
 	}
 }

@@ -75,8 +75,8 @@ type Report struct {
 	EpochInDoubt bool
 	// Full is set while the catalog fills its memory. Only the other writers are told.
 	Full bool
-	// UndoReads is known only to the writers.
-	UndoReads UndoReads
+	// CannotUndo is set while the reads or listings that an undo needs keep failing. Only the other writers are told.
+	CannotUndo bool
 }
 
 // Faults is what fails on a writer that may be healthy by every strain.
@@ -120,15 +120,3 @@ func (h Health) Strain() float64 {
 
 // Sick reports whether the writer should not lead while a healthy one could.
 func (h Health) Sick() bool { return h.Strain() >= 1 }
-
-// UndoReads says how the reads and listings that an undo needs have fared on a writer.
-type UndoReads uint32
-
-const (
-	// UndoReadsUnknown is that of an earlier release, of a writer that has no order to watch for, and of a short failure.
-	UndoReadsUnknown UndoReads = iota
-	// UndoReadsWork follows a try that has succeeded.
-	UndoReadsWork
-	// UndoReadsFail follows a lasting failure.
-	UndoReadsFail
-)
