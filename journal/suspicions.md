@@ -30,3 +30,5 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Restore | `restore --undo` said "too late", and that the delete grace had ended, for an object that was merely lost. | Not traced |
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
+| Tests | `TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls` and `TestAnOutageThatTheMachineRanThroughIsMadeUp` each failed once, at a load of about 200 on 32 cores. Both passed 4 of 4 later, at about 110. | They run in real time, and their logs show their process standing still for over a second, again and again. |
+| Adoption | By reading, a delete from a rollup no longer bars a kept original's next adoption once that rollup has been dropped, so erased rows could return. It was not run. | The check goes by the rollups that the table has now. |

@@ -41,3 +41,23 @@ func TestNoOrderIsQueuedWhileTheClusterForms(t *testing.T) {
 	r.solo.Change(func(s *servertest.Solo) { s.Proposed = func() { t.Error("it is proposed") } })
 	r.maintain("SetRetention", aRetention, http.StatusServiceUnavailable, "has not formed", refusedDetail)
 }
+
+type leaderless struct{ *youngCluster }
+
+func (c leaderless) Status() roster.Status {
+	status := c.youngCluster.Status()
+	status.Leader, status.Leading = "", false
+	return status
+}
+
+func TestNoOrderWaitsForACheckpointThatNoLeaderCanMake(t *testing.T) {
+	members := roster.Found("test", 1, servertest.Founder, 1)
+	young := &youngCluster{Solo: servertest.NewSolo(t, members)}
+	r := startWith(t, members, func(cfg *Config) {
+		cfg.Node = service.New(service.Config{Replica: young.Replica, Consensus: leaderless{young}})
+	})
+	r.maintain("SetRetention", aRetention, http.StatusServiceUnavailable, "no leader", refusedDetail)
+	if young.checkpointed.Load() {
+		t.Error("it has waited for the checkpoint")
+	}
+}

@@ -22,5 +22,6 @@ And a seed still has the members of the cluster that ended, so the later changes
 **A twin.** The same tester lost later points to a retention that a new cluster took before its first checkpoint, in 3 runs of 8. There is no seed to begin at. So a node now holds back an order that can be undone until the epoch has a checkpoint, for up to 5 s.
 It also keeps such an order out of the log's queue until the cluster has formed. The first form let a node with no state pass it on, and failed 3 runs of 6. The last passed 12 of 12.
 To wait without a limit would refuse every delete and pause for as long as the bucket refuses a checkpoint. The cost is that wait, and that a node with no state refuses these orders after 1.5 s.
+The next tester (a model) found that the wait also ran with no leader, so that a refusal for want of a majority took 6.5 s. With no leader, it now comes after 1.5 s (`TestNoOrderWaitsForACheckpointThatNoLeaderCanMake`).
 
 **Test.** `TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone`, `TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint`, `TestNoEntryOfAClustersFoundingIsUndone`, `TestAnOrderWaitsForTheFirstCheckpoint` and `TestNoOrderIsQueuedWhileTheClusterForms`.

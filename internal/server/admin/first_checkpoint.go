@@ -21,10 +21,10 @@ const (
 // awaitFirstCheckpoint holds back an order that can be undone, since its undo begins at a checkpoint from before it. If none
 // comes, the order goes ahead, as it does in any other outage of the bucket.
 func (s *operator) awaitFirstCheckpoint(ctx context.Context) error {
-	if !s.awaitView(ctx, formingPatience, (*state.View).Started) { // In the log's queue, the order would be saved as the cluster forms.
-		return model.Refuse(model.NoMajority, "the cluster has not formed, or this node has yet to load its state; `keelson status` says what it waits for")
+	if !s.awaitView(ctx, formingPatience, s.isUnderWay) { // In the log's queue, the order would be saved as the cluster forms.
+		return model.Refuse(model.NoMajority, "the cluster has not formed or has no leader, or this node has yet to load its state; `keelson status` says what it waits for")
 	}
-	if view := s.node.Replica().View(); view == nil || view.Level() < level.Five || hasCheckpoint(view) {
+	if view := s.node.Replica().View(); view == nil || !needsCheckpoint(view) {
 		return nil
 	}
 	if s.node.Status().Self.Role != model.Writer {
@@ -35,6 +35,15 @@ func (s *operator) awaitFirstCheckpoint(ctx context.Context) error {
 	defer cancel()
 	_ = s.node.AwaitArchived(ctx, s.node.Replica().Position().Index) // Nothing is archived before that checkpoint.
 	return nil
+}
+
+// isUnderWay reports whether the cluster has formed, and has a leader to make any checkpoint that it needs.
+func (s *operator) isUnderWay(view *state.View) bool {
+	return view.Started() && (!needsCheckpoint(view) || s.node.Status().Leader != "")
+}
+
+func needsCheckpoint(view *state.View) bool {
+	return view.Level() >= level.Five && !hasCheckpoint(view)
 }
 
 // hasCheckpoint passes over one from below level 5, which has no term, and which no archive follows.
