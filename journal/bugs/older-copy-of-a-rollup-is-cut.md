@@ -29,3 +29,5 @@ That has a cost. A delete from a raw table lists its files up to the range's end
 Writes and deletes now share one rule, which passes over mixed tables (`TestAMixedTableIsNotTakenForAnOlderCopyOfARollup`). So a delete goes by the starts of such a table's leftover windows, as it does in the last release.
 
 **A later raw point hides the copy,** as a tester (a model) showed. A range that lists only that point's file is taken for one of a raw table. To ask for the first file in every raw query would cure it, but makes each depend on one more page of a paged catalog, and there was no time to test that. `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut` is expected to fail.
+
+**The look back met other programs' files.** Seed 378 of `TestManyHistories` failed after the check had begun to run for ranges with no file. It listed all earlier files of a dropped rollup's table, and one of another program refused a query whose range did not hold it. It now lists only the shard of rollups.

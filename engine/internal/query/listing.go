@@ -24,7 +24,7 @@ const (
 // list returns the files of a table that bear on a selection. It waits for the memory of a long list, and holds that
 // until release is called.
 func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection) (_ []*model.File, release func(), _ error) {
-	listing, err := s.state.Files(ctx, model.Selection{Table: table, Span: selection.Span})
+	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span})
 	if err != nil {
 		return nil, nil, err
 	}

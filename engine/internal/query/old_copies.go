@@ -16,7 +16,9 @@ func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.Fi
 	if isCopy, err := e.readsOldCopy(ctx, leg, files); !isCopy || err != nil {
 		return err
 	}
-	return e.readTable(ctx, leg.Table, e.within(model.Span{Min: math.MinInt64, Max: leg.Span.Max}), func(ctx context.Context, l listed) error {
+	windows := e.within(model.Span{Min: math.MinInt64, Max: leg.Span.Max})
+	windows.Shard = new(model.RollupShard) // Another program's file from before the range must not refuse the query.
+	return e.readTable(ctx, leg.Table, windows, func(ctx context.Context, l listed) error {
 		s := scanner{aggregate: newAggregate(shape{Aggregation: Aggregation{Needs: Last}, grain: 1}, l.held)}
 		checkField := func(counts *points.Column) error {
 			s.readEachWindow(counts)
@@ -30,7 +32,6 @@ func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.Fi
 			return nil
 		}
 		l.selection.NoVersions, l.selection.NoSums, l.selection.NoFirst = true, true, true
-		l.files = slices.DeleteFunc(slices.Clone(l.files), func(file *model.File) bool { return file.Shard != model.RollupShard })
 		l.files = withoutEnded(l.files, leg.Span.Min)
 		return l.inTurn(ctx, func(g *reading.Group) error { return s.eachField(g, checkField) })
 	})
