@@ -31,7 +31,7 @@ A third model read commits c95242a3 and 0f747dc4, which it had not written. Nobo
 | The two expected failures for late copies | They are new and replace nothing. Each stops showing under [a trial fix](bugs/late-copies-that-no-seal-stops.md), so each fails for its own reason. |
 | `mayLackConfirmation`, as it was made stricter | It excused nothing new, but failed on refusals that P5 and the API's reference allow. `ARestartedWriterCompletesAMajorityOnASlowBucket` failed in 3 of 3 runs. Its bucket suddenly takes a second, and the rig adds that delay outside the time that the checker measured. A follower that the host starves in a bare majority was no excuse either. |
 | `mayLackConfirmation`, now | A write of a voter with no fault is timed from when it reached the rig. A voter whose probe took a second or more during the read does not count toward the majority. Both still need a writer's fault, so it stays stricter than before c95242a3. The three failed records pass, the earlier plants are caught, and four new ones bound the two excuses. |
-| `mayHaveACopy` | It also accepts [the sender's log of an unanswered request](bugs/seal-with-no-reason-in-the-record.md) for that very upload. |
+| `mayHaveACopy` | It also accepts [the sender's log of an unanswered request](bugs/seal-with-no-reason-in-the-record.md) for that very upload. A second reader (a model) judged that slightly weaker, since the node's own word now excuses a seal. The record has no other trace of such a request. |
 
 One allowed refusal can still fail the check: that of a bare majority whose reads of the ledger stall while no write does. The record holds no reads of the bucket. No run has shown it.
 

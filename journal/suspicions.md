@@ -32,3 +32,4 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
 | Tests | `TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls` and `TestAnOutageThatTheMachineRanThroughIsMadeUp` each failed once, at a load of about 200 on 32 cores. Both passed 4 of 4 later, at about 110. | They run in real time, and their logs show their process standing still for over a second, again and again. |
 | Adoption | By reading, a delete from a rollup no longer bars a kept original's next adoption once that rollup has been dropped, so erased rows could return. It was not run. | The check goes by the rollups that the table has now. |
+| Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |

@@ -77,7 +77,7 @@ func (u Undo) rehearse(ctx context.Context, view *state.View) (undone *logpb.Und
 		return nil, err
 	}
 	defer release()
-	err = u.whileBucketAnswers(ctx, func(ctx context.Context) error {
+	err = u.whileBucketLists(ctx, func(ctx context.Context) error {
 		redo, err := u.redo(ctx, view)
 		if err == nil {
 			undone, err = redo.compare(view, view.Position().Index).account(ctx, u)

@@ -71,11 +71,21 @@ func IsOutage(refusal *model.Refusal) bool {
 // whileBucketAnswers runs some work, and ends it if this writer loses the bucket. No limit on the work's own calls would
 // do, since a listing may rightly take minutes. So it reads a small object beside them.
 func (u Undo) whileBucketAnswers(ctx context.Context, work func(context.Context) error) error {
+	return u.watched(ctx, u.watchBucket, work)
+}
+
+// whileBucketLists is whileBucketAnswers for work that holds no lease, and so uses up the grace. It lists one key too.
+func (u Undo) whileBucketLists(ctx context.Context, work func(context.Context) error) error {
+	return u.watched(ctx, u.watchListings, func(ctx context.Context) error { return u.whileBucketAnswers(ctx, work) })
+}
+
+// watched ends some work once its watch has returned.
+func (u Undo) watched(ctx context.Context, watch, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var lost error
 	watching := u.Runtime.NewGroup()
 	watching.Go(func() {
-		lost = u.watchBucket(ctx)
+		lost = watch(ctx)
 		cancel()
 	})
 	err := work(ctx)
@@ -94,6 +104,20 @@ func (u Undo) watchBucket(ctx context.Context) error {
 		_, _, err := markOutages(u.Store).Get(reading, layout.HeadKey)
 		cancel()
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchListings returns the error of the first listing that hangs, or nil once ctx has ended. The work meets other failures itself.
+func (u Undo) watchListings(ctx context.Context) error {
+	for u.Runtime.Sleep(ctx, timers.SilentBucket) == nil {
+		listing, cancel := u.Runtime.WithTimeout(ctx, longestListing)
+		_, _, err := markOutages(u.Store).List(listing, layout.HeadKey, "")
+		hung := listing.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err != nil && hung {
 			return err
 		}
 	}

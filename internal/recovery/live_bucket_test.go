@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
@@ -72,6 +74,49 @@ func TestAWriterWhoseBucketIsSilentSendsAnUndoOnWithDeletionHeld(t *testing.T) {
 		}
 		must(undo.Run(t.Context()))
 		r.shows(t, 1, 2, 3)
+	})
+}
+
+// rehearseWith runs a dry run on a writer whose listings first pass through a function.
+func (r ruin) rehearseWith(t *testing.T, mistake uint64, before func(context.Context) error) error {
+	undo := r.undoOf(t, nil, mistake)
+	undo.Store = bucket.Methods{Client: hinderedListings{bucket.ClientOf(r.store), before}}
+	_, err := undo.Rehearse(t.Context())
+	return err
+}
+
+func TestADryRunGivesUpListingsThatHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		began := time.Now()
+		err := r.rehearseWith(t, mistake, stuckStore{until: began.Add(time.Hour)}.wait)
+		if model.ReasonOf(err) != model.Unreachable || !strings.Contains(err.Error(), "cannot read the bucket") || time.Since(began) > 70*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestADryRunOutwaitsListingsThatAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		check(t, r.rehearseWith(t, mistake, func(ctx context.Context) error { return stuckStore{until: time.Now().Add(50 * time.Second)}.wait(ctx) }))
+	})
+}
+
+func TestTheGraceStandsStillDuringADryRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mistake := mistaken(t)
+		r.nearDeadline(30 * time.Second)
+		var once sync.Once
+		check(t, r.rehearseWith(t, mistake, func(context.Context) error {
+			once.Do(func() { r.Pass(time.Minute) })
+			return nil
+		}))
+		var wrong error
+		if !r.isInGrace(t, mistake) {
+			wrong = errors.New("it is too late after a dry run that was begun in time")
+		}
+		known.Bug(t, wrong)
 	})
 }
 
