@@ -131,3 +131,4 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The fleet's slow saves](fleet-tails.md): Why did saves slow down beside 400 readers, and with a zone lost?
 - [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
 - [The review of the code](code-review.md): What was written twice, or left over?
+- [The check of the last build](last-build.md): What did models that wrote none of the fixes find in it?

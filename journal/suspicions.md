@@ -12,10 +12,9 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
 | Undo | A write once took 10 s during an undo, under faults on overloaded cores. In 20 more undos on such cores, 15 of them while a writer froze for 3 s, the slowest write to another writer took 3.2 s, against 2.2 s with no undo. On a store that allows 100 requests a second it took 1.7 s. | The redo reads hundreds of segments, and so slows a weak store for all. To queue its reads as maintenance changed nothing. |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |
-| Readers | For 20 s after a restore, learners moved between writers and zones, in three runs on busy cores. | Not traced |
+| Readers | For 20 s after a restore, learners moved between writers and zones, in three runs on busy cores. Two once followed another zone for 7 s at a load of 250. | Not traced |
 | The lead | Nothing was saved for 68 s after a zone was wiped, in one run. A lighter run had 0.7 s. | Calls to the bucket timed out for want of cores. |
 | The lead | Queries to a restarted leader once failed for 70 s. No log was kept, and five more runs were clean. | Other clusters shared its range of ports. |
-| Status | `criticalZones` was sometimes empty while a bare majority saved, once just after an outage of the bucket. | The writers still reported the bucket as failing. |
 | Memory | At 256 MiB, rollups of 20 tables of 300 fields, or of 800,000 series, were still 3 minutes late 170 s after an overload. A writer once peaked at 257 MiB, and a compactor at 260. | Not traced |
 | Rollups | One gap between rollups was 15.4 s, when two leaders in a row had their writes held and were then stopped, on starved cores. It did not repeat. | Not traced |
 | Rollups | With 1,020 chains past capacity and a new term every 15 s, some tables' first window did not land in 190 s, while later work did. `policy_late` was raised. | Each term's planner may start with the same tables. |
@@ -30,6 +29,7 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Restore | `restore --undo` said "too late", and that the delete grace had ended, for an object that was merely lost. | Not traced |
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
-| Tests | `TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls` and `TestAnOutageThatTheMachineRanThroughIsMadeUp` each failed once, at a load of about 200 on 32 cores. Both passed 4 of 4 later, at about 110. | They run in real time, and their logs show their process standing still for over a second, again and again. |
+| Tests | `TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls` and `TestAnOutageThatTheMachineRanThroughIsMadeUp` each failed once, at a load of about 200 on 32 cores. Both passed 4 of 4 later, at about 110. At about 260, `TestASickLeaderLosesTheLeadOnce` once had a second election, and `TestRandomQueriesAgreeWithInfluxDB` once got `no_majority`. | They run in real time. The logs of the first two show their process standing still for over a second, again and again. |
 | Adoption | By reading, a delete from a rollup no longer bars a kept original's next adoption once that rollup has been dropped, so erased rows could return. It was not run. | The check goes by the rollups that the table has now. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
+| Queries | One of 8,677 queries that one table could answer was refused. It had steps of 20 minutes over expired points, with rollups of 15 and 20 minutes. Another tester saw the like once. Twelve variants and a replay did not repeat it. | Not traced |

@@ -40,7 +40,7 @@ func TestWhatIsLeftOut(t *testing.T) {
 		{name: "many seeds, asked for", long: "1", test: seeded},
 		{name: "a missing program", test: absent, want: "skipped"},
 		{name: "a missing program, in CI", strict: "1", test: absent, want: "failed"},
-		{name: "a program that is there", strict: "1", test: func(t testing.TB) { Program(t, "sh") }},
+		{name: "a program that is there", strict: "1", test: func(t testing.TB) { Program(t, "go") }},
 	} {
 		t.Setenv(longVariable, c.long)
 		t.Setenv(strictVariable, c.strict)

@@ -63,3 +63,23 @@ func TestAZoneThatHoldsTheMajorityIsNamedWhileItsWritersAreSilent(t *testing.T) 
 	}
 	known.Bug(t, wrong)
 }
+
+// A writer's strain outlasts an outage by seconds, and its report does not say that the bucket answers again.
+func TestCriticalZonesAreNamedJustAfterAnOutageOfTheBucket(t *testing.T) {
+	members, reports := servertest.Fleet(5, 0)
+	criticalAt := func(strain float64) []string {
+		clear(reports)
+		for i, zone := range []string{"a", "a", "b"} {
+			reports[uint64(i+1)] = roster.Report{Live: true, Zone: zone, Health: roster.Health{Bucket: strain}}
+		}
+		return crewOf(members, reports).criticalZones()
+	}
+	if zones := criticalAt(0); len(zones) != 2 {
+		t.Fatalf("with no outage, the critical zones are %v", zones)
+	}
+	var wrong error
+	if len(criticalAt(1)) == 0 {
+		wrong = errors.New("a bare majority that saves again has no critical zone")
+	}
+	known.Bug(t, wrong)
+}
