@@ -11,3 +11,6 @@
 **Cost.** A turn looks back over up to 1,024 dirty stretches. A missed window behind more than those moves up as they land.
 
 **Test.** `TestWindowsThatMissedTheirTurnGoBeforeABackfill`.
+
+**Left open.** In [the check of the last build](../last-build.md) the case passed only now and then. On a busy machine the windows landed after 8.2, 11.6, 11.8 and 15.5 s, where the limit is 10, and after 1.8 s with no pause.
+At a load of 240 to 320 they took from 8 s to over a minute, and 21 s with no pause. So a shortage of CPU plays a part, but nobody traced where the time goes. The test above passes, and no test in the project shows this.
