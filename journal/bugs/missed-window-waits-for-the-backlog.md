@@ -13,4 +13,5 @@
 **Test.** `TestWindowsThatMissedTheirTurnGoBeforeABackfill`.
 
 **Left open.** In [the check of the last build](../last-build.md) the case passed only now and then. On a busy machine the windows landed after 8.2, 11.6, 11.8 and 15.5 s, where the limit is 10, and after 1.8 s with no pause.
-At a load of 240 to 320 they took from 8 s to over a minute, and 21 s with no pause. So a shortage of CPU plays a part, but nobody traced where the time goes. The test above passes, and no test in the project shows this.
+At a load of 240 to 320 they took from 8 s to over a minute, and 21 s with no pause. So both the pause and a shortage of CPU play a part, but nobody traced where the time goes.
+In one run the leader's write of the head timed out 11 s after the return. The tester guessed that the backlog's reads fill the case's own proxy of the bucket. The test above passes, and no test in the project shows this.
