@@ -149,4 +149,6 @@ func TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption(t *testing.T) {
 	leaveOnlyARollup("erased")
 	c.awaitDelete(c.delete(append([]string{"erased", "--tag", "turbine=north"}, between(hoursAgo(6), hoursAgo(4))...)...), "is removed")
 	c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
+	c.keelson("drop", "erased", "--yes")
+	c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
 }

@@ -30,6 +30,5 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
 | Tests | `TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls` and `TestAnOutageThatTheMachineRanThroughIsMadeUp` each failed once, at a load of about 200 on 32 cores. Both passed 4 of 4 later, at about 110. At about 260, `TestASickLeaderLosesTheLeadOnce` once had a second election, and `TestRandomQueriesAgreeWithInfluxDB` once got `no_majority`. | They run in real time. The logs of the first two show their process standing still for over a second, again and again. |
-| Adoption | By reading, a delete from a rollup no longer bars a kept original's next adoption once that rollup has been dropped, so erased rows could return. It was not run. | The check goes by the rollups that the table has now. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Queries | One of 8,677 queries that one table could answer was refused. It had steps of 20 minutes over expired points, with rollups of 15 and 20 minutes. Another tester saw the like once. Twelve variants and a replay did not repeat it. | Not traced |

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -21,8 +22,10 @@ type past struct {
 	drops map[string][]uint64
 	// deletes has those that reach adopted files, and are not shown to be drops. Their rows must not return.
 	deletes map[string][]*logpb.RowDelete
-	// above has, by raw table, the deletes that were ordered on its rollups and may have taken rows.
-	above map[string][]*logpb.Erasure
+	// above caches deletesAbove.
+	above map[string][]*logpb.RowDelete
+	// isDrop has the ids of the drops. Only its order tells one from a delete of all time.
+	isDrop map[string]bool
 	// idle has the indexes of those that are shown to have taken nothing.
 	idle map[uint64]bool
 	// forgotten is an index after which every delete is remembered.
@@ -32,21 +35,17 @@ type past struct {
 
 func pastOf(view *state.View) past {
 	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, idle: map[uint64]bool{}, cutoffs: map[string]int64{}}
-	p.above = map[string][]*logpb.Erasure{}
-	isDrop := map[string]bool{} // Only its order tells a drop from a delete of all time.
+	p.above, p.isDrop = map[string][]*logpb.RowDelete{}, map[string]bool{}
 	for order := range view.Jobs().Orders() {
 		if id := order.GetDrop(); id != nil {
-			isDrop[string(id)] = true
+			p.isDrop[string(id)] = true
 		}
 	}
 	for erasure := range view.Jobs().Erasures() {
 		d, table := erasure.Delete, erasure.Table
-		if !isDrop[string(d.Id)] && d.GetShard() == "" {
+		if !p.isDrop[string(d.Id)] && d.GetShard() == "" {
 			p.deletes[table] = append(p.deletes[table], d)
 			p.idle[d.Index] = tookNothing(erasure)
-		}
-		if root := view.Jobs().Root(table); root != table && !isDrop[string(d.Id)] && !tookNothing(erasure) {
-			p.above[root] = append(p.above[root], erasure)
 		}
 		if garbage.Empties(d) && erasure.Finished != 0 {
 			p.drops[table] = append(p.drops[table], d.Index)
@@ -131,11 +130,27 @@ func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOrigina
 			deletes = append(deletes, d)
 		}
 	}
-	for _, erasure := range p.above[table] { // A rollup may have been all that was left of the rows.
-		windows := spans.Align(spans.Of(erasure.Delete), max(int64(p.view.Lineage(erasure.Table).Grain), 1))
-		if rank < erasure.Delete.Index && windows.Overlaps(spans.Of(original)) {
-			deletes = append(deletes, erasure.Delete)
+	for _, d := range p.deletesAbove(table) { // A rollup may have been all that was left of the rows.
+		if rank < d.Index && spans.Of(d).Overlaps(spans.Of(original)) {
+			deletes = append(deletes, d)
 		}
 	}
+	return deletes
+}
+
+// deletesAbove returns those that named a rollup of a table and may have taken rows, even if the rollup has gone since.
+// One that a restore has repeated may have taken rows only the first time.
+func (p past) deletesAbove(table string) []*logpb.RowDelete {
+	if _, cached := p.above[table]; cached {
+		return p.above[table]
+	}
+	var deletes []*logpb.RowDelete
+	for _, erasure := range recovery.DeletesAbove(p.view, table) {
+		d := erasure.Delete
+		if !p.isDrop[string(d.Id)] && (d.Index <= p.view.Jobs().Forked() || !tookNothing(erasure)) {
+			deletes = append(deletes, d)
+		}
+	}
+	p.above[table] = deletes
 	return deletes
 }

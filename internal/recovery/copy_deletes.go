@@ -144,8 +144,14 @@ func (s CopySource) erasuresIn(now *state.View) []*logpb.Erasure {
 	return append(all, loweredTo(now, s.Tables[0], others)...)
 }
 
+// DeletesAbove returns the deletes and drops that named a rollup of a table, each as it applies to that table's rows.
+func DeletesAbove(view *state.View, table string) []*logpb.Erasure {
+	return loweredTo(view, table, erasuresOf(view, func(other string) bool { return other != table }))
+}
+
 // loweredTo returns the erasures whose tables were rolled up from a table when they were ordered, each as it applies
-// to that table's rows. A drop ends a link, so the orders that the state remembers are followed up to each.
+// to that table's rows. One from below level 6 does not record that, and a drop ends a link, so the orders that the
+// state remembers are followed up to each.
 func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lowered []*logpb.Erasure) {
 	links, standing := chainsOf(view), map[string]time.Duration{}
 	var orders []*logpb.Order // The newest comes first.
@@ -171,7 +177,11 @@ func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lower
 			orders = orders[:len(orders)-1]
 		}
 		window, above := standing[string(d.Id)]
-		if !above {
+		switch {
+		case above:
+		case len(erasure.Below) > 0:
+			window, above = time.Duration(erasure.Window), slices.Contains(erasure.Below, table)
+		default:
 			window, above = links[erasure.Table].window, slices.Contains(links.below(erasure.Table), table)
 		}
 		if above && (d.Shard == nil || *d.Shard == model.RollupShard) {
@@ -183,13 +193,14 @@ func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lower
 
 // lowerErasure takes the points that a delete on a rollup took from its windows, whatever their shard.
 func lowerErasure(erasure *logpb.Erasure, window time.Duration) *logpb.Erasure {
-	d := proto.CloneOf(erasure.Delete)
+	lowered := proto.CloneOf(erasure)
+	d := lowered.Delete
 	d.Shard = nil
 	if d.Cut == logpb.RowDelete_CUT_WIDEN {
 		widened := tables.WholeWindows(spans.Of(d), window, true)
 		d.MinTime, d.MaxTime = widened.Min, widened.Max
 	}
-	return &logpb.Erasure{Table: erasure.Table, Delete: d}
+	return lowered
 }
 
 // isDrop refuses if the state has forgotten the order, since only that tells a drop from a delete of all time.

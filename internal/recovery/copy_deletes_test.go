@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -195,8 +196,9 @@ func TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt(t *testing.T) {
 	}
 }
 
-func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T) {
-	r := newRuin(t)
+// repeatsFromAForgottenRollup returns the deletes that a raw table's copy repeats, after one on a rollup that has been dropped.
+func repeatsFromAForgottenRollup(t *testing.T, at level.Level) []model.Delete {
+	r := newRuinAt(t, at)
 	source := r.expiredBelowARollup(t)
 	for i := range int64(10_000) {
 		r.retain(t, "solar", (i+1)*hour)
@@ -207,8 +209,18 @@ func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T
 	}
 	r.clearRollups(t)
 	r.drop(t, "hours")
+	return must(source.LaterDeletes(r.State.View()))
+}
+
+func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T) {
+	if got := repeatsFromAForgottenRollup(t, level.Newest); len(got) != 1 || got[0].Span != firstHour {
+		t.Errorf("it repeats %v", got)
+	}
+}
+
+func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5(t *testing.T) {
 	var wrong error
-	if len(must(source.LaterDeletes(r.State.View()))) == 0 {
+	if len(repeatsFromAForgottenRollup(t, level.Five)) == 0 {
 		wrong = errors.New("the points of the deleted window return")
 	}
 	known.Bug(t, wrong)

@@ -11,6 +11,8 @@ To refuse would have stopped copies of ranges that the delete does not touch.
 
 **Cost.** Whoever deleted from a rollup only to make room must now name that delete to get the raw rows back. A restore keeps such raw rows, but it says so, and their retention takes them again. A copy has no retention.
 
-**Left.** An erasure does not record its table's links. They are lost once the rollup is dropped and the order that set it is forgotten, after 10,000 more. `TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten` is expected to fail. To refuse there would refuse for the deletes of any dropped table.
+**A rollup that has gone.** An erasure did not record its table's links. They were lost once the rollup was dropped and the order that set it was forgotten, after 10,000 more. From level 6 it records them, and `TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten` passes.
+
+**Left.** A delete from below level 6 has no such record. `TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5` is expected to fail. To refuse there would refuse for the deletes of any dropped table.
 
 **Tests.** `TestACopyOfARawTableRepeatsADeleteFromItsRollup`, which was an expected failure, `TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt` and `TestACopyRepeatsNoDeleteFromATableThatWasNotAboveIt`.

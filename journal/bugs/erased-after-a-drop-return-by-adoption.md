@@ -11,6 +11,18 @@
 **Cost.** The catalog cannot tell copied rows from new ones. So a matching delete of rows that were written after the drop gets the original refused too. The refusal says how to go on.
 
 **What it first missed,** by a tester (a model). A delete that was ordered on the rollup itself did not count. It does now, before or after the drop, if it took rows from a window of the file's span. To drop the rollup bars nothing.
-That also forgets whose rollup it was, so its earlier deletes no longer count.
 
-**Test.** `TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption`, `TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn`. `TestADeleteAfterTheDropDoesNotTouchTheNextAdoption` demanded an adoption after that very history, and now demands it after a delete that took nothing.
+**What that missed.** A model suspected by reading that the bar ended with the rollup, and another reproduced it on real processes in three ways. Each time `adopt` exited with 0, and all 100 rows were back.
+
+- The rollup was dropped after the delete.
+- The delete took the last rows of a cleared rollup, which the cluster then forgets with no order.
+- The raw rows had expired, and a restore went back to before the adoption. It carried over only the originals that a delete on their own table had reached.
+
+The first two had one cause: the check went by the rollups that the table has now. It now shares the rule of `backups copy`, which follows the remembered orders up to each delete. From level 6 the delete's record also names the tables below its rollup, so it needs no order.
+A restore now takes a delete on a rollup for one on the raw table when it picks the originals to remember. A delete that a restore has repeated bars an adoption even if the repeat took nothing.
+
+That costs a few bytes in the record of such a delete. After such a restore, the repeated delete is not `erased` until the original has been removed.
+
+**Left.** A delete from below level 6 still needs the order that set its rollup, once the rollup has gone. Without it, nothing tells the delete from one on any other raw table, and to refuse for all of those would bar ordinary adoptions in every old cluster. `TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturnAtLevel5` is expected to fail.
+
+**Test.** `TestRowsThatWereErasedFromARollupDoNotReturnOnceItHasGone`, `TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturn`, `TestRowsThatALostHistoryErasedFromARollupDoNotReturn`, `TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption`, `TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn`. `TestADeleteAfterTheDropDoesNotTouchTheNextAdoption` demanded an adoption after that very history, and now demands it after a delete that took nothing.

@@ -1284,7 +1284,11 @@ type Erasure struct {
 	// From level 4: no row that it took from the ordered table is dated later. Zero if that is not known.
 	RowsUntil int64 `protobuf:"varint,8,opt,name=rows_until,json=rowsUntil,proto3" json:"rows_until,omitempty"`
 	// It finished in a history that an undo has ended.
-	Void          bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
+	// From level 6, of a delete that names a rollup: the tables that it was made from, down to the raw one, and the length
+	// of its windows. The rollup may be forgotten before the delete is.
+	Below         []string `protobuf:"bytes,470,rep,name=below,proto3" json:"below,omitempty"`
+	Window        int64    `protobuf:"varint,471,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1384,20 @@ func (x *Erasure) GetVoid() bool {
 		return x.Void
 	}
 	return false
+}
+
+func (x *Erasure) GetBelow() []string {
+	if x != nil {
+		return x.Below
+	}
+	return nil
+}
+
+func (x *Erasure) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
 }
 
 // Intent opens a leader's jobs.
@@ -5294,7 +5312,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\xb8\x03\n" +
+	"\x06_shard\"\xe8\x03\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -5308,7 +5326,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05shown\x18\a \x01(\x03R\x05shown\x12\x1d\n" +
 	"\n" +
 	"rows_until\x18\b \x01(\x03R\trowsUntil\x12\x13\n" +
-	"\x04void\x18\x82\x01 \x01(\bR\x04void\x1a\x88\x01\n" +
+	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12\x15\n" +
+	"\x05below\x18\xd6\x03 \x03(\tR\x05below\x12\x17\n" +
+	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x1a\x88\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +

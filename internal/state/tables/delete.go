@@ -30,6 +30,8 @@ type Reach struct {
 	Kept []model.Span
 	// seals is set if a rollup's windows must freeze, or its source would bring the rows back.
 	seals bool
+	// named is set if a delete, and not a drop, was ordered on this rollup.
+	named bool
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -162,7 +164,8 @@ func (p *deletePlan) climb(table string, span model.Span, direct bool) error {
 }
 
 func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
-	reach, ordered := Reach{Table: r.Into}, len(p.reaches) == 0
+	ordered := len(p.reaches) == 0
+	reach := Reach{Table: r.Into, named: ordered}
 	whole, cuts := spans.Split(span, r.Window)
 	if !direct {
 		whole, cuts = model.Span{Min: 1}, []model.Span{r.align(span)}
@@ -253,6 +256,9 @@ func (v *View) checkRoomToErase(reaches []Reach) error {
 func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
 	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d), RowsUntil: s.rowsUntil(reaches[0].Table, spans.Of(d), env)}
+	if reaches[0].named && s.level >= level.Six {
+		s.noteChain(erasure)
+	}
 	for _, reach := range reaches {
 		if reach.seals {
 			s.seal(s.Table(reach.Table).Rollup, spans.Of(d), env)

@@ -61,6 +61,15 @@ func (s *State) reopenErasures(erasures ...*logpb.Erasure) {
 	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
 }
 
+// noteChain records what a delete's rollup is made from. Once the rollup is dropped, or cleared and empty, nothing else
+// shows whose points the delete took, and a copy or an adoption would bring them back.
+func (v *View) noteChain(erasure *logpb.Erasure) {
+	erasure.Window = v.Table(erasure.Table).Rollup.Window
+	for r := range v.chain(erasure.Table) {
+		erasure.Below = append(erasure.Below, r.Source)
+	}
+}
+
 // rowsUntil bounds the times of the rows that a delete takes. Its span may have no end, and a restore that undoes it
 // once its objects have gone has nothing else to tell where points were lost. Those that await take-back may be of any time.
 func (s *State) rowsUntil(table string, span model.Span, env jobs.Env) int64 {
