@@ -1582,7 +1582,10 @@ type UndoRequest struct {
 	// Those of the orders, as ListOrders gives them.
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// Changes nothing and reports what would return. It needs no id.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// For a dry run that is shown before the undo is confirmed. From level 6 the grace stands still during it, and
+	// at least a minute of it is left afterwards.
+	StopGrace     bool `protobuf:"varint,4,opt,name=stop_grace,json=stopGrace,proto3" json:"stop_grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1637,13 @@ func (x *UndoRequest) GetIndexes() []uint64 {
 func (x *UndoRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *UndoRequest) GetStopGrace() bool {
+	if x != nil {
+		return x.StopGrace
 	}
 	return false
 }
@@ -3462,11 +3472,13 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"U\n" +
 	"\x11DropTableResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
-	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"P\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"o\n" +
 	"\vUndoRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xba\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"stop_grace\x18\x04 \x01(\bR\tstopGrace\"\xba\x01\n" +
 	"\fUndoResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
 	"\x06orders\x18\x02 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12/\n" +

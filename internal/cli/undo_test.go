@@ -52,6 +52,44 @@ func TestAnUndoWhosePlanFailsForAFaultIsStillOffered(t *testing.T) {
 	}
 }
 
+// askedNode records what it is asked. If it is old, it refuses a field that it does not know.
+type askedNode struct {
+	retainingNode
+	old   bool
+	asked chan string
+}
+
+func (n askedNode) Undo(_ context.Context, r *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
+	switch {
+	case r.Msg.StopGrace && n.old:
+		return nil, api.ErrorOf(model.Refuse(model.Invalid, "the request has field number 4, which this version does not know"))
+	case r.Msg.StopGrace:
+		n.asked <- "stop"
+	case r.Msg.DryRun:
+		n.asked <- "dry"
+	default:
+		n.asked <- "undo"
+	}
+	return connect.NewResponse(&api.UndoResponse{}), nil
+}
+
+func TestOnlyADryRunThatLeadsToAnUndoStopsTheGrace(t *testing.T) {
+	for _, c := range []struct {
+		args, want string
+		old        bool
+	}{{"undo 7", "stop undo", false}, {"undo 7", "dry undo", true}, {"undo 7 --dry-run", "dry", false}, {"undo 7 --yes", "undo", false}} {
+		node := askedNode{old: c.old, asked: make(chan string, 10)}
+		code, out := runAgainst(t, node, strings.Fields(c.args)...)
+		var asked []string
+		for len(node.asked) > 0 {
+			asked = append(asked, <-node.asked)
+		}
+		if code != 0 || strings.Join(asked, " ") != c.want {
+			t.Errorf("%+v asks %v, and exits with %d after:\n%s", c, asked, code, out)
+		}
+	}
+}
+
 // fastNode has a clock that is two days ahead.
 type fastNode struct{ retainingNode }
 

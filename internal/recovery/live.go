@@ -121,7 +121,7 @@ func (u Undo) attempt(ctx context.Context, view *state.View) (*logpb.Order, erro
 	if err != nil {
 		return nil, unchanged(err)
 	}
-	stop := held.renew(ctx)
+	stop := held.keepRenewing(ctx, held.prolong)
 	order, err := held.carryOut(ctx, view)
 	stop()
 	if err != nil {

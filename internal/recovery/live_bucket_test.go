@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
@@ -100,23 +98,6 @@ func TestADryRunOutwaitsListingsThatAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, mistake := mistaken(t)
 		check(t, r.rehearseWith(t, mistake, func(ctx context.Context) error { return stuckStore{until: time.Now().Add(50 * time.Second)}.wait(ctx) }))
-	})
-}
-
-func TestTheGraceStandsStillDuringADryRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, mistake := mistaken(t)
-		r.nearDeadline(30 * time.Second)
-		var once sync.Once
-		check(t, r.rehearseWith(t, mistake, func(context.Context) error {
-			once.Do(func() { r.Pass(time.Minute) })
-			return nil
-		}))
-		var wrong error
-		if !r.isInGrace(t, mistake) {
-			wrong = errors.New("it is too late after a dry run that was begun in time")
-		}
-		known.Bug(t, wrong)
 	})
 }
 

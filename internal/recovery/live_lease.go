@@ -23,7 +23,8 @@ import (
 func (u Undo) begin(ctx context.Context, view *state.View) (*lease, error) {
 	switch pending := view.Jobs().Undo(); {
 	case isOpen(view):
-		return &lease{Undo: u, index: pending.Index, borrowed: true}, nil
+		held := &lease{Undo: u, index: pending.Index, borrowed: true}
+		return held, held.prolong(ctx) // It may be about to run out.
 	case view.Jobs().PreparesUndo():
 		return nil, cmp.Or(u.Runtime.Sleep(ctx, stepPause), errBusy)
 	case pending != nil:
@@ -66,18 +67,46 @@ func (l *lease) step(ctx context.Context, step *logpb.UndoStep) (uint64, error) 
 	return l.propose(ctx, step)
 }
 
-func (l *lease) renew(ctx context.Context) (stop func()) {
+func (l *lease) prolong(ctx context.Context) error {
+	_, err := l.step(ctx, &logpb.UndoStep{})
+	return err
+}
+
+// keepRenewing ignores failures. If the lease has ended, the next step finds that out.
+func (u Undo) keepRenewing(ctx context.Context, renew func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	renewing := l.Runtime.NewGroup()
+	renewing := u.Runtime.NewGroup()
 	renewing.Go(func() {
-		for l.Runtime.Sleep(ctx, tables.UndoLease/5) == nil {
-			_, _ = l.step(ctx, &logpb.UndoStep{}) // If the lease has ended, the next step finds that out.
+		for u.Runtime.Sleep(ctx, tables.UndoLease/5) == nil {
+			_ = renew(ctx)
 		}
 	})
 	return func() {
 		cancel()
 		renewing.Wait()
 	}
+}
+
+// StopGrace keeps a lease open beside a dry run that the undo itself is to follow. The lease is then left to run out, since
+// an attempt may be sharing it.
+func (u Undo) StopGrace(ctx context.Context) (release func()) {
+	_ = u.keepOpen(ctx) // The dry run meets the same fault, and reports it.
+	return u.keepRenewing(ctx, u.keepOpen)
+}
+
+// keepOpen takes or prolongs a lease. It leaves alone one under which tables are frozen, which must end if its attempt dies.
+func (u Undo) keepOpen(ctx context.Context) error {
+	view, err := u.Writer.Current(ctx)
+	switch {
+	case err != nil:
+		return err
+	case view.Level() < level.Six: // A lease stops no grace there, and would let it run through an outage of the bucket.
+		return nil
+	case checkUndoable(view, u.Indexes) != nil, view.Jobs().Undo() != nil && !isOpen(view):
+		return nil
+	}
+	_, err = u.begin(ctx, view)
+	return err
 }
 
 // giveUp ends the lease after a failure, unless it is another attempt's, or the next attempt can use it.

@@ -45,6 +45,9 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 		ID: model.ID(id), By: access.CallerName(ctx), Indexes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Indexes))),
 	}
 	if req.Msg.DryRun {
+		if req.Msg.StopGrace {
+			defer undo.StopGrace(ctx)()
+		}
 		undone, err := undo.Rehearse(ctx)
 		return respond(undoResponse(view, 0, undone), err)
 	}
