@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,6 +26,9 @@ func TestMain(m *testing.M) {
 	}
 	localtest.Main(m)
 }
+
+// One watch of the cores serves all tests.
+var watchMachine = sync.OnceValues(fault.WatchMachine)
 
 // play runs a script against a cluster under load, and then checks every promise.
 func play(t *testing.T, writers int, script func(*chaos.Stage)) {
@@ -63,6 +67,9 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 			t.Error(err)
 		}
 	})
+	if config.Machine, err = watchMachine(); err != nil {
+		t.Fatal(err)
+	}
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
 	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
 	s, err := chaos.Start(t.Context(), config)

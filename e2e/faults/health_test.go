@@ -30,14 +30,16 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 				needDiskFaults(t)
 			}
 			playOnHealthyDisks(t, func(s *chaos.Stage) {
-				sick, began := s.AwaitLeader(), time.Now()
+				sick, before := s.AwaitLeader(), s.Term()
 				defer s.Inflict(f, sick)()
 				successor := s.AwaitLeader(sick)
 				term := s.Term()
 				s.AwaitRun(term)
 				s.Sleep(vigil)
-				leaders := s.LeadersSince(began)
-				s.Expect(len(leaders) == 1, "after %s fell sick, the leaders were %v", sick.Name, leaders)
+				elections := s.ElectionsAfter(before)
+				if s.Expect(len(elections) > 0, "no term began after %s fell sick", sick.Name); len(elections) > 0 {
+					s.ExpectNone(elections[1:])
+				}
 				awaitStatus(s, successor, "the change of leader has a reason", func(status *api.GetStatusResponse) bool {
 					return slices.ContainsFunc(status.Terms, func(t *api.Term) bool {
 						return t.Term == term && t.Reason != ""
@@ -60,11 +62,9 @@ func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 
 func TestOneBadLinkCausesNoElection(t *testing.T) {
 	playOnHealthyDisks(t, func(s *chaos.Stage) {
-		leader := s.AwaitLeader()
-		follower := chaos.Except(s.Core(model.Writer), leader)[0]
-		both := fault.Between(leader.Name, follower.Name)
-		for _, links := range [][]fault.Link{both, both[:1], both[1:]} {
+		for _, directions := range [][2]int{{0, 2}, {0, 1}, {1, 2}} { // both, from the leader, and to it
 			expectNoElection(s, func() {
+				links := fault.Between(s.AwaitLeader().Name, followers(s)[0].Name)[directions[0]:directions[1]]
 				defer s.Announce(fmt.Sprint("cut ", links), record.Kept)()
 				defer s.Rig.Network.Cut(links...)()
 				s.Sleep(vigil / 2)
@@ -72,7 +72,7 @@ func TestOneBadLinkCausesNoElection(t *testing.T) {
 		}
 		for _, f := range []chaos.Fault{chaos.Mute, chaos.Deafen} {
 			expectNoElection(s, func() {
-				defer s.Inflict(f, follower)()
+				defer s.Inflict(f, followers(s)[0])()
 				s.Sleep(vigil / 2)
 			})
 		}
@@ -95,7 +95,8 @@ func TestALongHeldSyncRaisesAnAlarmAndCostsOneTerm(t *testing.T) {
 		s.Sleep(15*time.Second - time.Since(began))
 		release()
 		s.AwaitReady(stalled)
-		s.Expect(s.Term() == term+1, "the stall took the cluster from term %d to %d", term, s.Term())
+		s.Expect(s.Term() > term, "the stall left the cluster in term %d", term)
+		s.ExpectNone(s.ElectionsAfter(term + 1))
 	})
 }
 
@@ -105,7 +106,7 @@ func expectNoElection(s *chaos.Stage, episode func()) {
 	episode()
 	s.AwaitReady(s.Core(model.Writer)...)
 	s.Sleep(time.Second)
-	s.Expect(s.Term() == term, "the term went from %d to %d", term, s.Term())
+	s.ExpectNone(s.ElectionsAfter(term))
 }
 
 func awaitStatus(s *chaos.Stage, n *local.Node, what string, shows func(*api.GetStatusResponse) bool) {

@@ -77,14 +77,15 @@ func TestRestartingAFollowerCostsNoTerm(t *testing.T) {
 					defer s.Inflict(chaos.Kill, n)()
 				}
 				for _, stop := range []chaos.Fault{chaos.Kill, chaos.Terminate, chaos.PowerCut} {
-					for _, n := range f[c.down:] {
+					for i := c.down; i < len(f); i++ {
+						n := chaos.Except(followers(s), f[:c.down]...)[i-c.down] // a pause of the machine may have moved the lead
 						s.Inflict(stop, n)()
 						s.AwaitReady(n)
 						s.AwaitSaves()
 					}
 				}
 				s.Sleep(time.Second)
-				s.Expect(s.Term() == term, "the term went from %d to %d", term, s.Term())
+				s.ExpectNone(s.ElectionsAfter(term))
 			})
 		})
 	}

@@ -60,6 +60,8 @@ type Config struct {
 	Patience time.Duration
 	// DetachDisks keeps the machine's own disk from making a writer sick.
 	DetachDisks bool
+	// Machine is needed by [Stage.ExpectNone].
+	Machine *fault.Machine
 	// Slack is added to every promised time, for the delays of a busy machine.
 	Slack time.Duration
 	// Narration, if set, gets a line for each fault and each change of leader.
