@@ -1,0 +1,13 @@
+# A writer's pause turns its readers' refusals into "unknown"
+
+**Found** by a developer (a model) who took the CPU from one process of `e2e/faults` after another, for up to 250 ms each.
+`TestABareMajorityWithNoBucketSavesOrRefuses` failed once, 5 s into the outage, with eight changes through the reader and the compactor in doubt.
+
+**Cause.** A change that cannot be saved waits 1.5 s at a writer before it is refused. A reader gives up a feed that has been silent for 300 ms, and sends
+its open changes to another writer. It never hears the first writer's refusal, and the second one's says nothing of the first attempt. So "unknown" is true, and loses nothing, but P4 promises a refusal.
+The logs of that run do not show the change of feed. The simulator gives the same answer with a pause of 400 ms, and a refusal without it.
+
+**Not fixed, and not tried.** The reader could keep the old feed open until it has that writer's answers. That changes the timing of every failover of a feed.
+[A follower's twin of this bug](short-pause-turns-a-refusal-into-doubt.md) is fixed.
+
+**Test.** `TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses` is expected to fail. A host that pauses a writer for that long can also fail the test that found it.
