@@ -3,7 +3,7 @@
 **Found** by CI: `TestTheLeadStaysPutWhenEveryWriterIsSick/bucket_403` went from term 2 to 3, for the reason `silence`. `TestASickLeaderLosesTheLeadOnce` had failed in the same way on a loaded host.
 
 **Cause.** The leader's whole process stood still for 94 ms. It logged nothing and answered no probe meanwhile, while the other nodes did. It had asked its followers for 51 ms.
-The writers' logs of that run show ten more silences of 20 to 80 ms, and the host is a virtual machine that loses cores to its hypervisor. That this one pause was the host's is likely, and was not measured.
+The writers' logs of that run show eleven more silences of 20 to 80 ms, and the host is a virtual machine that loses cores to its hypervisor. That this one pause was the host's is likely, and was not measured.
 The promises let such a pause cost an election, and [no wait avoids that and keeps the failover](../no-fix.md#a-leaders-first-short-pause-costs-a-term). So the tests blamed their own fault for one that they had not injected.
 
 **Fix.** The product is unchanged, and so are the tests' faults, loads, times and seeds. One thread for each core now records when the kernel let it wait (`fault.Machine`), and no node has a say in that.
