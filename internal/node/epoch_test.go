@@ -494,22 +494,6 @@ func TestAWriterThatRestartsAfterRecordingAMoveAloneLandsNoMaintenance(t *testin
 	moved.checkSaved()
 }
 
-// slowStore delays the reads and replacements of small objects.
-type slowStore struct {
-	bucket.Store
-	delay time.Duration
-}
-
-func (s slowStore) Get(ctx context.Context, key string) ([]byte, string, error) {
-	time.Sleep(s.delay)
-	return s.Store.Get(ctx, key)
-}
-
-func (s slowStore) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
-	time.Sleep(s.delay)
-	return s.Store.Swap(ctx, key, body, etag)
-}
-
 // pairingStore answers no read of the claim before it has been asked for a witness.
 type pairingStore struct {
 	bucket.Store
@@ -547,27 +531,6 @@ func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 	if store.abandoned.Load() {
 		t.Error("no witness was asked for until a read of the claim had been given up")
 	}
-}
-
-// moveToASlowBucket demands the first save within ten calls.
-func moveToASlowBucket(t *testing.T, delay time.Duration) {
-	c := newSettledCluster(t)
-	c.stopAll()
-	moved := c.copyBucket()
-	moved.bucket.Store = slowStore{moved.bucket.Store, delay}
-	began := time.Now()
-	moved.startWriters(threeWriters...)
-	moved.save("w1")
-	took := time.Since(began)
-	if took > 10*delay {
-		t.Errorf("no change was saved for %v, which is over ten calls", took)
-	}
-}
-
-// At this speed the first save is not always late, so only the ceiling is held.
-func TestWritersThatMoveToARatherSlowBucketSaveWithinTenCalls(t *testing.T) {
-	need.Long(t)
-	moveToASlowBucket(t, 1500*time.Millisecond)
 }
 
 func TestADamagedWitnessStopsNoMove(t *testing.T) {

@@ -12,27 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestAnOutageThatTheMachineRanThroughIsMadeUp(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	const outage = time.Second
-	c := newSite(t, bucket.NewMemory(time.Now), 1)
-	c.uptime = func() (string, time.Duration) { return "boot", 0 }
-	c.start("w1", model.Writer)
-	c.await("it has noted when the machine booted", func() bool {
-		_, err := os.Stat(filepath.Join(c.dir, "w1", "boot.json"))
-		return err == nil
-	})
-	c.stop("w1")
-	time.Sleep(outage)
-	c.uptime = func() (string, time.Duration) { return "boot", time.Hour }
-	restarted, n := time.Now(), c.start("w1", model.Writer)
-	c.await("destructive time has caught up", func() bool {
-		view := n.replica.View()
-		return view != nil && view.Clock().Wall > restarted.UnixNano() && view.Clock().Lag() < outage/2
-	})
-}
-
 func TestADamagedBootTimeVouchesForNothing(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

@@ -54,6 +54,21 @@ func TestAnOutageThatAWriterLivedThroughIsMadeUp(t *testing.T) {
 	atMost(t, "the lag of destructive time", s.View().Clock().Lag(), timers.Clock)
 }
 
+func TestAnOutageThatTheMachineRanThroughIsMadeUp(t *testing.T) {
+	const down = 10 * time.Second
+	s := sim.Unformed(t, writers(1))
+	s.Uptime = func() (string, time.Duration) { return "boot", s.Now() }
+	s.AwaitReady(s.Nodes...)
+	s.Run(2 * time.Second)
+	s.Nodes[0].Crash()
+	s.Run(down)
+	s.Nodes[0].Start()
+	s.AwaitReady(s.Nodes...)
+	s.Await("the outage shows", time.Second, func() bool { return s.View().Clock().Lag() > down/2 })
+	s.Run(15 * time.Second)
+	atMost(t, "the lag of destructive time", s.View().Clock().Lag(), timers.Clock)
+}
+
 func TestSlowClocksDoNotStopTheClustersTime(t *testing.T) {
 	need.Long(t)
 	for name, fault := range map[string]func(leader, one, other *sim.Node){

@@ -34,6 +34,8 @@ type Config struct {
 	Zones []string
 	// Place is where a node that starts is told that the bucket is. Every place leads to the same store.
 	Place bucket.Place
+	// Uptime, if set, is what a node that starts is told of its machine's boot.
+	Uptime func() (boot string, up time.Duration)
 	// Level, unless it is zero, is the one at which the cluster is founded.
 	Level    level.Level
 	Settings roster.Settings
