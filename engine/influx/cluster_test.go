@@ -120,7 +120,13 @@ func (s server) offer(path, body string) (r reply) {
 // ask returns the result of one statement, which sees all that was saved.
 func (s server) ask(statement string) client.InfluxResult {
 	s.t.Helper()
-	r := s.send(http.MethodPost, "/query?db=grid&epoch=ms", "q="+url.QueryEscape(statement), api.LinearizableHeader, "true")
+	return s.askWith(statement, api.LinearizableHeader, "true")
+}
+
+// askWith takes headers as send does.
+func (s server) askWith(statement string, headers ...string) client.InfluxResult {
+	s.t.Helper()
+	r := s.send(http.MethodPost, "/query?db=grid&epoch=ms", "q="+url.QueryEscape(statement), headers...)
 	var body struct{ Results []client.InfluxResult }
 	decoder := json.NewDecoder(strings.NewReader(r.body))
 	decoder.UseNumber()

@@ -264,11 +264,13 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 			t.Parallel()
 			influxDB, c, d := startInfluxDB(t), startCluster(t), newDraws(seed)
 			playHistory(d, c, influxDB)
+			// After this the reader holds the whole history. So the queries need no majority, which a slow disk would cost the sole writer.
+			c.ask("SELECT count(power) FROM masts")
 			const queries = 400
 			answered := 0
 			for range queries {
 				statement := d.statement()
-				got, want := c.ask(statement), askAroundFaults(influxDB, statement)
+				got, want := c.askWith(statement), askAroundFaults(influxDB, statement)
 				if strings.Contains(statement, "integral") { // InfluxDB gives its series in another order each time.
 					slices.SortFunc(want.Series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
 				}

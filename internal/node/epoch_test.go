@@ -91,17 +91,22 @@ func TestWithNoArchiveAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t
 	c.await("an order is saved", func() bool { return c.order("w1") == nil })
 }
 
-// checkNoCommit demands that each writer refuse a change, and a read, for want of the bucket.
+// checkNoCommit demands that each writer refuse a change, and a read, for want of the bucket. On a busy machine a
+// majority may also be silent for a moment. TestWritersThatRestartWithoutTheBucketBlameItAtOnce has a steady clock.
 func (c *cluster) checkNoCommit() {
 	c.Helper()
 	for name, n := range c.nodes {
 		c.await(name+" follows a leader", func() bool { return n.Status().Leader != "" && n.Status().Waiting == "" })
 	}
 	for name, n := range c.nodes { // Only now has one that ran on heard the others.
-		_, command := c.newChange()
-		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) || !strings.Contains(err.Error(), "bucket") {
-			c.Errorf("a commit through %s got %v", name, err)
-		}
+		c.await(name+" blames the bucket", func() bool {
+			_, command := c.newChange()
+			_, err := n.Propose(c.Context(), command)
+			if !refusedFor(err, model.NoMajority) {
+				c.Fatalf("a commit through %s got %v", name, err)
+			}
+			return strings.Contains(err.Error(), "bucket")
+		})
 		if err := c.order(name); !refusedFor(err, model.NoMajority) && !refusedFor(err, model.Unreachable) {
 			c.Errorf("an order through %s got %v", name, err)
 		}

@@ -105,17 +105,6 @@ func TestTransferMovesTheLeadOnlyToAWriter(t *testing.T) {
 	}
 }
 
-func TestResignHandsOver(t *testing.T) {
-	c := newCluster(t, 3)
-	leader := c.leader()
-	c.await("the followers are known", func() bool { return c.nodes[leader].Status().Tolerance == 1 })
-	c.must(c.nodes[leader].Resign(t.Context()))
-	c.save(leader)
-	if c.leader() == leader {
-		t.Fatal("the writer that resigned still leads")
-	}
-}
-
 func TestRemoveKeepsAMajority(t *testing.T) {
 	c := newCluster(t, 3)
 	dead := c.follower()

@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +127,29 @@ func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *test
 			}
 		}
 	})
+}
+
+func TestWritersThatRestartWithoutTheBucketBlameItAtOnce(t *testing.T) {
+	for _, at := range []level.Level{level.Four, level.Newest} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
+			sim.InSeeds(t, 3, func(t *testing.T, seed uint64) {
+				s := sim.Start(t, sim.Config{Writers: 3, Seed: seed, Level: at})
+				s.Commit(s.Nodes[0]).Succeeds(time.Second)
+				s.Run(2 * time.Second)
+				all(s, (*sim.Node).Crash)
+				setBucket(false, s.Nodes...)
+				all(s, (*sim.Node).Start)
+				for _, n := range s.Nodes {
+					s.Await(n.Name+" follows a leader", promised, func() bool { return n.Status().Leader != "" && n.Status().Waiting == "" })
+				}
+				for _, n := range s.Nodes {
+					reply := s.Commit(n)
+					reply.IsRefused(model.NoMajority)
+					equal(t, "it names the bucket", strings.Contains(reply.Err.Error(), "bucket"), true)
+				}
+			})
+		})
+	}
 }
 
 func TestALongLackOfAMajorityIsNotBlamedOnTheBucket(t *testing.T) {

@@ -59,6 +59,17 @@ func TestALeaderHandsOverBeforeItStopsOnAnEvenBucket(t *testing.T) {
 	}
 }
 
+func TestResignHandsOver(t *testing.T) {
+	sim.InSeeds(t, 4, func(t *testing.T, seed uint64) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader := s.Leader()
+		s.Resign(leader).Succeeds(timers.Handover)
+		equal(t, "another writer leads", s.Leader() != nil && s.Leader() != leader, true)
+		s.Commit(leader).Succeeds(time.Second)
+		equal(t, "it leads again", s.Leader() == leader, false)
+	})
+}
+
 // stopTheLeader returns the longest that a change took meanwhile.
 func stopTheLeader(t *testing.T, s *sim.Script) time.Duration {
 	leader, followers := s.Writers()

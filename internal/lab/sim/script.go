@@ -191,6 +191,13 @@ func (s *Script) MoveLead(n *Node, to string) *Reply {
 	})
 }
 
+// Resign asks a running writer to give up the lead for good, as one that stops does.
+func (s *Script) Resign(n *Node) *Reply {
+	return s.operate(n, func(member *node.Node) (model.Position, error) {
+		return model.Position{}, member.Resign(context.Background())
+	})
+}
+
 func (s *Script) operate(n *Node, call func(*node.Node) (model.Position, error)) *Reply {
 	return s.reply(func(done requests.Done) {
 		p := n.process
