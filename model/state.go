@@ -29,6 +29,8 @@ type Lineage struct {
 	// The copy of a rollup has only a Grain.
 	Source string
 	Grain  time.Duration
+	// OldCopy is set, from level 6, for the copy of a rollup that an earlier release made, which has no Grain.
+	OldCopy bool
 	// Cleared is set if that rollup makes no more windows.
 	Cleared bool
 	// Rollups names the tables whose source this one is.

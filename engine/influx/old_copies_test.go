@@ -1,7 +1,6 @@
 package influx_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,9 +25,9 @@ func TestAnOlderCopyOfARollupTakesNoWriteUntilItIsDropped(t *testing.T) {
 	c.answers("SELECT count(kw) FROM copy", "copy [0 1]")
 }
 
-func withEarlierPointInOlderCopy(t *testing.T) cluster {
+func withPointInOlderCopy(t *testing.T, atHour int) cluster {
 	c := withOlderCopy(t)
-	c.write(fmt.Sprint("stray,turbine=t1 kw=1 ", hour(-2).UnixMilli()))
+	c.write(fmt.Sprint("stray,turbine=t1 kw=1 ", hour(atHour).UnixMilli()))
 	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{ // as if the last release had taken that write
 		Id: model.NewID().String(), Into: "copy", Files: api.FilesOf(c.list(t.Context(), "stray", model.AllTime()).Files),
 	}))
@@ -37,21 +35,34 @@ func withEarlierPointInOlderCopy(t *testing.T) cluster {
 	return c
 }
 
+func withEarlierPointInOlderCopy(t *testing.T) cluster { return withPointInOlderCopy(t, -2) }
+
 func TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite(t *testing.T) {
-	var wrong error
-	if r := withEarlierPointInOlderCopy(t).offer("/write", fmt.Sprint("copy,turbine=t1 kw=1 ", hour(1).UnixNano())); r.status == http.StatusNoContent {
-		wrong = errors.New("it takes a point that its window may count already")
+	r := withEarlierPointInOlderCopy(t).offer("/write", fmt.Sprint("copy,turbine=t1 kw=1 ", hour(1).UnixNano()))
+	if r.status != http.StatusBadRequest || !strings.Contains(r.body, "copy of a rollup") {
+		t.Errorf("a point that its window may count already gets %d %s", r.status, r.body)
 	}
-	known.Bug(t, wrong)
+}
+
+// refusesToCutTheLastWindow asks in both ways for a range that begins within that.
+func (c cluster) refusesToCutTheLastWindow(t *testing.T) {
+	c.refuses("SELECT count(kw) FROM copy WHERE time >= 30h", "cuts the window")
+	request := &api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}
+	if _, err := c.Query.Query(t.Context(), connect.NewRequest(request)); err == nil || !strings.Contains(err.Error(), "cuts the window") {
+		t.Errorf("a range that begins within the last window gives %v", err)
+	}
 }
 
 func TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut(t *testing.T) {
-	request := &api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}
-	var wrong error
-	if _, err := withEarlierPointInOlderCopy(t).Query.Query(t.Context(), connect.NewRequest(request)); err == nil {
-		wrong = errors.New("a range that begins within the last window is answered without its points")
-	}
-	known.Bug(t, wrong)
+	c := withEarlierPointInOlderCopy(t)
+	c.answers("SELECT count(kw) FROM copy", "copy [0 49]")
+	c.refusesToCutTheLastWindow(t)
+}
+
+func TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {
+	c := withPointInOlderCopy(t, 60)
+	c.answers("SELECT count(kw) FROM copy WHERE time >= 2d", "copy [172800000 1]")
+	c.refusesToCutTheLastWindow(t)
 }
 
 func TestAnEarlierRawPointInAnOlderCopyOfARollupLetsNoDeleteCutAWindow(t *testing.T) {

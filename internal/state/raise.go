@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -36,5 +38,6 @@ func (s *State) raise(to level.Level) {
 	}
 	if from < level.Six && s.Level() >= level.Six {
 		s.jobs.RecallDeletes(s.env())
+		s.jobs.FindOldCopies(slices.Collect(s.catalog.Current().Tables()), s.env().Catalog)
 	}
 }

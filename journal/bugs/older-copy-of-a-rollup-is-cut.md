@@ -10,7 +10,7 @@
 
 **Cost.** A delete from the middle of such a copy is refused even if it gives whole windows.
 
-**Left.** A write, and a query that lists no file, know the table for a copy by its first file. So they miss one to which an earlier release has added a point before its first window. To find that, each would have to list all files of every raw table. `TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite` and `TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut` are expected to fail. A window with no last value does not say how far its points reach, so a query counts it at its start.
+**Left.** A window with no last value does not say how far its points reach, so a query counts it at its start. The last section says what is left of copies with raw points.
 
 **A query within a file's last window** listed no file, and answered that there were no points. It was thought that only a listing of all earlier files could tell. But the table's first file shows whether it is such a copy, and `State.FirstFile` fetches only that.
 A query of raw rows that finds no file now asks for it, which can cost a paged reader one more fetch of its catalog. The check skips the files whose windows ended before the range.
@@ -28,6 +28,21 @@ That has a cost. A delete from a raw table lists its files up to the range's end
 **That fix took a mixed table for a copy.** A tester (a model) found that a raw table with a former rollup's windows, from below level 3, refused a delete of its raw rows, and the cure that `status` names. The guard had already done so if a window came first.
 Writes and deletes now share one rule, which passes over mixed tables (`TestAMixedTableIsNotTakenForAnOlderCopyOfARollup`). So a delete goes by the starts of such a table's leftover windows, as it does in the last release.
 
-**A later raw point hides the copy,** as a tester (a model) showed. A range that lists only that point's file is taken for one of a raw table. To ask for the first file in every raw query would cure it, but makes each depend on one more page of a paged catalog, and there was no time to test that. `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut` is expected to fail.
+**A later raw point hid the copy,** as a tester (a model) showed. A range that listed only that point's file was taken for one of a raw table. The last section has the fix.
 
 **The look back met other programs' files.** Seed 378 of `TestManyHistories` failed after the check had begun to run for ranges with no file. It listed all earlier files of a dropped rollup's table, and one of another program refused a query whose range did not hold it. It now lists only the shard of rollups.
+
+## The state now knows such a copy
+
+Writes and queries knew a copy by its first file, or by the files of their range, and one raw point could hide it from either. From level 6 the table's record says that it is one.
+The raise looks for them, a later commit of windows to a raw table marks it, and the mark goes with the last file of windows. A marked table gets the full check, and any other costs what it did.
+
+**What was tried.** To ask for the first file in every raw query would have cured only the later point. It would also make each query of every table depend on one more page of a paged catalog, for good.
+A raise that read every file took 0.39 s for 3 million. That is 13 s for 100 million, in which no writer applies anything. So it reads at most a million files, shared evenly among the tables.
+
+**Cost.** The raise takes up to 0.3 s longer. `model.Lineage` has one more field. Each raw query of a marked table lists its earlier files.
+
+**Left.** Nothing records it below level 6. While nodes of the last release serve, they have no such guard at all. The raise also misses a copy whose first window lies behind more raw files than its share, which is 10,000 with 100 tables.
+`TestALaterPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5`, `TestAnEarlierPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5`, `TestAnOlderCopyWithAnEarlierRawPointTakesNoWriteAtLevel5` and `TestTheRaiseFindsAnOlderCopyBehindMoreRawFilesThanItsShare` are expected to fail.
+
+**Tests.** `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut`, `TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite` and `TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut` were expected failures. `TestTheRaiseFindsAnOlderCopyBehindAnEarlierRawPoint` is new.

@@ -37,19 +37,22 @@ func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.Fi
 	})
 }
 
-// readsOldCopy asks about the table if the leg has no file. The span of a file ends where its last window begins,
-// so a leg within that window does not list it.
+// readsOldCopy asks about the table if the leg has no file of windows. The span of a file ends where its last window begins,
+// so a leg that begins within that window does not list it. The table's first file is fetched only for a leg with no file.
 func (s *Snapshot) readsOldCopy(ctx context.Context, leg Leg, files []*model.File) (bool, error) {
 	if len(files) > 0 {
-		return leg.Grain == 1 && hasWindows(files), nil
+		return leg.Grain == 1 && (hasWindows(files) || s.state.Lineage(leg.Table).OldCopy), nil
 	}
 	return s.IsOldCopy(ctx, leg.Table)
 }
 
-// IsOldCopy reports whether a table's first file has windows, though the table does not say how long they are.
+// IsOldCopy reports whether a table has windows, though it does not say how long they are. Below level 6 only its first file tells.
 func (s *Snapshot) IsOldCopy(ctx context.Context, table string) (bool, error) {
 	if s.tier(table).Grain > 1 {
 		return false, nil
+	}
+	if s.state.Lineage(table).OldCopy {
+		return true, nil
 	}
 	first, found, err := s.state.FirstFile(ctx, table)
 	return found && first.Shard == model.RollupShard, err

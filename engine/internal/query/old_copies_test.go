@@ -25,7 +25,7 @@ func TestAQueryOfAnOlderCopyCutsNoWindowThatHasNoLastValue(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-func TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {
+func TestALaterPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5(t *testing.T) {
 	n := newFakeNode()
 	n.MustWrite(t, "m f=1 1\nm f=1 8")
 	n.AtLevel = 5
@@ -38,6 +38,25 @@ func TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {
 	}
 	var wrong error
 	if _, err := n.Query(&api.QueryRequest{Table: "copy", Field: "f", MinTime: api.TimeOf(5)}); err == nil {
+		wrong = errors.New("the range is answered without the points of the window that it cuts")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestAnEarlierPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5(t *testing.T) {
+	n := newFakeNode()
+	n.MustWrite(t, "m f=1 11\nm f=1 18")
+	n.AtLevel = 5
+	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "copy", Window: 10, Span: model.AllTime()})
+	delete(n.Grains, "copy")
+	n.Files[len(n.Files)-1].Shard = model.RollupShard
+	request := &api.QueryRequest{Table: "copy", Field: "f", MinTime: api.TimeOf(15)}
+	if _, err := n.Query(request); err == nil {
+		t.Fatal("the range is answered with no earlier point too")
+	}
+	n.MustWrite(t, "copy f=1 5")
+	var wrong error
+	if _, err := n.Query(request); err == nil {
 		wrong = errors.New("the range is answered without the points of the window that it cuts")
 	}
 	known.Bug(t, wrong)

@@ -2856,7 +2856,9 @@ type TableRecord struct {
 	// From level 6: a job has copied rows of an adopted file into another.
 	RewroteOriginals bool `protobuf:"varint,440,opt,name=rewrote_originals,json=rewroteOriginals,proto3" json:"rewrote_originals,omitempty"`
 	// From level 6: where, and at which index, clients have removed files that may have held adopted rows.
-	Removals      []*Stretch `protobuf:"bytes,441,rep,name=removals,proto3" json:"removals,omitempty"`
+	Removals []*Stretch `protobuf:"bytes,441,rep,name=removals,proto3" json:"removals,omitempty"`
+	// From level 6: it has files of windows, and does not say how long those are.
+	OldCopy       bool `protobuf:"varint,470,opt,name=old_copy,json=oldCopy,proto3" json:"old_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,6 +3045,13 @@ func (x *TableRecord) GetRemovals() []*Stretch {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *TableRecord) GetOldCopy() bool {
+	if x != nil {
+		return x.OldCopy
+	}
+	return false
 }
 
 // TableSchema is a model.Schema.
@@ -5519,7 +5528,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xa1\a\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbd\a\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -5543,7 +5552,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06schema\x18n \x01(\v2\x1b.keelson.log.v1.TableSchemaR\x06schema\x12\x1b\n" +
 	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\x12,\n" +
 	"\x11rewrote_originals\x18\xb8\x03 \x01(\bR\x10rewroteOriginals\x124\n" +
-	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\"\xd4\x01\n" +
+	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\x12\x1a\n" +
+	"\bold_copy\x18\xd6\x03 \x01(\bR\aoldCopy\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -80,16 +81,61 @@ func (t *Table) checkNoCopy() error {
 	return nil
 }
 
-// checkNoOldCopy is checkNoCopy for one that an earlier release made. Every write pays for it, so it goes by the first file.
-func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
-	if !v.mayBeOldCopy(table) {
-		return nil
-	}
-	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-		if file.Shard == model.RollupShard && !v.Table(table).HidesAll(&file) {
-			return refuseRowsInCopy(table)
+// raiseLooksAt bounds the files that FindOldCopies reads. Nothing is applied meanwhile, and 100 million would take over 10 s.
+const raiseLooksAt = 1_000_000
+
+// FindOldCopies is for the raise to level 6. Earlier releases let such a copy take raw rows, so its first file may be a raw
+// one. No write or query can afford to look further.
+func (s *State) FindOldCopies(withFiles []string, files jobs.Lister) {
+	for _, table := range withFiles {
+		if s.mayBeOldCopy(table) && s.Table(table).showsWindows(files, table, max(raiseLooksAt/len(withFiles), 1)) {
+			s.edit(table).oldCopy = true
 		}
-		break
+	}
+}
+
+// noteOldCopy is for one that the program of an earlier release makes after the raise.
+func (s *State) noteOldCopy(table string, added []model.File) {
+	if s.level < level.Six {
+		return
+	}
+	for i := range added {
+		if added[i].Shard == model.RollupShard && s.mayBeOldCopy(table) {
+			s.edit(table).oldCopy = true
+			return
+		}
+	}
+}
+
+// forgetOldCopy makes a raw table of one whose last file of windows has gone.
+func (s *State) forgetOldCopy(table string, files jobs.Lister) {
+	if s.Table(table).oldCopy && !holdsRollups(files, table) {
+		s.edit(table).oldCopy = false
+	}
+}
+
+// showsWindows reports whether one of a table's first so many files has windows that are not all hidden.
+func (t *Table) showsWindows(files jobs.Lister, table string, among int) bool {
+	for file := range files.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		if file.Shard == model.RollupShard && !t.HidesAll(&file) {
+			return true
+		}
+		if among--; among == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// checkNoOldCopy is checkNoCopy for one that an earlier release made. Every write pays for it, so of a table that is not
+// known to be one it reads only the first file.
+func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
+	t, among := v.Table(table), 1
+	if t.oldCopy {
+		among = math.MaxInt
+	}
+	if v.mayBeOldCopy(table) && t.showsWindows(files, table, among) {
+		return refuseRowsInCopy(table)
 	}
 	return nil
 }

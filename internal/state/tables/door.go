@@ -187,6 +187,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		if env.TakenBack {
 			s.awaitTakeBack(s.Root(name))
 		}
+		s.noteOldCopy(name, files)
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
 			s.replaceWindows(r, files, env)
 			continue

@@ -50,6 +50,8 @@ type Table struct {
 	// rewroteOriginals and removals are for adoptions. See removals.go.
 	rewroteOriginals bool
 	removals         []*logpb.Stretch
+	// oldCopy is set, from level 6, while it has files of a rollup that an earlier release copied. See copies.go.
+	oldCopy bool
 }
 
 // blank stands for every table that maintenance knows nothing about.
@@ -116,12 +118,13 @@ func (s *State) touch(name string) {
 // which there is nothing to remember.
 func (s *State) tidy(name string, env jobs.Env) {
 	s.unmix(name, env)
+	s.forgetOldCopy(name, env.Catalog)
 	t := s.Table(name)
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
 		return
 	}
 	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors &&
-		t.ForeignSince == 0 && len(t.announced) == 0 && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0 && len(t.removals) == 0
+		t.ForeignSince == 0 && len(t.announced) == 0 && t.unchecked.Len() == 0 && t.gone.Len() == 0 && len(t.reserved) == 0 && len(t.removals) == 0 && !t.oldCopy
 	if t.Rollup == nil && !unused {
 		return
 	}
