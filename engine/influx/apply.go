@@ -54,10 +54,14 @@ func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.Data
 	return t
 }
 
+// joinOf names the function that joins the planner's values of a group's members, where that is not the call's own. A group
+// has several only if its table is named several times. Its points then count each time, and their spread stays the same.
+var joinOf = map[string]string{"count": "sum", "spread": "max"}
+
 func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Span, from stream) stream {
 	name := c.Name
-	if (name == "count" || name == "spread") && inputs[e.group.members[0].read.position].aggregated {
-		name = "sum"
+	if join, differs := joinOf[name]; differs && inputs[e.group.members[0].read.position].aggregated {
+		name = join
 	}
 	values := e.reduce(from, span, func() reducer { return newReducer(name, c) })
 	if e.plan.picksOne && e.plan.step.Every == 0 {

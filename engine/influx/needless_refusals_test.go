@@ -57,6 +57,16 @@ func TestASpreadIsReadFromARollup(t *testing.T) {
 	c.answers("SELECT 2 * spread(kw) FROM wind", "wind [0 10]")
 }
 
+func TestASpreadIsTheSameIfItsTableIsNamedTwice(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("wind kw=10,rpm=7i 1", "wind kw=13,rpm=2i 2")
+	for _, sources := range []string{"wind", "wind, wind", "/^w/, /d$/"} {
+		c.answers("SELECT spread(kw), spread(rpm) FROM "+sources, "wind [0 3 5]")
+		c.answers("SELECT spread(kw), mean(kw) FROM "+sources+" WHERE time >= 0 AND time < 1s GROUP BY time(1s)", "wind [0 3 11.5]")
+	}
+}
+
 func TestAWiderRollupThatIsAddedLateCausesNoRefusal(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASpreadIsReadFromARollup`.
+
+**What the fix got wrong.** A tester (a model) found that the spread of 10 and 13 was 6 if two sources named the table, as overlapping patterns do. The sources' values were added up, as counts are. They are all the same, so it now takes the greatest. `TestASpreadIsTheSameIfItsTableIsNamedTwice` failed without that.
