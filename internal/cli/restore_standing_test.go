@@ -14,3 +14,11 @@ func TestARestoreNamesTheRawRowsBelowAStandingDelete(t *testing.T) {
 		t.Error(out.String())
 	}
 }
+
+func TestARestoreNamesTheRawRowsBelowFrozenWindows(t *testing.T) {
+	var out strings.Builder
+	printOutcome(&out, recovery.Report{Deletes: []recovery.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Sealed: true}}}, nil)
+	if !strings.Contains(out.String(), "index 7 deleted from hours are back in wind") {
+		t.Error(out.String())
+	}
+}

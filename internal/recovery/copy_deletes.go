@@ -98,7 +98,8 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	for _, id := range s.Earlier {
 		earlier[string(id)] = true
 	}
-	for _, erasure := range s.erasuresIn(now) {
+	erasures, unsure := s.erasuresIn(now)
+	for _, erasure := range erasures {
 		d := erasure.Delete
 		switch {
 		case d.Index <= s.Index || earlier[string(d.Id)]:
@@ -112,6 +113,10 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 			dropped, err := isDrop(now, erasure)
 			if err != nil {
 				return nil, err
+			}
+			if !dropped && unsure[erasure] {
+				return nil, model.Refuse(model.Precondition, "the cluster does not know whether %q was a rollup of %q at the delete at index %d: add --undo %[3]d, and if it was, repeat that delete on the copy",
+					erasure.Table, s.Tables[0], d.Index)
 			}
 			if !dropped {
 				deletes = append(deletes, s.repeatOf(erasure))
@@ -128,10 +133,10 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	return deletes, nil
 }
 
-// erasuresIn returns the deletes on the source's chain, and those on a rollup above it.
-func (s CopySource) erasuresIn(now *state.View) []*logpb.Erasure {
+// erasuresIn returns the deletes on the source's chain, and those on a rollup above it. Of the latter, some may be unsure.
+func (s CopySource) erasuresIn(now *state.View) (_ []*logpb.Erasure, unsure map[*logpb.Erasure]bool) {
 	if len(s.Tables) == 0 {
-		return nil
+		return nil, nil
 	}
 	inChain := func(table string) bool { return slices.Contains(s.Tables, table) }
 	all, seen := erasuresOf(now, inChain), map[string]bool{}
@@ -141,19 +146,22 @@ func (s CopySource) erasuresIn(now *state.View) []*logpb.Erasure {
 	others := slices.DeleteFunc(erasuresOf(now, func(table string) bool { return !inChain(table) }), func(erasure *logpb.Erasure) bool {
 		return seen[string(erasure.Delete.Id)] // A restore has repeated it on the raw table.
 	})
-	return append(all, loweredTo(now, s.Tables[0], others)...)
+	lowered, unsure := loweredTo(now, s.Tables[0], others)
+	return append(all, lowered...), unsure
 }
 
 // DeletesAbove returns the deletes and drops that named a rollup of a table, each as it applies to that table's rows.
 func DeletesAbove(view *state.View, table string) []*logpb.Erasure {
-	return loweredTo(view, table, erasuresOf(view, func(other string) bool { return other != table }))
+	lowered, _ := loweredTo(view, table, erasuresOf(view, func(other string) bool { return other != table }))
+	return lowered
 }
 
 // loweredTo returns the erasures whose tables were rolled up from a table when they were ordered, each as it applies
 // to that table's rows. One from below level 6 does not record that, and a drop ends a link, so the orders that the
-// state remembers are followed up to each.
-func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lowered []*logpb.Erasure) {
+// state remembers are followed up to each. It is unsure if the link may have lapsed by then.
+func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lowered []*logpb.Erasure, unsure map[*logpb.Erasure]bool) {
 	links, standing := chainsOf(view), map[string]time.Duration{}
+	unsure = map[*logpb.Erasure]bool{}
 	var orders []*logpb.Order // The newest comes first.
 	for order, status := range view.Standings() {
 		if status.UndoneAt != 0 {
@@ -163,6 +171,7 @@ func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lower
 		if order.GetDrop() != nil {
 			delete(links, order.Table) // Its present link says nothing of the time before.
 		}
+		links.letLapse(order.GetSet().GetInto()) // This order may have begun the link, or only have changed it.
 	}
 	for _, d := range view.Jobs().StandingDeletes() {
 		if d.Root == table {
@@ -177,18 +186,22 @@ func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lower
 			orders = orders[:len(orders)-1]
 		}
 		window, above := standing[string(d.Id)]
+		guessed := false
 		switch {
 		case above:
-		case len(erasure.Below) > 0:
+		case len(erasure.Below) > 0, len(orders) > 0 && recordsChain(erasure, orders[len(orders)-1]):
 			window, above = time.Duration(erasure.Window), slices.Contains(erasure.Below, table)
 		default:
 			window, above = links[erasure.Table].window, slices.Contains(links.below(erasure.Table), table)
+			present := view.Jobs().Table(erasure.Table).Rollup
+			guessed = links[erasure.Table].lapses && (present == nil || present.Index > d.Index)
 		}
 		if above && (d.Shard == nil || *d.Shard == model.RollupShard) {
 			lowered = append(lowered, lowerErasure(erasure, window))
+			unsure[lowered[len(lowered)-1]] = guessed
 		}
 	}
-	return lowered
+	return lowered, unsure
 }
 
 // lowerErasure takes the points that a delete on a rollup took from its windows, whatever their shard.

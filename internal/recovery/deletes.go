@@ -44,6 +44,8 @@ type Delete struct {
 	TookBelow bool `json:"tookBelow,omitempty"`
 	// Stands is set if the restored state takes them from the rollup when that is made.
 	Stands bool `json:"stands,omitempty"`
+	// Sealed is set if the restored rollup has lost the rows, while a table below has rows in those windows again.
+	Sealed bool `json:"sealed,omitempty"`
 	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
 	// cannot any more, so that delete's series go from all of the window.
 	Widened []string `json:"widened,omitempty"`
@@ -113,24 +115,45 @@ type chains map[string]link
 type link struct {
 	source string
 	window time.Duration
+	// lapses is set once the rollup is cleared. It is then forgotten, with no order, as soon as it has no rows.
+	lapses bool
 }
 
 func chainsOf(view *state.View) chains {
 	c := chains{}
 	for table := range view.Jobs().Tables() {
 		if table.Rollup != nil {
-			c[table.Name] = link{table.Rollup.Source, table.Grain}
+			c[table.Name] = link{table.Rollup.Source, table.Grain, table.Rollup.Cleared}
 		}
 	}
 	return c
 }
 
 func (c chains) follow(order *logpb.Order) {
-	if policy := order.GetSet(); policy.GetKind() == jobs.Rollup {
-		c[policy.Into] = link{order.Table, time.Duration(policy.Window)}
-	} else if order.GetDrop() != nil {
+	switch policy := order.GetSet(); {
+	case policy.GetKind() == jobs.Rollup:
+		c[policy.Into] = link{source: order.Table, window: time.Duration(policy.Window)}
+	case order.GetDrop() != nil:
 		delete(c, order.Table)
+	case order.GetClear() == jobs.Rollup:
+		for table, l := range c {
+			if l.source == order.Table && cmp.Or(order.Into, table) == table {
+				c.letLapse(table)
+			}
+		}
 	}
+}
+
+func (c chains) letLapse(table string) {
+	if l, found := c[table]; found {
+		c[table] = link{l.source, l.window, true}
+	}
+}
+
+// recordsChain reports whether an erasure's Below can be believed, even if it is empty. It can if the erasure is that
+// order's own, and the order is of level 6, which the stamp shows.
+func recordsChain(erasure *logpb.Erasure, order *logpb.Order) bool {
+	return order.GetStamp() != 0 && len(erasure.GetParts()) > 0 && erasure.Delete.Index == order.Index
 }
 
 func (c chains) below(table string) (tables []string) {
@@ -164,7 +187,7 @@ func (p *past) deletes() []Delete {
 	found := p.deletesInOrders()
 	for _, report := range p.reports {
 		for _, d := range report.Deletes {
-			d.NotApplied, d.TookBelow, d.Stands, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, nil, 0, false
+			d.NotApplied, d.TookBelow, d.Stands, d.Sealed, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, false, nil, 0, false
 			ordered, known := found[d.ID]
 			if known && report.Format < 2 { // The earliest reports lack these.
 				d.Drop, d.Cut, d.Opaque = ordered.Drop, ordered.Cut, ordered.Opaque
@@ -194,20 +217,28 @@ func (p *past) deletes() []Delete {
 // deletesInOrders returns, by id, the deletes among the later orders, each with the tables that were then below its own.
 func (p *past) deletesInOrders() map[string]Delete {
 	// Below level 3, a delete on a rollup did not wait for the raw rows to go. Later levels record an erasure for each.
-	recorded := map[string]bool{}
+	recorded := map[string]*logpb.Erasure{}
 	for erasure := range p.latest.Jobs().Erasures() {
-		recorded[model.ID(erasure.Delete.Id).String()] = true
+		recorded[model.ID(erasure.Delete.Id).String()] = erasure
 	}
 	found, tiers, last := map[string]Delete{}, chainsOf(p.source), chainsOf(p.latest)
 	if p.latest.Roster().Epoch != p.source.Roster().Epoch {
-		maps.Copy(tiers, last) // The source may be on another branch.
+		for table := range tiers { // The source may be on another branch.
+			tiers.letLapse(table)
+		}
+		maps.Copy(tiers, last)
 	}
 	for i, order := range p.orders {
 		d, is := deleteIn(order)
 		if _, again := found[d.ID]; is && !again {
-			// A cleared rollup that has no rows is forgotten with no order.
 			droppedLater := func(o *logpb.Order) bool { return o.GetDrop() != nil && o.Table == d.Table }
-			if _, stays := last[d.Table]; (recorded[d.ID] || p.source.Level() >= level.Three) && (stays || slices.ContainsFunc(p.orders[i:], droppedLater)) {
+			erasure := recorded[d.ID]
+			_, stays := last[d.Table]
+			linked := !tiers[d.Table].lapses || stays || slices.ContainsFunc(p.orders[i:], droppedLater)
+			if recordsChain(erasure, order) {
+				linked = len(erasure.Below) > 0
+			}
+			if linked && (erasure != nil || p.source.Level() >= level.Three) {
 				tiers.lower(&d)
 			}
 			found[d.ID] = d

@@ -20,7 +20,7 @@ func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
 			if d := &deletes[i]; !d.Earlier && d.NotApplied != undoneByOperator {
-				d.NotApplied, d.Stands, d.Widened = "", false, nil
+				d.NotApplied, d.Stands, d.Sealed, d.Widened = "", false, false, nil
 				if err := s.repeat(d); err != nil {
 					d.NotApplied = err.Error()
 				}
@@ -96,6 +96,8 @@ func (s repeater) deleteFromRollup(d *Delete) error {
 	d.TookBelow = false
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
+		view := s.View()
+		d.Sealed = view.Jobs().ShowsAny(view, d.Below, d.windows(d.Window))
 		return nil
 	}
 	d.Stands = !tookBefore && s.Stand(d.order(d.Cut), d.Window, d.Below)

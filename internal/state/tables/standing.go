@@ -46,6 +46,14 @@ func (s *State) Stand(order *logpb.Order, window time.Duration, through []string
 	return true
 }
 
+// ShowsAny reports whether some tables may show a row within a span.
+func (v *View) ShowsAny(files jobs.Lister, tables []string, span model.Span) bool {
+	return span.Min <= span.Max && slices.ContainsFunc(tables, func(table string) bool {
+		_, found := v.shows(files, table, span)
+		return found
+	})
+}
+
 // othersWait reports whether a rollup that a delete on another does not reach has yet to count rows of a span.
 func (v *View) othersWait(rollup string, through []string, span model.Span) bool {
 	for r := range v.above(through[len(through)-1]) {
