@@ -667,8 +667,11 @@ type CopyFilesResponse struct {
 	DeletesThrough uint64 `protobuf:"varint,320,opt,name=deletes_through,json=deletesThrough,proto3" json:"deletes_through,omitempty"`
 	// The indexes of those that may have taken rows of these files.
 	RepeatedDeletes []uint64 `protobuf:"varint,321,rep,packed,name=repeated_deletes,json=repeatedDeletes,proto3" json:"repeated_deletes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With a source and no files: all the deletes that a copy must repeat, without ids. Ask for them after the last files,
+	// since one may have been saved or undone meanwhile.
+	LaterDeletes  []*PendingDelete `protobuf:"bytes,322,rep,name=later_deletes,json=laterDeletes,proto3" json:"later_deletes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyFilesResponse) Reset() {
@@ -725,6 +728,13 @@ func (x *CopyFilesResponse) GetDeletesThrough() uint64 {
 func (x *CopyFilesResponse) GetRepeatedDeletes() []uint64 {
 	if x != nil {
 		return x.RepeatedDeletes
+	}
+	return nil
+}
+
+func (x *CopyFilesResponse) GetLaterDeletes() []*PendingDelete {
+	if x != nil {
+		return x.LaterDeletes
 	}
 	return nil
 }
@@ -1497,12 +1507,13 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
 	"\x04undo\x18\x03 \x03(\x04R\x04undo\x12'\n" +
-	"\x0fearlier_deletes\x18\x04 \x03(\fR\x0eearlierDeletes\"\x93\x01\n" +
+	"\x0fearlier_deletes\x18\x04 \x03(\fR\x0eearlierDeletes\"\xd4\x01\n" +
 	"\x11CopyFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12(\n" +
 	"\x0fdeletes_through\x18\xc0\x02 \x01(\x04R\x0edeletesThrough\x12*\n" +
-	"\x10repeated_deletes\x18\xc1\x02 \x03(\x04R\x0frepeatedDeletes\"\x13\n" +
+	"\x10repeated_deletes\x18\xc1\x02 \x03(\x04R\x0frepeatedDeletes\x12?\n" +
+	"\rlater_deletes\x18\xc2\x02 \x03(\v2\x19.keelson.v1.PendingDeleteR\flaterDeletes\"\x13\n" +
 	"\x11GetUntakenRequest\".\n" +
 	"\x12GetUntakenResponse\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\"U\n" +
@@ -1612,7 +1623,8 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
 	(*Read)(nil),                  // 23: keelson.v1.Read
 	(*File)(nil),                  // 24: keelson.v1.File
-	(*OrderResponse)(nil),         // 25: keelson.v1.OrderResponse
+	(*PendingDelete)(nil),         // 25: keelson.v1.PendingDelete
+	(*OrderResponse)(nil),         // 26: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
 	21, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
@@ -1627,35 +1639,36 @@ var file_keelson_v1_recovery_proto_depIdxs = []int32{
 	22, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
 	21, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
 	8,  // 11: keelson.v1.CopyFilesRequest.source:type_name -> keelson.v1.CopySource
-	24, // 12: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	24, // 13: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	18, // 14: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	20, // 15: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 16: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 17: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 18: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 19: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 20: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
-	10, // 21: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	12, // 22: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	13, // 23: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	15, // 24: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	17, // 25: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 26: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 27: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 28: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	25, // 29: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	9,  // 30: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
-	11, // 31: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	25, // 32: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	14, // 33: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	16, // 34: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	18, // 35: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 12: keelson.v1.CopyFilesResponse.later_deletes:type_name -> keelson.v1.PendingDelete
+	24, // 13: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	24, // 14: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	18, // 15: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	20, // 16: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 17: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 18: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 19: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 20: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 21: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	10, // 22: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	12, // 23: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	13, // 24: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	15, // 25: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	17, // 26: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 27: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 28: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 29: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	26, // 30: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	9,  // 31: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	11, // 32: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	26, // 33: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	14, // 34: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	16, // 35: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	18, // 36: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }

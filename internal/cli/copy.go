@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -52,26 +55,84 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 		return unchanged(err)
 	}
 	total, read := &api.CopyFilesResponse{}, 0
+	progress := copyProgress{span: spans.Nowhere}
+	window := durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
-		request.Window = durationpb.New(backup.State.View().Lineage(c.Table).Grain)
+		request.Window = window
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
 		case err != nil && read == 0 && api.RefusalIn(err) != nil:
 			return unchanged(explain(err))
 		case err != nil:
-			return fmt.Errorf("the copy is not complete, so drop the table %q and copy it again: %w", c.Into, explain(err))
+			return c.incomplete(explain(err))
 		case source != nil && copied.Msg.DeletesThrough == 0:
 			return fmt.Errorf("a node of an earlier release has copied files with their erased rows, so drop the table %q and copy it through an upgraded node", c.Into)
 		}
 		total.Files, total.Rows, read = total.Files+copied.Msg.Files, total.Rows+copied.Msg.Rows, read+len(batch)
 		total.RepeatedDeletes = append(total.RepeatedDeletes, copied.Msg.RepeatedDeletes...)
+		progress.add(batch, span, copied.Msg)
 		fmt.Fprintf(s.Err, "Copied %s so far.\n", count(read, "file"))
 	}
 	if read == 0 {
 		return fmt.Errorf("nothing was copied: the backup has no file of table %q in that time", c.Table)
 	}
+	if source != nil {
+		if err := c.catchUp(ctx, s, &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, Window: window, Source: source}, progress, total); err != nil {
+			return c.incomplete(err)
+		}
+	}
 	return c.report(s, total)
+}
+
+func (c *backupsCopy) incomplete(cause error) error {
+	return fmt.Errorf("the copy is not complete, so drop the table %q and copy it again: %w", c.Into, cause)
+}
+
+// copyProgress is the index through which every batch has repeated the deletes, and a span that has all their rows.
+type copyProgress struct {
+	through uint64
+	span    model.Span
+}
+
+func (p *copyProgress) add(batch []model.File, span model.Span, copied *api.CopyFilesResponse) {
+	p.through = cmp.Or(p.through, copied.DeletesThrough)
+	if copied.Rows == 0 {
+		return
+	}
+	for _, file := range batch {
+		p.span = spans.Hull(p.span, spans.Clip(file.Span, span))
+	}
+}
+
+// catchUp orders on the new table the deletes that were saved during the copy, which its earlier batches lack.
+func (c *backupsCopy) catchUp(ctx context.Context, s *session, request *api.CopyFilesRequest, progress copyProgress, total *api.CopyFilesResponse) error {
+	now, err := call(ctx, s, s.Recovery.CopyFiles, request)
+	if err != nil {
+		return err
+	}
+	if now.DeletesThrough == 0 {
+		return errors.New("a node of an earlier release cannot say what was deleted meanwhile")
+	}
+	for _, index := range total.RepeatedDeletes {
+		if !slices.ContainsFunc(now.LaterDeletes, func(d *api.PendingDelete) bool { return d.Index == index }) {
+			return fmt.Errorf("it lacks the rows of the delete at index %d, which was undone meanwhile", index)
+		}
+	}
+	for _, d := range now.LaterDeletes {
+		span, err := api.ParseSpan(d.MinTime, d.MaxTime)
+		if err != nil || d.Index <= progress.through || progress.span == spans.Nowhere || !span.Overlaps(progress.span) {
+			continue // The span is empty if the delete keeps every window that it touches.
+		}
+		order := &api.DeleteRequest{Id: model.NewID().String(), Table: c.Into, Shard: d.Shard, Tags: d.Tags, MinTime: d.MinTime, MaxTime: d.MaxTime}
+		saved, err := call(ctx, s, s.Maintenance.Delete, order)
+		if err != nil {
+			return err
+		}
+		total.RepeatedDeletes = append(total.RepeatedDeletes, d.Index)
+		fmt.Fprintf(s.Err, "The delete at index %d came during the copy, so index %d repeats it on the new table. The count below may include its rows.\n", d.Index, saved.Index)
+	}
+	return nil
 }
 
 func (c *backupsCopy) sourceIn(backup *state.View, span model.Span) (*api.CopySource, error) {

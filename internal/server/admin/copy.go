@@ -47,6 +47,11 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 			return nil, err
 		}
 		res.DeletesThrough, res.RepeatedDeletes = view.Position().Index, recovery.Repeat(deletes, files, span)
+		if len(files) == 0 {
+			for _, d := range deletes {
+				res.LaterDeletes = append(res.LaterDeletes, api.PendingDeleteOf(d))
+			}
+		}
 	}
 	executor, objects := r.node.Format()
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
