@@ -484,7 +484,7 @@ type CopyFilesRequest struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The table that gets the rows.
 	Into string `protobuf:"bytes,2,opt,name=into,proto3" json:"into,omitempty"`
-	// Refuses unless that table has no file and no policy. Set it in the first call of a copy.
+	// Refuses unless that table has no file and no policy. Set it until a call of the copy has made a file.
 	First bool `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	// Up to 256 files as the backup lists them, with their pending deletes and expired spans.
 	Files []*File `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`

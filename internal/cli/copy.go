@@ -58,11 +58,11 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	progress := copyProgress{span: spans.Nowhere}
 	window := durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
-		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: read == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
+		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: total.Files == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
 		request.Window = window
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
-		case err != nil && read == 0 && api.RefusalIn(err) != nil:
+		case err != nil && request.First && api.RefusalIn(err) != nil:
 			return unchanged(explain(err))
 		case err != nil:
 			return c.incomplete(explain(err))

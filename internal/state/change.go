@@ -31,7 +31,7 @@ const (
 	minFileBytes   = len(model.ID{}) + 1 + minSpanBytes + 1
 )
 
-// CopyPart says whether a change holds files that were copied from a backup. Only a redo asks.
+// CopyPart says whether a change holds files that were copied from a backup.
 type CopyPart uint64
 
 // A copy is saved in one change or more. To name either part needs level 6.

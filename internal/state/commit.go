@@ -19,7 +19,20 @@ func (s *State) commit(encoded encodedChange) error {
 	if !ok {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
+	if s.decoder.part == FirstOfCopy && !s.follows() {
+		if err := s.checkFirstOfCopy(change.Add); err != nil {
+			return err
+		}
+	}
 	return s.commitDecoded(change, takenBack)
+}
+
+// checkFirstOfCopy refuses a table that has got rows since its node looked, as from the same copy begun twice.
+func (s *State) checkFirstOfCopy(copies []model.File) error {
+	if len(copies) > 0 && s.jobs.ShowsAny(jobFiles{s}, []string{copies[0].Table}, model.AllTime()) {
+		return model.Refuse(model.Precondition, "table %q has got files meanwhile; copy into a new table", copies[0].Table)
+	}
+	return nil
 }
 
 func (s *State) commitDecoded(change model.Change, takenBack bool) error {

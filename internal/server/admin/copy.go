@@ -35,8 +35,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q, and copy it again", id, req.Msg.Into)
 	}
 	if req.Msg.First {
-		view, failure := r.node.Fetching(ctx, view, 1)
-		if err := cmp.Or(checkNew(view, req.Msg.Into), failure()); err != nil {
+		if err := r.checkNew(ctx, req.Msg.Into); err != nil {
 			return nil, err
 		}
 	}
@@ -57,6 +56,9 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copier.PartBytes = uint64(r.node.Budget().Memory(model.RewriteMemory).Size() / partsPerRewrite)
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
+	if err == nil && req.Msg.First && view.Level() < level.Six { // The log does not check it there.
+		err = r.checkNew(ctx, req.Msg.Into)
+	}
 	if err == nil && len(copies) > 0 {
 		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(view.Level(), req.Msg.First))
 	}
@@ -65,6 +67,15 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		res.Rows += file.Rows
 	}
 	return respond(res, err)
+}
+
+func (r Recovery) checkNew(ctx context.Context, table string) error {
+	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: true})
+	if err != nil {
+		return err
+	}
+	view, failure := r.node.Fetching(ctx, view, 1)
+	return cmp.Or(checkNew(view, table), failure())
 }
 
 func (r Recovery) saveCopies(ctx context.Context, change model.Change, part state.CopyPart) error {
