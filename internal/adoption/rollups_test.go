@@ -3,6 +3,7 @@ package adoption
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,4 +145,30 @@ func TestRowsThatALostHistoryErasedFromARollupDoNotReturn(t *testing.T) {
 		r.log.Pass(time.Second)
 		r.expect(false, 0, 0, "would return")
 	})
+}
+
+// awaitedAboveTheDrop returns the originals that a delete on the rollup of a dropped table waits for.
+func awaitedAboveTheDrop(t *testing.T, at level.Level, span model.Span) []string {
+	r := newRolledUpRig(t, at)
+	r.leaveOnlyTheRollup()
+	r.eraseFromRollup(span)
+	newest := slices.Collect(r.view().Jobs().Erasures())[:1]
+	return r.view().Jobs().KeptFor(newest, 10)[newest[0]].Unused
+}
+
+func TestADeleteFromARollupWaitsForTheOriginalsOfItsWindows(t *testing.T) {
+	if got := awaitedAboveTheDrop(t, level.Six, firstHour); len(got) != 1 {
+		t.Errorf("it waits for %q", got)
+	}
+	if got := awaitedAboveTheDrop(t, level.Six, model.Span{Min: firstHour.Max + 1, Max: 2*firstHour.Max + 1}); len(got) != 0 {
+		t.Errorf("that of another window waits for %q", got)
+	}
+}
+
+func TestADeleteFromARollupWaitsForTheOriginalsOfItsWindowsAtLevel5(t *testing.T) {
+	var wrong error
+	if len(awaitedAboveTheDrop(t, level.Five, firstHour)) == 0 {
+		wrong = errors.New("it waits for no original")
+	}
+	open.Bug(t, wrong)
 }

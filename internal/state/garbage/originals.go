@@ -115,7 +115,20 @@ func (s *State) rememberOriginal(t Tombstone) {
 // MayHoldRowsOf reports whether a kept original may hold rows that a delete has taken.
 func (t Tombstone) MayHoldRowsOf(erasure *logpb.Erasure) bool {
 	d, original := erasure.Delete, t.Burial.GetOriginal()
-	return original != nil && original.Seen < d.Index && spans.Of(original).Overlaps(spans.Of(d)) && erasure.Table == t.Burial.GetTable() && d.GetShard() == ""
+	span, shard := spans.Of(d), ""
+	if len(erasure.Below) > 0 {
+		span, shard = spans.Align(span, erasure.Window), model.RollupShard
+	}
+	reachesAdopted := d.Shard == nil || *d.Shard == shard
+	return original != nil && original.Seen < d.Index && spans.Of(original).Overlaps(span) && rawTableOf(erasure) == t.Burial.GetTable() && reachesAdopted
+}
+
+// rawTableOf returns the table whose originals hold a delete's points, as far as its record tells.
+func rawTableOf(erasure *logpb.Erasure) string {
+	if len(erasure.Below) == 0 {
+		return erasure.Table
+	}
+	return erasure.Below[len(erasure.Below)-1]
 }
 
 // Holders are the aliases of kept originals that may hold the rows of a delete.
@@ -130,7 +143,8 @@ type Holders struct {
 func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Holders {
 	found, open, lastRanks := map[*logpb.Erasure]Holders{}, map[string][]*logpb.Erasure{}, v.lastRanks()
 	for _, erasure := range erasures {
-		open[erasure.Table] = append(open[erasure.Table], erasure)
+		table := rawTableOf(erasure)
+		open[table] = append(open[table], erasure)
 	}
 	for t := range v.outliving() {
 		table := t.Burial.GetTable()
@@ -250,7 +264,8 @@ func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.F
 		}
 	}
 	for erasure := range erasures {
-		byTable[erasure.Table] = append(byTable[erasure.Table], erasure)
+		table := rawTableOf(erasure)
+		byTable[table] = append(byTable[table], erasure)
 	}
 	for alias, burial := range later.originalsAmong(laterFiles) {
 		t := Tombstone{Key: alias.Key(), Burial: burial}

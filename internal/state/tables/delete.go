@@ -32,6 +32,8 @@ type Reach struct {
 	seals bool
 	// named is set if a delete, and not a drop, was ordered on this rollup.
 	named bool
+	// below is set if the delete named a rollup above the table, whose files hold only hidden rows there.
+	below bool
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -98,7 +100,24 @@ func (p *deletePlan) begin(r *Tier, span model.Span) error {
 		return err
 	}
 	p.reaches[0].seals = rowsBelow != nil
+	if rowsBelow == nil && p.level >= level.Six {
+		p.descend(r)
+	}
 	return nil
+}
+
+// descend reaches the tables below a rollup that still have files in the windows which a delete takes. Those show no row
+// there, so no answer changes. But a file that lies across a cutoff still holds the points, which must leave it too.
+func (p *deletePlan) descend(r *Tier) {
+	taken := p.reaches[0].Hidden
+	if taken == nil {
+		return
+	}
+	for link := range p.chain(r.Into) {
+		if hasFiles(p.files, link.Source, spans.Of(taken)) {
+			p.reaches = append(p.reaches, Reach{Table: link.Source, Hidden: p.over(spans.Of(taken), nil), below: true})
+		}
+	}
 }
 
 // Waits reports whether a rollup has yet to count points in the windows that a span touches.
@@ -263,7 +282,7 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 		if reach.seals {
 			s.seal(s.Table(reach.Table).Rollup, spans.Of(d), env)
 		}
-		if r := s.Table(reach.Table).Rollup; r != nil && !s.trusting {
+		if r := s.Table(reach.Table).Rollup; r != nil && !s.trusting && !reach.below {
 			s.sealWidened(r, d)
 		}
 		if reach.Hidden != nil {

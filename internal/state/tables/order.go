@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -129,7 +130,8 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 		if err == nil {
 			err = cmp.Or(v.checkTakenBack(order.Table, spans.Of(action.Delete)), v.checkReserved(order.Table, action.Delete))
 		}
-		return plan{reaches, func(s *State, env jobs.Env) { s.erase(action.Delete, reaches, env) }}, err
+		shown := slices.DeleteFunc(slices.Clone(reaches), func(reach Reach) bool { return reach.below })
+		return plan{shown, func(s *State, env jobs.Env) { s.erase(action.Delete, reaches, env) }}, err
 	case *logpb.Order_Reopen:
 		return v.planReopen(order.Table, spans.Of(action.Reopen), files, clock)
 	case *logpb.Order_Vouch:

@@ -40,7 +40,8 @@ func (v *View) Backdate(add []model.File, asOf uint64) error {
 				continue
 			}
 			pending := v.Table(file.Table).deletesAfter(overtaker.Index - 1)
-			if len(pending) == 0 || pending[0].Index != overtaker.Index {
+			// A delete that names a rollup may be pending below it, but must take no row that a raw table would show.
+			if file.Table != erasure.Table || len(pending) == 0 || pending[0].Index != overtaker.Index {
 				return model.Refuse(model.Conflict, "the change is as of index %d, and the delete %s of table %q at index %d may take rows of file %s: leave those out, and commit as of a later index",
 					asOf, overtaker.ID, erasure.Table, overtaker.Index, file.ID)
 			}

@@ -1,0 +1,18 @@
+# A delete on a rollup said `erased` while objects held its raw points
+
+**Found** by a tester (a model), in two ways.
+
+**How it showed.** A turbine was deleted from a rollup whose raw rows had expired, and the delete became `erased`. In one run a kept original still had all 50 of its points. In the other, a live raw file that lay across the retention's cutoff had all 360.
+
+**Cause.** A delete went only upward from the table that it named. It is allowed on a rollup once no table below shows a row there, and that was taken for none being stored.
+
+**Fix.** From level 6 the delete is also pending in each table below that has a file in its windows, so the leader rewrites that file before the delete is finished. Those rows were hidden already, so no answer changes, and a dry run does not list those tables.
+A write that the delete has overtaken is refused as before, lest a delete on a rollup take raw rows that would have been shown.
+The delete's record names its raw table, and the kept originals are matched by that. To refuse such deletes was the other choice, but it would have barred them for up to two days after each expiry.
+
+**Cost.** Such a delete rewrites the raw files that lie across the cutoff, and counts among their table's pending deletes. It is not `erased` until the kept originals of its windows have been removed.
+
+**Left.** Level 5 is frozen, so a delete from below level 6 still leaves both. To name its originals all the same would be unsafe: one that was live at the delete leaves the catalog later, when an undo or a backup may still need it.
+The two tests below have twins that end in `AtLevel5`, which are expected to fail.
+
+**Tests.** `TestADeleteFromARollupTakesItsExpiredPointsOutOfALiveFile`, `TestADeleteFromARollupWaitsForTheOriginalsOfItsWindows`.
