@@ -3,6 +3,7 @@ package sample
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -21,6 +22,8 @@ const (
 	maxBacklog = time.Minute
 	// writeTimeout moves on from a frozen writer.
 	writeTimeout = 10 * time.Second
+	// shedPause is the wait before a write that was shed is sent again.
+	shedPause = 250 * time.Millisecond
 )
 
 // Feed sends the present until ctx ends. It calls report when writes start to fail, and with nil
@@ -59,6 +62,19 @@ func lines(readings iter.Seq[turbines.Reading]) (text []byte) {
 	return text
 }
 
+// errShed is a writer's answer that it has saved nothing, and that the write should be sent again.
+var errShed = errors.New("the writer sheds load")
+
+// insist is send for lines that must not be dropped. It waits for writers that shed load, until ctx ends.
+func insist(ctx context.Context, writers []string, lines []byte) error {
+	for {
+		err := send(ctx, writers, lines)
+		if !errors.Is(err, errShed) || !machine.Sleep(ctx, shedPause) {
+			return err
+		}
+	}
+}
+
 // send tries the writers in a random order until one takes the lines.
 func send(ctx context.Context, writers []string, lines []byte) (err error) {
 	for _, i := range rand.Perm(len(writers)) {
@@ -81,9 +97,12 @@ func write(ctx context.Context, writer string, lines []byte) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
-		reason, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
+	if response.StatusCode == http.StatusNoContent {
+		return nil
 	}
-	return nil
+	reason, _ := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusTooManyRequests {
+		return fmt.Errorf("%w: %s", errShed, bytes.TrimSpace(reason))
+	}
+	return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
 }

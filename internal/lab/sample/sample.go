@@ -52,7 +52,7 @@ func Seed(ctx context.Context, c *client.Client, writers []string) (*Outcome, er
 	to := now.Add(-rollupDelay).Truncate(topWindow)
 	from := to.Add(-past)
 	for at := from; at.Before(now); at = at.Add(time.Minute) {
-		if err := send(ctx, writers, lines(readings(at, earlier(at.Add(time.Minute), now), fleet.Turbines))); err != nil {
+		if err := insist(ctx, writers, lines(readings(at, earlier(at.Add(time.Minute), now), fleet.Turbines))); err != nil {
 			return nil, err
 		}
 	}
