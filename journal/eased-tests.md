@@ -17,7 +17,7 @@ A reviewer (a model) that had written none of these changes compared them with r
 | `known.InSomeSeeds` | Too wide: a bug of one seed in 38 could grow to 10 in 19 | Each script has its own bound, and the pause on slow disks may cost only one term. |
 | `offer` in the tests of InfluxQL | Too wide: it repeated any 503, also an unknown outcome | It repeats only a write that was refused for load. |
 | `mayLackConfirmation` and `mayLead` | Needed, since a leader must refuse what it cannot confirm. But a reader's fault was an excuse, and so was any later term of that node. | Both are now planted violations. So is a fault of other writers that leaves a majority, unless that is a bare one and the record shows that the bucket stalled. The leader's own fault still excuses, whatever its kind, for 10 s after its end. |
-| `WritersThatMoveToASlowBucketSaveInTime` | It could pass or fail by the machine's speed | It runs in the simulator, where it takes 15.3 s. Its ceiling is eight calls, and was ten. A test in real time still holds ten calls at 1.5 s. |
+| `WritersThatMoveToASlowBucketSaveInTime` | It could pass or fail by the machine's speed | It runs in the simulator, where it takes 15.3 s. Its ceiling is eight calls, and was ten. Another holds ten calls at 1.5 s, [now in the simulator too](bugs/tests-judge-the-hosts-pauses.md). |
 
 `WritersThatAllRestartInAnOutageThatTheLogDoesNotOutlastSaveOnceItEnds` now waits for the archive to resume, within the same 10 s as the first save. That is as strict, since the save no longer waits for it.
 
