@@ -119,7 +119,7 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 					erasure.Table, s.Tables[0], d.Index)
 			}
 			if !dropped {
-				deletes = append(deletes, s.repeatOf(erasure))
+				deletes = append(deletes, s.repeatOf(now, erasure))
 			}
 		}
 	}
@@ -239,10 +239,28 @@ func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
 	return view.Jobs().ForgottenErasures() > 0
 }
 
-// repeatOf takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
-func (s CopySource) repeatOf(erasure *logpb.Erasure) model.Delete {
+// takenBy takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
+// It spares only a window that the rollup itself may have kept.
+func (s CopySource) takenBy(now *state.View, erasure *logpb.Erasure) model.Span {
+	span := spans.Of(erasure.Delete)
+	if s.Window == 0 || erasure.Delete.Cut != logpb.RowDelete_CUT_KEEP {
+		return tables.WholeWindows(span, s.Window, true)
+	}
+	taken, cuts := spans.Split(span, int64(s.Window))
+	if taken.Min > taken.Max {
+		taken = spans.Nowhere
+	}
+	for _, cut := range cuts {
+		if !now.Jobs().MayHaveKept(erasure, s.Tables[0], cut) {
+			taken = spans.Hull(taken, cut)
+		}
+	}
+	return taken
+}
+
+func (s CopySource) repeatOf(now *state.View, erasure *logpb.Erasure) model.Delete {
 	d := erasure.Delete
-	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: tables.WholeWindows(spans.Of(d), s.Window, d.Cut != logpb.RowDelete_CUT_KEEP), Tags: map[string]string{}}
+	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: s.takenBy(now, erasure), Tags: map[string]string{}}
 	for _, tag := range d.Tags {
 		repeat.Tags[tag.Name] = tag.Value
 	}

@@ -225,3 +225,26 @@ func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5(t *t
 	}
 	known.Bug(t, wrong)
 }
+
+func TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept(t *testing.T) {
+	for _, at := range []level.Level{level.Five, level.Newest} {
+		r, second := newRuinAt(t, at), model.Span{Min: hour, Max: 2*hour - 1}
+		old := r.save(t, firstHour)
+		r.save(t, second)
+		r.rollUp(t, "hours", firstHour)
+		r.land(t, "hours", second)
+		source := r.sourceOf("hours", "wind")
+		source.Window = time.Hour
+		cut := func(span model.Span) {
+			r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Cut: logpb.RowDelete_CUT_KEEP}}})
+		}
+		r.expire(t, old)
+		cut(model.Span{Min: 5, Max: 6})
+		cut(model.Span{Min: 5, Max: hour + 6})
+		cut(model.Span{Min: hour + 7, Max: hour + 8})
+		got := must(source.LaterDeletes(r.State.View()))
+		if len(got) != 3 || got[0].Span.Min <= got[0].Span.Max || got[1].Span != second || got[2].Span != second {
+			t.Errorf("at level %d it repeats %v", at, got)
+		}
+	}
+}

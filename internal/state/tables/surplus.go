@@ -1,11 +1,13 @@
 package tables
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -140,6 +142,18 @@ func (v *View) CheckResumable(table string, policy *logpb.Policy, files jobs.Lis
 	return nil
 }
 
+// MayHaveKept reports whether a delete may have left a window of a rollup as it was. One that did not reach the rollup shows nothing.
+func (v *View) MayHaveKept(erasure *logpb.Erasure, table string, window model.Span) bool {
+	part, r := garbage.PartOf(erasure, table), v.Table(table).Rollup
+	switch {
+	case part < 0:
+		return true
+	case !erasure.Parts[part].Kept, r.CanRemake(window):
+		return false
+	}
+	return r == nil || v.level < level.Six || r.surplus.Overlaps(window)
+}
+
 // RecallDeletes is for the raise to level 6. It marks the surplus windows and thinned schemas of which the remembered deletes and drops tell.
 func (s *State) RecallDeletes(env jobs.Env) {
 	recorded := map[uint64]bool{}
@@ -183,12 +197,51 @@ func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
 			s.markDropped(r, files)
 		case s.Table(erasure.Table).dropped: // It has been set again since, and has kept its old windows.
 			s.markUnmade(r, model.AllTime(), nil)
-		default: // Only the age of its files still tells those from the windows that have frozen since.
-			for file := range (earlier{files, erasure.Delete.Index}).Files(model.Selection{Table: r.Into, Span: model.AllTime()}) {
-				s.markUnmade(r, file.Span, nil)
-			}
+		default:
+			s.recallOldWindows(r, erasure, files)
 		}
 	}
+}
+
+// recallOldWindows tells the windows from before a drop from those that have frozen since. A file from after the drop may be
+// the rewrite of an older one, so its windows are trusted only if they are too late for the dropped rows, or are known to have been made since.
+func (s *State) recallOldWindows(r *Tier, drop *logpb.Erasure, files jobs.Lister) {
+	trusted := s.madeAfter(r, drop.Delete.Index)
+	if until := spans.Window(drop.RowsUntil, r.Window).Max; drop.RowsUntil != 0 && until < math.MaxInt64 {
+		trusted.Add(model.Span{Min: until + 1, Max: math.MaxInt64})
+	}
+	if !s.mayHaveBeenSetBefore(r, drop.Delete.Index) {
+		trusted.Add(model.AllTime())
+	}
+	for file := range files.Files(model.Selection{Table: r.Into, Span: model.AllTime()}) {
+		if file.Index < drop.Delete.Index {
+			s.markUnmade(r, file.Span, nil)
+			continue
+		}
+		for doubtful := range trusted.Gaps(file.Span, r.Window) {
+			s.markUnmade(r, doubtful, nil)
+		}
+	}
+}
+
+// madeAfter returns the windows that the remembered runs of a rollup have made after an index.
+func (v *View) madeAfter(r *Tier, index uint64) (made spans.Timeline) {
+	for run := range v.Runs() {
+		if run.Index > index && run.Kind == jobs.Rollup && run.Into == r.Into {
+			made.Add(r.align(spans.Of(run)))
+		}
+	}
+	return made
+}
+
+func (v *View) mayHaveBeenSetBefore(r *Tier, index uint64) bool {
+	for order := range v.Orders() {
+		if order.Index < index && order.GetSet().GetInto() == r.Into {
+			return true
+		}
+	}
+	_, forgotten := v.OrderCount()
+	return forgotten > 0
 }
 
 // recallUnreached is for a delete from below level 3. The raise to level 4 has stopped calling whole the windows that it may have missed.

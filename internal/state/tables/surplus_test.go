@@ -110,3 +110,39 @@ func TestTheRaiseRecallsADropThoughItsRollupWasSetAgainAndRowsHaveExpired(t *tes
 		p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 0)})
 	})
 }
+
+// dropAndLoadAgain is for level 5. The rollup counts the first minute of an hour from before the drop, if it is set by then.
+func dropAndLoadAgain(t *testing.T, setBefore bool) (*planner, model.Span) {
+	p := plannerAt(t, level.Five)
+	hour := spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	if p.add("raw", minute(hour, 0)); setBefore {
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.land("minutes")
+		p.clearRollup("raw")
+	}
+	p.must(p.drop("raw"))
+	p.purge("raw")
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.add("raw", minute(hour, 90))
+	p.land("minutes")
+	p.expire("raw", day)
+	return p, hour
+}
+
+func TestTheRaiseRecallsADropThoughItsRollupsFileWasRewritten(t *testing.T) {
+	p, hour := dropAndLoadAgain(t, true)
+	p.must(p.erase("raw", minute(hour, 0), 0))
+	old, job := p.files("minutes", minute(hour, 0))[0], p.job(jobs.Delete, "minutes", minute(hour, 0))
+	job.Shard, job.Outputs = old.Shard, []string{"minutes/" + p.ID().String()}
+	output := &logpb.JobResult_Output{Key: job.Outputs[0], Shard: old.Shard, MinTime: old.Span.Min, MaxTime: old.Span.Max, Rows: 1, Bytes: 1}
+	p.must(p.end(p.open(job), &logpb.JobResult{ReadIndex: p.index(), Rewritten: []*logpb.JobResult_Input{jobs.InputOf(old)}, Outputs: []*logpb.JobResult_Output{output}}))
+	p.raiseToSix()
+	p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 0)})
+}
+
+func TestTheRaiseDoubtsNoRollupThatWasFirstSetAfterADrop(t *testing.T) {
+	p, _ := dropAndLoadAgain(t, false)
+	p.forgetRuns()
+	p.raiseToSix()
+	p.equal("surplus windows", len(p.coverage("minutes").Surplus), 0)
+}

@@ -1,0 +1,13 @@
+# The upgrade missed a drop whose rollup's file had been rewritten
+
+**Found** by a tester (a model), whose checker saw it in an upgrade under load.
+
+**How it showed.** At level 5 a table was dropped, loaded anew and rolled up into its old rollup. Some rows expired, and a delete rewrote the rollup's old file. After `upgrade finish`, InfluxQL on the raw table still counted 50 dropped points.
+
+**Cause.** The raise to level 6 told the windows from before the drop by the index of their files. A rewrite or a merge gives a file a later one.
+
+**Fix.** It also doubts the frozen windows of a later file, unless they are later than any dropped row, a remembered run has made them since the drop, or the orders show that the rollup was first set after it.
+
+**Cost.** Windows that were loaded again for times before the drop are doubted too, once their runs are forgotten. InfluxQL then refuses that time on the raw table until an operator vouches for it.
+
+**Tests.** `TestTheRaiseRecallsADropThoughItsRollupsFileWasRewritten` and `TestTheRaiseDoubtsNoRollupThatWasFirstSetAfterADrop`. No tester has tried the fix.
