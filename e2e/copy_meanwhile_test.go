@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func (c cluster) copyAround(backup, table, into string, meanwhile func()) outcom
 	return c.try("backups", "copy", backup, table, "--into", into, "--url", front.URL)
 }
 
-func TestACopyFollowsTheDeletesAndUndosThatComeWhileItRuns(t *testing.T) {
+func TestACopyNamesTheDeletesAndUndosThatComeWhileItRuns(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
@@ -45,9 +46,14 @@ func TestACopyFollowsTheDeletesAndUndosThatComeWhileItRuns(t *testing.T) {
 	backup, _ := c.backUp()
 
 	var last string
-	c.copyAround(backup, "wind", "raw", func() { c.deleteTurbine("north", hoursAgo(5), hoursAgo(1)) }).expect(t, 0, "left out")
-	c.check(holdsExactly(c.ctx(), c.client(), "raw", time.Second, except("north", all)))
-	c.copyAround(backup, "wind_1m", "sums", func() { last = c.deleteTurbine("east", hoursAgo(5), hoursAgo(1)) }).expect(t, 0, "left out")
-	c.check(holdsExactly(c.ctx(), c.client(), "sums", time.Minute, except("east", except("north", all))))
+	later := readings(hoursAgo(4), 10)
+	c.copyAround(backup, "wind", "raw", func() {
+		c.deleteTurbine("north", hoursAgo(5), hoursAgo(1))
+		c.write("raw", later)
+	}).expect(t, 1, "deleted during the copy")
+	c.check(holdsExactly(c.ctx(), c.client(), "raw", time.Second, slices.Concat(later, all)))
+	c.copyAround(backup, "wind", "apart", func() { c.deleteTurbine("east", hoursAgo(9), hoursAgo(8)) }).expect(t, 0, "left out")
+	c.check(holdsExactly(c.ctx(), c.client(), "apart", time.Second, except("north", all)))
+	c.copyAround(backup, "wind_1m", "sums", func() { last = c.deleteTurbine("east", hoursAgo(5), hoursAgo(1)) }).expect(t, 1, "deleted during the copy")
 	c.copyAround(backup, "wind", "torn", func() { c.keelson("undo", last, "--yes") }).expect(t, 1, "was undone meanwhile", "copy it again")
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +54,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 		return unchanged(err)
 	}
 	total, read := &api.CopyFilesResponse{}, 0
-	progress := copyProgress{span: spans.Nowhere}
+	var files []copiedFile
 	window := durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: total.Files == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
@@ -71,15 +70,17 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 		}
 		total.Files, total.Rows, read = total.Files+copied.Msg.Files, total.Rows+copied.Msg.Rows, read+len(batch)
 		total.RepeatedDeletes = append(total.RepeatedDeletes, copied.Msg.RepeatedDeletes...)
-		progress.add(batch, span, copied.Msg)
+		for _, file := range batch {
+			files = append(files, copiedFile{spans.Clip(file.Span, span), copied.Msg.DeletesThrough})
+		}
 		fmt.Fprintf(s.Err, "Copied %s so far.\n", count(read, "file"))
 	}
 	if read == 0 {
 		return fmt.Errorf("nothing was copied: the backup has no file of table %q in that time", c.Table)
 	}
 	if source != nil {
-		if err := c.catchUp(ctx, s, &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, Window: window, Source: source}, progress, total); err != nil {
-			return c.incomplete(err)
+		if err := c.checkDeletes(ctx, s, source, window, files, total.RepeatedDeletes); err != nil {
+			return err
 		}
 	}
 	return c.report(s, total)
@@ -89,48 +90,37 @@ func (c *backupsCopy) incomplete(cause error) error {
 	return fmt.Errorf("the copy is not complete, so drop the table %q and copy it again: %w", c.Into, cause)
 }
 
-// copyProgress is the index through which every batch has repeated the deletes, and a span that has all their rows.
-type copyProgress struct {
-	through uint64
+// copiedFile is the span of a file that was copied, and the index through which it has had the deletes.
+type copiedFile struct {
 	span    model.Span
+	through uint64
 }
 
-func (p *copyProgress) add(batch []model.File, span model.Span, copied *api.CopyFilesResponse) {
-	p.through = cmp.Or(p.through, copied.DeletesThrough)
-	if copied.Rows == 0 {
-		return
-	}
-	for _, file := range batch {
-		p.span = spans.Hull(p.span, spans.Clip(file.Span, span))
-	}
-}
-
-// catchUp orders on the new table the deletes that were saved during the copy, which its earlier batches lack.
-func (c *backupsCopy) catchUp(ctx context.Context, s *session, request *api.CopyFilesRequest, progress copyProgress, total *api.CopyFilesResponse) error {
-	now, err := call(ctx, s, s.Recovery.CopyFiles, request)
+// checkDeletes fails if a delete was saved or undone after files were copied that it may reach. It orders no
+// delete on the new table, since that would also take what clients have written there meanwhile.
+func (c *backupsCopy) checkDeletes(ctx context.Context, s *session, source *api.CopySource, window *durationpb.Duration, files []copiedFile, repeated []uint64) error {
+	now, err := call(ctx, s, s.Recovery.CopyFiles, &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, Window: window, Source: source})
 	if err != nil {
-		return err
+		return c.incomplete(err)
 	}
 	if now.DeletesThrough == 0 {
-		return errors.New("a node of an earlier release cannot say what was deleted meanwhile")
+		return c.incomplete(errors.New("a node of an earlier release cannot say what was deleted meanwhile"))
 	}
-	for _, index := range total.RepeatedDeletes {
+	for _, index := range repeated {
 		if !slices.ContainsFunc(now.LaterDeletes, func(d *api.PendingDelete) bool { return d.Index == index }) {
-			return fmt.Errorf("it lacks the rows of the delete at index %d, which was undone meanwhile", index)
+			return c.incomplete(fmt.Errorf("it lacks the rows of the delete at index %d, which was undone meanwhile", index))
 		}
 	}
+	var missed []string
 	for _, d := range now.LaterDeletes {
-		span, err := api.ParseSpan(d.MinTime, d.MaxTime)
-		if err != nil || d.Index <= progress.through || progress.span == spans.Nowhere || !span.Overlaps(progress.span) {
-			continue // The span is empty if the delete keeps every window that it touches.
+		span, err := api.ParseSpan(d.MinTime, d.MaxTime) // It is empty if the delete has kept every window that it touches.
+		if err == nil && slices.ContainsFunc(files, func(f copiedFile) bool { return f.through < d.Index && f.span.Overlaps(span) }) {
+			missed = append(missed, fmt.Sprint("index ", d.Index))
 		}
-		order := &api.DeleteRequest{Id: model.NewID().String(), Table: c.Into, Shard: d.Shard, Tags: d.Tags, MinTime: d.MinTime, MaxTime: d.MaxTime}
-		saved, err := call(ctx, s, s.Maintenance.Delete, order)
-		if err != nil {
-			return err
-		}
-		total.RepeatedDeletes = append(total.RepeatedDeletes, d.Index)
-		fmt.Fprintf(s.Err, "The delete at index %d came during the copy, so index %d repeats it on the new table. The count below may include its rows.\n", d.Index, saved.Index)
+	}
+	if len(missed) > 0 {
+		return fmt.Errorf("every file is copied, but %q may have rows that were deleted during the copy, at %s of `keelson history`: delete those rows from it too, or copy again into another table",
+			c.Into, strings.Join(missed, " and "))
 	}
 	return nil
 }

@@ -6,9 +6,10 @@
 
 **Cause.** Each batch repeats the deletes that its node knows of at that moment. Nothing went back to the earlier batches. An undo during the copy had the opposite effect.
 
-**Fix.** After the last batch the command asks for all the deletes that a copy must repeat. It orders on the new table those that came after its first batch began. It fails if one that it has repeated is no longer among them.
-To fail for any new delete would have kept a long copy from ever ending on a table that has frequent ones.
+**Fix.** After the last batch the command asks for all the deletes that a copy must repeat. It fails if one came after a file was copied that it may reach, or if one that it has repeated is no longer among them.
 
-**Cost.** One more call, and an order on the new table for each such delete. The printed count of rows may include theirs, as the command says.
+**A wrong fix.** At first the command ordered such a delete on the new table. A tester (a model) showed that this took confirmed points which clients had written there meanwhile. No delete can be confined to the copied files, so the command now deletes nothing.
 
-**Test.** `TestACopyFollowsTheDeletesAndUndosThatComeWhileItRuns`. No tester has tried the fix.
+**Cost.** One more call. After such a failure the new table still has those rows, and the operator must delete them or copy again.
+
+**Test.** `TestACopyNamesTheDeletesAndUndosThatComeWhileItRuns`, which also checks that a write to the new table stays.
