@@ -277,9 +277,8 @@ func (e *evaluation) give(at int64) bool {
 		e.begun = true
 		e.out.beginSeries(e.group.table, e.group.tags)
 	}
-	arithmetic := influxql.ValuerEval{Valuer: e.row, IntegerFloatDivision: true}
 	for i, column := range e.plan.computed {
-		e.shown[i] = arithmetic.Eval(column)
+		e.shown[i] = arithmetic{values: e.row, inColumn: true}.compute(column)
 		if number, ok := e.shown[i].(float64); ok && math.IsNaN(number) {
 			e.shown[i] = nil
 		}

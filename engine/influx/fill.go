@@ -66,6 +66,9 @@ func fillNumber(value any, t influxql.DataType) points.Point {
 	if !isNumber(t) {
 		return pointOf(value)
 	}
+	if t == influxql.Unsigned && asNumber[float64](pointOf(value)) < 0 {
+		t = influxql.Integer
+	}
 	return convert(pointOf(value), t)
 }
 

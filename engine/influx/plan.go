@@ -7,6 +7,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,6 +45,9 @@ type input struct {
 	aux []influxql.VarRef
 	// aggregated is set if the planner computes the function, and so may read rollups. Otherwise it reads raw points.
 	aggregated bool
+	// takes is what the call accepts of the field. skipsTexts is set if the planner must therefore pick a first or last value that is no string.
+	takes      takes
+	skipsTexts bool
 	// timed is set if the time of a minimum or a maximum matters.
 	timed bool
 	// rowsWanted is how many raw rows of each series will be used at most, or zero for all.
@@ -121,6 +125,7 @@ func (p *plan) wanted(ascending bool) (inputs []input) {
 		chain := chainOf(c.Call)
 		first, in := chain[len(chain)-1], base
 		in.function, in.field, in.span = first.Name, first.Args[0].(*influxql.VarRef), p.spanOf(stepsBack(c.Call), ascending)
+		in.takes = takesOf(c)
 		for _, tag := range rankedBy(first) {
 			in.function, in.timed, in.tags = extremeOf[first.Name], true, union(in.tags, []string{tag.(*influxql.VarRef).Val})
 		}
@@ -150,6 +155,10 @@ func (p *plan) inputFrom(from *source, in input) *input {
 		in.aux = append(in.aux, influxql.VarRef{Val: everyRow, Type: influxql.AnyField})
 	}
 	in.aggregated = p.canAggregate(&in)
+	if in.aggregated && in.takes != anyValue && (in.function == "first" || in.function == "last") {
+		kinds := in.declared[in.field.Val]
+		in.skipsTexts = kinds.Has(points.Text) && widest(kinds) != influxql.String
+	}
 	return &in
 }
 
@@ -210,6 +219,7 @@ type readKey struct {
 	span       model.Span
 	rankedBy   string
 	aggregated bool
+	skipsTexts bool
 }
 
 func (s *selection) assignRead(p *plan, in *input, position int, shared map[readKey]*read) (err error) {
@@ -220,7 +230,7 @@ func (s *selection) assignRead(p *plan, in *input, position int, shared map[read
 	if err := s.meter.hold(inputBytes + (len(in.aux)+len(in.tags))*nameBytes); err != nil {
 		return err
 	}
-	key := readKey{source: position, span: in.span, aggregated: in.aggregated}
+	key := readKey{source: position, span: in.span, aggregated: in.aggregated, skipsTexts: in.skipsTexts}
 	if len(in.tags) > len(p.own.tags) {
 		key.rankedBy = fmt.Sprintf("%q", in.tags)
 	}

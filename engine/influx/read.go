@@ -127,7 +127,7 @@ func (r *read) noteKinds() error {
 				}
 				switch p := valueOf(rows[i], in.function, all); {
 				case p.Kind == 0 || in.function == "mean": // That is a float for any field.
-				case p.Kind == points.Unsigned && in.function == "sum", digitsOf(p) != "": // One long sum must not round the others.
+				case p.Kind == points.Unsigned && mayOutgrow(in.function), digitsOf(p) != "": // One long value must not round the others.
 					kinds = kinds.With(integerKind(rows[i], all, in.function))
 				default:
 					kinds = kinds.With(p.Kind)
@@ -197,6 +197,7 @@ func (s *selection) readPoints(ctx context.Context, r *read, selector query.Sele
 func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selector) error {
 	aggregation := query.Aggregation{GroupBy: slices.DeleteFunc(r.inputs[0].groupBy(), func(name string) bool { return !points.MayNameTag(name) })}
 	aggregation.Step, aggregation.OptionalIn = r.step, map[string]query.Needs{}
+	aggregation.SkipsTexts = r.inputs[0].skipsTexts
 	for _, field := range selector.Fields {
 		aggregation.OptionalIn[field] = query.First | query.Last
 	}

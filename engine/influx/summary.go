@@ -64,13 +64,15 @@ func (a *aggregates) advance() bool {
 	return false
 }
 
-// typeOfValue is that of the column, unless a sum of integers has outgrown it.
+// typeOfValue is that of the column, unless a sum or a spread of integers has outgrown it.
 func (a *aggregates) typeOfValue() influxql.DataType {
-	if a.function == "sum" && a.result != influxql.Float {
+	if mayOutgrow(a.function) && a.result != influxql.Float {
 		return dataTypes[a.value.Kind]
 	}
 	return a.result
 }
+
+func mayOutgrow(function string) bool { return function == "sum" || function == "spread" }
 
 // valueOf returns a function's value for one step of a field that has had some kinds. It has no kind if it is null.
 func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {

@@ -113,6 +113,31 @@ func accepts(accepted takes, t influxql.DataType) bool {
 
 // settleTypes gives each input of a plan the type of the values that its read has found, or else of those that it might have.
 func (p *plan) settleTypes() error {
+	err := p.settleFoundTypes()
+	if err == nil {
+		return nil
+	}
+	for _, r := range p.reads {
+		r.widenFound()
+	}
+	if p.settleFoundTypes() != nil {
+		return err
+	}
+	return nil
+}
+
+// widenFound adds a name's declared type where the values that were found may mislead. The planner gives only one value of
+// a step, so its booleans may have been among numbers. And a subquery's differences of unsigned integers may all be negative.
+func (r *read) widenFound() {
+	for name, kinds := range r.found {
+		found, declared := widest(kinds), widest(r.declared[name])
+		if found == influxql.Boolean && isNumber(declared) || found == influxql.Integer && declared == influxql.Unsigned {
+			r.found[name] |= kindsOf(declared)
+		}
+	}
+}
+
+func (p *plan) settleFoundTypes() error {
 	found := names.Schema{}
 	for _, r := range p.reads {
 		found.Include(r.found)
@@ -127,10 +152,9 @@ func (p *plan) settleTypes() error {
 		}
 	}
 	for i, c := range p.calls {
-		accepted := takesOf(c)
 		for _, in := range p.inputs[i] {
-			in.valueType = in.typeFor(accepted, pooled[in.field.Val])
-			if !accepts(accepted, in.valueType) {
+			in.valueType = in.typeFor(pooled[in.field.Val])
+			if !accepts(in.takes, in.valueType) {
 				return model.Refuse(model.Invalid, "unsupported type for %s: %.255q is a %s", c.Name, in.field.Val, in.valueType)
 			}
 		}
@@ -140,16 +164,16 @@ func (p *plan) settleTypes() error {
 
 // typeFor goes by the input's own source. If a function can use none of its values, the kinds of all sources decide,
 // so that one table of strings does not have a statement about many refused.
-func (in *input) typeFor(accepted takes, pooled names.Kinds) influxql.DataType {
+func (in *input) typeFor(pooled names.Kinds) influxql.DataType {
 	own := cmp.Or(in.read.found[in.field.Val], in.declared[in.field.Val], pooled)
 	switch {
 	case !isField(in.field):
 		return influxql.Unknown
 	case isCast(in.field.Type):
 		return in.field.Type
-	case accepted == anyValue && own.Has(points.Text):
+	case in.takes == anyValue && own.Has(points.Text):
 		return influxql.String
-	case accepts(accepted, widest(own)):
+	case accepts(in.takes, widest(own)):
 		return widest(own)
 	}
 	return widest(pooled)

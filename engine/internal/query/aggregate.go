@@ -116,6 +116,9 @@ func newAggregate(s shape, held model.Reservation) *aggregate {
 
 // Add implements tally.Totals.
 func (a *aggregate) Add(c *tally.Cells) error {
+	if a.SkipsTexts && c.Kind == points.Text {
+		return nil
+	}
 	lines, add := a.bySlot[c.Field], a.addCells
 	if a.timelineBytes > 0 {
 		add = a.keepRun

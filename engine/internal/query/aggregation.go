@@ -37,6 +37,8 @@ type Aggregation struct {
 	Optional Needs
 	// OptionalIn holds, by field, those of the Needs that are optional for it.
 	OptionalIn map[string]Needs
+	// SkipsTexts makes the first and last values those of the points that are no strings. Counts then mean nothing.
+	SkipsTexts bool
 }
 
 // onlyLast reports whether it asks for nothing but the last value of each line.

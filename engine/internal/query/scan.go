@@ -34,7 +34,7 @@ func scanRollup(ctx context.Context, l listed, how shape) (*aggregate, error) {
 	return s.aggregate, l.inTurn(ctx, func(g *reading.Group) error { return s.eachField(g, s.sumField) })
 }
 
-// eachField takes a row group in hand, and visits the column of counts of each of its fields.
+// eachField takes a row group in hand, and visits, for each of its fields, a column that has a cell for each window to be used.
 func (s *scanner) eachField(g *reading.Group, visit func(counts *points.Column) error) error {
 	s.group, s.tags = g, s.tags[:0]
 	for _, name := range s.GroupBy {
@@ -42,11 +42,15 @@ func (s *scanner) eachField(g *reading.Group, visit func(counts *points.Column) 
 			s.tags = append(s.tags, tag)
 		}
 	}
+	marking := points.Count // Every summary has one.
+	if s.SkipsTexts {
+		marking = points.Sum // Only a summary of nothing but strings has none.
+	}
 	for i := range g.Columns {
 		switch counts := &g.Columns[i]; {
 		case !counts.Kind.Summarises():
 			return errRawRows
-		case counts.Kind == points.Count: // Every summary has one.
+		case counts.Kind == marking:
 			if err := visit(counts); err != nil {
 				return err
 			}

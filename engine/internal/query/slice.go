@@ -117,8 +117,8 @@ func (e *execution) divide(leg Leg, files []*model.File) (parts []slice) {
 
 // question spells all that a result depends on, but for its span and its files.
 func (e *execution) question(leg Leg, kind sliceKind) []byte {
-	return fmt.Appendf(nil, "%d %q %q %q %q %d %d %q %d %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.GroupBy,
-		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
+	return fmt.Appendf(nil, "%d %q %q %q %q %d %d %q %d %t %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.GroupBy,
+		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, e.SkipsTexts, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
 }
 
 // filledPart trims a span to its files, which are in order, so that an end of the range beyond them does not change a key.
