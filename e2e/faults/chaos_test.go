@@ -42,13 +42,26 @@ func playOnHealthyDisks(t *testing.T, script func(*chaos.Stage)) {
 	playWith(t, chaos.Config{Writers: 3, DetachDisks: true}, script)
 }
 
+// maxRuns bounds the runs of a script that the machine's pauses spoil.
+const maxRuns = 3
+
+// playWith passes only on a whole run that is not spoiled. A failure of any run, spoiled or not, is final.
 func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 	t.Helper()
-	s := stage(t, config)
-	script(s)
-	if err := s.Finish().Err(); err != nil {
-		t.Fatal(err)
+	need.Long(t)
+	t.Parallel()
+	for range maxRuns {
+		s, end := start(t, config)
+		script(s)
+		if err := s.Finish().Err(); err != nil {
+			t.Fatal(err)
+		}
+		if !s.Spoiled() {
+			return
+		}
+		end()
 	}
+	t.Fatalf("each of %d runs had an election, which is too many to blame on the machine", maxRuns)
 }
 
 // stage starts a cluster under load. Its directory is kept if the test fails.
@@ -56,6 +69,12 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	t.Helper()
 	need.Long(t)
 	t.Parallel()
+	s, _ := start(t, config)
+	return s
+}
+
+func start(t *testing.T, config chaos.Config) (s *chaos.Stage, end func()) {
+	t.Helper()
 	dir, err := os.MkdirTemp("", "keelson-chaos-")
 	if err != nil {
 		t.Fatal(err)
@@ -72,12 +91,13 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	}
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
 	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
-	s, err := chaos.Start(t.Context(), config)
+	s, err = chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(s.Close)
-	return s
+	end = sync.OnceFunc(s.Close)
+	t.Cleanup(end)
+	return s, end
 }
 
 func needDiskFaults(t *testing.T) {

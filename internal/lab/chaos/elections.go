@@ -90,12 +90,16 @@ func (s *Stage) ElectionsAfter(before uint64) []Election {
 	return electionsAfter(before, logged, seen.terms)
 }
 
-// ExpectNone ends the run as failed if there was an election that is not the machine's doing. The promises let a
-// pause of the leader cost one, and a script cannot keep the machine from adding a pause to its own faults.
+// ExpectNone ends the run as failed if there was an election, or marks it as spoiled if the machine may have caused that.
+// The promises let a pause of the leader cost one, and a script cannot keep the machine from adding a pause to its own faults.
 func (s *Stage) ExpectNone(elections []Election) {
 	err := unexplained(elections, s.config.Machine.Withheld)
 	s.must(err)
 	if err == nil && len(elections) > 0 {
-		s.say("pauses of the machine explain the terms from %d on", elections[0].Term)
+		s.say("the run is spoiled: pauses of the machine may explain the terms from %d on", elections[0].Term)
+		s.spoiled.Store(true)
 	}
 }
+
+// Spoiled reports whether an election fell into a pause of the machine. Such a run does not show that the script causes none.
+func (s *Stage) Spoiled() bool { return s.spoiled.Load() }

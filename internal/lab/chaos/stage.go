@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -89,6 +90,8 @@ type Stage struct {
 
 	// headsRead holds, by ETag, when each version of the head was first read.
 	headsRead sync.Map
+
+	spoiled atomic.Bool
 
 	mu   sync.Mutex
 	seen knowledge

@@ -7,8 +7,8 @@ import (
 )
 
 // Machine records the one fault that no script asks for and none can prevent: the times at which the host
-// withheld a core, as a hypervisor or a crowd of other programs does. It asks the kernel alone, so nothing
-// that a node does or says can put a time on its record.
+// withheld a core, as a hypervisor or a crowd of programs does. The nodes can be part of that crowd, so
+// a time on its record may spoil a run, and must never pass one.
 type Machine struct {
 	mu    sync.Mutex
 	holds []hold
