@@ -62,6 +62,8 @@ type call struct {
 	keys  []string
 	// holds is the size of the outputs that it may make from memory, and is given the time for.
 	holds int64
+	// live is set if it makes a live window.
+	live bool
 	// send, if set, takes over the upload of each output as soon as that is whole, unless it reports false. It must not block.
 	send func(object) bool
 }
@@ -83,7 +85,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	step := w.progress.beginCall(c.job, cancel)
 	defer step.end()
 	step.allow(timeFor(c.holds))
-	sink, objects := w.newSink(ctx, c, step), &watchedObjects{worker: w, step: step}
+	sink, objects := w.newSink(ctx, c, step), &watchedObjects{bucket: w.objectsFor(table, c.live), step: step}
 	objects.read.Store(c.holds)
 
 	var account model.Rewritten

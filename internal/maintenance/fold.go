@@ -56,7 +56,7 @@ func (w *Runner) beginFold(ctx context.Context, folder model.Folder, task model.
 	deps := w.deps
 	task.Budget = model.Budget{Memory: deps.foldMemory(), Splittable: true}
 	f := &fold{Deps: deps, runner: w, folder: folder, task: task, stop: stop, turn: deps.Runtime.NewSemaphore(1)}
-	f.reads.runtime, f.reads.bucket = deps.Runtime, deps.Bucket.For(task.Table).Objects()
+	f.reads.runtime, f.reads.bucket = deps.Runtime, deps.objectsFor(task.Table, true)
 	f.reads.beginCall()
 	f.limit.Store(task.Budget.Memory)
 	f.stripes.Store(model.StripeCount)

@@ -19,7 +19,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
-	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput}
+	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput, live: true}
 	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup()}
 	room := size + budget.Memory // The stripes that the fold lacks may make any amount, which must then wait for the bucket.
 	c.send = func(o object) bool {

@@ -20,7 +20,7 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 		if f, folded := job.Fold.(*fold); folded {
 			return f.prepare(ctx, w, record, job.Budget)
 		}
-		return w.prepareRollup(ctx, view, record, job.Budget)
+		return w.prepareRollup(ctx, view, record, job.Budget, job.Live)
 	case jobs.Delete:
 		return w.prepareRewrites(ctx, view, record, job)
 	default:

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb.Job, budget model.Budget) effects {
+func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb.Job, budget model.Budget, live bool) effects {
 	task, result, err := w.rollupTask(view, job, budget)
 	switch {
 	case result == nil || len(task.Inputs) == 0:
@@ -25,7 +25,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 	if can := w.Executor.Abilities(); task.StripeTag == "" && can.Stripes && can.KeepsTags && spans.Window(task.Span.Min, int64(task.Window)) == task.Span {
 		task.StripeTag = plan.StripeTagOf(view.Jobs(), task.Table)
 	}
-	outputs, _, err := w.execute(ctx, call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs},
+	outputs, _, err := w.execute(ctx, call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, live: live},
 		func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
 			return model.Rewritten{}, w.Executor.StreamRollup(ctx, objects, task, sink)
 		})

@@ -12,6 +12,35 @@
 
 **Test.** `TestWindowsThatMissedTheirTurnGoBeforeABackfill`.
 
-**Left open.** In [the check of the last build](../last-build.md) the case passed only now and then. On a busy machine the windows landed after 8.2, 11.6, 11.8 and 15.5 s, where the limit is 10, and after 1.8 s with no pause.
-At a load of 240 to 320 they took from 8 s to over a minute, and 21 s with no pause. So both the pause and a shortage of CPU play a part, but nobody traced where the time goes.
-In one run the leader's write of the head timed out 11 s after the return. The tester guessed that the backlog's reads fill the case's own proxy of the bucket. The test above passes, and no test in the project shows this.
+## Its reads still waited behind the backlog's
+
+**How it showed.** In [the check of the last build](../last-build.md) the case passed only now and then. On a busy machine the windows landed after 8 to 16 s, where the limit is 10, and on an overloaded one after up to a minute or more.
+
+**Cause.** The planner opened the live jobs first, but all jobs of a table shared one line for the bucket, in order of arrival. A backlog of 32 jobs puts up to 8,192 reads into it at once.
+In a build that timed them, single reads of the live jobs took up to 11.6 s, on a bucket that adds 0.3 s. The reads of a fold were in the same line.
+
+**Fix.** The reads of a table's live jobs and folds have a line of their own, which takes turns with the others as a table's does. They get no priority, so they cannot starve the backlog.
+Uploads still share one line, since a job has few.
+
+**Cost.** A table with both kinds of work gets two turns for another table's one. If all of its reads hang, they can hold three quarters of maintenance's limit on requests, where it was half.
+
+**Test.** `TestALiveWindowsReadsWaitBehindNoneOfItsTablesBacklog`, which failed for both missed and folded windows. `TestABacklogAndOtherTablesGoOnWhileTheReadsOfLiveWindowsHang` passes with and without the fix.
+
+The case ran on three cores of a machine with a load of 25 to 140, through its own proxy and through one in Go with the same delay. These are the seconds until the windows had landed, for each run.
+
+| Proxy | Before | After |
+|---|---|---|
+| In Go | 3.5 | 1.2 |
+| In Go, serving 128 of the slow reads at a time | 9.2, 9.3 | 2.7, 2.1 |
+| The case's own, in Python | 8.1, 13.0 | 12.6, 12.2, 4.0, 8.6, 12.6 |
+
+## The queue at the proxy
+
+**This is open, and the case still fails in some runs.** A tester (a model) had guessed that the backlog fills the case's proxy, and that is the second cause.
+After the fix, a live read waited at most 0.23 s in the node, and up to 7.9 s for the proxy. Copies of those same reads were often answered in 0.4 s, and the writes of the head, which wait in no line of the node's, timed out.
+The proxy has a thread for each connection, under one lock. One look at it found 417 threads, and 114 connections that it had yet to accept.
+
+Keelson has a part in that. The limit on maintenance's requests goes by answers, and grows by three for a prompt one and shrinks by one for a late one. The open connections answer promptly, so it stayed at 1,024, and the backlog kept 512 reads under way.
+A cure would count the requests that are still unanswered, and yet not shrink the limit for a table whose reads hang. That changes the pace of every backlog, and was not tried.
+
+**Test.** `TestABacklogLeavesNoLongQueueAtAStoreThatIsSlowToAcceptConnections`, expected to fail. It asserts the length of the queue, because whether one live window meets that queue is chance: it took from 3 to 68 s there.

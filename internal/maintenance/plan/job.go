@@ -19,6 +19,8 @@ type Job struct {
 	// Fold, if set, has summed the rollup's window. The job may be opened early, and reads from NotBefore on.
 	Fold      Fold
 	NotBefore time.Duration
+	// Live is set on the jobs of a window that has just closed, and that has no fold.
+	Live bool
 
 	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to as many outputs as Parts says.
 	Drop, Rewrite []model.File
@@ -34,8 +36,6 @@ type Job struct {
 	// began is when it was offered, and suspect is that of its lane then.
 	began   time.Duration
 	suspect bool
-	// live is set on the jobs of a window that has just closed.
-	live bool
 	// rest is how long the lane rests once the job has landed.
 	rest time.Duration
 	// ended tells the lane what it should learn from the outcome.
@@ -119,7 +119,7 @@ func (p *pool) admit(job *Job, running, maxOpen int, memory Pool) bool {
 	case running == 0 && (all.jobs > maxOpen || all.memory > int64(memory)):
 		p.exhausted = true
 		return false
-	case running > 0 && job.live: // A backlog stops at half, which leaves a quarter for these.
+	case running > 0 && job.Live: // A backlog stops at half, which leaves a quarter for these.
 		if all.jobs > maxOpen/4*3 || all.memory > int64(memory)/4*3 || running >= 2*laneJobs {
 			return false
 		}

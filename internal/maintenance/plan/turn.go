@@ -53,7 +53,7 @@ func (t *turn) offer(job *Job) bool {
 	if job.Fold != nil {
 		running = 0
 	}
-	job.began, job.suspect, job.live = t.now, t.lane.suspect, t.live
+	job.began, job.suspect, job.Live = t.now, t.lane.suspect, t.live
 	if !t.kind.pool.admit(job, running, jobs.MaxOpen, t.memory) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false
