@@ -38,7 +38,6 @@ type cluster struct {
 
 func start(t *testing.T, config local.Config) cluster {
 	t.Helper()
-	watchMachine()
 	return cluster{localtest.Start(t, config), t, new(atomic.Int64)}
 }
 

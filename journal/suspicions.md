@@ -29,6 +29,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Restore | `restore --undo` said "too late", and that the delete grace had ended, for an object that was merely lost. | Not traced |
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
-| Tests | At a load of about 260 on 32 cores, `TestASickLeaderLosesTheLeadOnce` once had a second election. On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` each failed once. `TestTheCatalogOutlastsABucketOutage` reached its command's limit of 10 s before the writer's answer. `TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop` found its writer sick for want of CPU. `TestTheMainJobSurvivesTheLeadersDeath` waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The writer counts its 8 s for the archive only while it runs. The last failure was not traced; calls to the bucket had timed out. |
+| Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and three others each failed once. `TestTheCatalogOutlastsABucketOutage` reached its command's limit of 10 s before the writer's answer. `TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop` found its writer sick for want of CPU. `TestTheMainJobSurvivesTheLeadersDeath` waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The writer counts its 8 s for the archive only while it runs. The last failure was not traced; calls to the bucket had timed out. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Queries | One of 8,677 queries that one table could answer was refused. It had steps of 20 minutes over expired points, with rollups of 15 and 20 minutes. Another tester saw the like once. Twelve variants and a replay did not repeat it. | Not traced |

@@ -11,5 +11,5 @@ A poor run gets as few as 3,554 reads through, where 11,293 are demanded, or fai
 **Tried.** Without the cut of an unused limit, which is the limiter's only change since the last release, it failed in 24 runs of 157. No fix was tried, for want of time.
 Running the test on one processor would have hidden the bug.
 
-**Test.** `TestAStoreThatRefusesHalfOfAllRequestsIsStillUsed` holds each of 15 plays to the old limits, and is expected to fail in some. It fails outright if over 12 miss them, and 9 of 30 did in a trial.
-That is weaker than the old test of this share. The other three shares are judged as before.
+**Test.** That test is unchanged, and so fails now and then. Commit 4ffc1fe7 played the share of one half 15 times, and failed only if over 12 plays missed the limits, as 9 of 30 did in a trial.
+That was weaker, and was taken out.

@@ -135,56 +135,31 @@ func TestTheLimitIsShownAndIsLiftedSoonAfterTheThrottlingEnds(t *testing.T) {
 	})
 }
 
-// readWithRefusals returns an error if a store that refuses a share of all requests serves too few reads, or fails too many.
-func readWithRefusals(t *testing.T, share float64) (poor error) {
-	const readers, seconds = 30, 60
-	synctest.Test(t, func(t *testing.T) {
-		var mu sync.Mutex
-		random := rand.New(rand.NewPCG(1, 2))
-		var reads tally
-		reads.press(t, readers, read, throttling(func() bool {
-			mu.Lock()
-			defer mu.Unlock()
-			return random.Float64() < share
-		}).behind(plenty).As(transfer.Query), "table")
-		time.Sleep(seconds * time.Second)
-		// Each read takes 30 ms, and the pauses after its refusals.
-		each, chance := 0.03, share
-		for pause := 0.02; chance > 1e-6; pause, chance = min(2*pause, 0.5), chance*share {
-			each += chance * pause
-		}
-		done, failed, unhindered := reads.done.Load(), reads.failed.Load(), int64(readers*seconds/each)
-		if done < unhindered*6/10 || failed > done/1000 {
-			poor = fmt.Errorf("with %v refused: %d reads of %d, and %d failed", share, done, unhindered, failed)
-		}
-	})
-	return poor
-}
-
 func TestAStoreThatRefusesAShareAtAnyRateIsStillUsed(t *testing.T) {
 	need.Long(t)
-	for _, share := range []float64{0.02, 0.1, 0.25} {
-		if err := readWithRefusals(t, share); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-// The order of the goroutines decides which request is refused, so each play is another draw. One in three to seven is poor.
-func TestAStoreThatRefusesHalfOfAllRequestsIsStillUsed(t *testing.T) {
-	need.Long(t)
-	const plays = 15
-	var poor []error
-	for range plays {
-		if err := readWithRefusals(t, 0.5); err != nil {
-			poor = append(poor, err)
-		}
-	}
-	if len(poor) > plays*4/5 {
-		t.Fatalf("%d plays of %d are poor: %v", len(poor), plays, poor)
-	}
-	if len(poor) > 0 { // known.Bug would fail a run in which every draw is lucky.
-		t.Logf("expected to fail in some plays: %v", errors.Join(poor...))
+	const readers, seconds = 30, 60
+	for _, share := range []float64{0.02, 0.1, 0.25, 0.5} {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			random := rand.New(rand.NewPCG(1, 2))
+			var reads tally
+			reads.press(t, readers, read, throttling(func() bool {
+				mu.Lock()
+				defer mu.Unlock()
+				return random.Float64() < share
+			}).behind(plenty).As(transfer.Query), "table")
+			time.Sleep(seconds * time.Second)
+			// Each read takes 30 ms, and the pauses after its refusals.
+			each, chance := 0.03, share
+			for pause := 0.02; chance > 1e-6; pause, chance = min(2*pause, 0.5), chance*share {
+				each += chance * pause
+			}
+			done, unhindered := reads.done.Load(), int64(readers*seconds/each)
+			t.Logf("with %v refused: %d reads of %d, and %d failed", share, done, unhindered, reads.failed.Load())
+			if done < unhindered*6/10 || reads.failed.Load() > done/1000 {
+				t.Fail()
+			}
+		})
 	}
 }
 
