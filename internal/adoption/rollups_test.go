@@ -147,6 +147,61 @@ func TestRowsThatALostHistoryErasedFromARollupDoNotReturn(t *testing.T) {
 	})
 }
 
+func (r *rig) expireTheOriginal() {
+	expiry := r.orderOn("t", &logpb.Order{Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(time.Hour)}}})
+	r.runJob(&logpb.Job{Kind: jobs.Retention, Table: "t", Cause: expiry}, &logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(r.files()[0])}})
+}
+
+// adoptAfterGoingBack restores a state from before the adoption, and fails if a new one brings the erased row back.
+func (r *rig) adoptAfterGoingBack() error {
+	lost, backup := r.view(), statetest.GenesisAt(r.view().Level())
+	start := model.Position{Index: 1000, Term: r.log.Term}
+	backup.BeginEpoch(state.Epoch{Number: 2, Position: start, Began: r.log.Now}, nil)
+	r.log.State = backup
+	r.beginErasure()
+	backup.ExtendFork(start.Index)
+	backup.InheritHolds(1, lost)
+	r.log.Pass(time.Second)
+	if err := r.adoption(false).Run(r.t.Context(), func(*api.AdoptResponse) error { return nil }); err != nil {
+		r.t.Fatal(err)
+	}
+	if len(r.files()) > 0 {
+		return errors.New("the erased row is back")
+	}
+	return nil
+}
+
+func eraseFromARollupThatALostHistoryDrops(t *testing.T, at level.Level) error {
+	r := newRolledUpRig(t, at)
+	r.expireTheOriginal()
+	r.eraseFromRollup(firstHour)
+	r.dropRollup()
+	return r.adoptAfterGoingBack()
+}
+
+func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturn(t *testing.T) {
+	if err := eraseFromARollupThatALostHistoryDrops(t, level.Six); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturnAtLevel5(t *testing.T) {
+	open.Bug(t, eraseFromARollupThatALostHistoryDrops(t, level.Five))
+}
+
+func TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore(t *testing.T) {
+	r := newRig(t, 1)
+	r.expect(false, 1, 0)
+	order := &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.log.ID().Bytes(), MaxTime: firstHour.Max}}}
+	r.log.State.Repeat(func() {
+		if !r.log.State.Stand(order, time.Hour, []string{"t"}) {
+			t.Fatal("the delete does not stand")
+		}
+	})
+	r.expireTheOriginal()
+	open.Bug(t, r.adoptAfterGoingBack())
+}
+
 // awaitedAboveTheDrop returns the originals that a delete on the rollup of a dropped table waits for.
 func awaitedAboveTheDrop(t *testing.T, at level.Level, span model.Span) []string {
 	r := newRolledUpRig(t, at)

@@ -74,7 +74,9 @@ func erasuresOf(view *state.View, wanted func(table string) bool) (all []*logpb.
 	}
 	for order, standing := range view.Standings() {
 		if order.GetDelete() != nil && standing.UndoneAt == 0 {
-			add(erasureAt(order.Index, order.Table, order.GetDelete()))
+			erasure := erasureAt(order.Index, order.Table, order.GetDelete())
+			erasure.Below, erasure.Window = order.Below, order.Window
+			add(erasure)
 		}
 	}
 	for _, standing := range view.Jobs().StandingDeletes() {

@@ -118,3 +118,28 @@ func TestARestoreReportsTheRawRowsBelowFrozenWindowsOnlyIfTheyAreBack(t *testing
 		t.Errorf("it reports %+v", deletes)
 	}
 }
+
+func checkCopyAfterAStandingDeleteHasEnded(t *testing.T, at level.Level, dropped string) error {
+	r := newRuinAt(t, at)
+	raw := r.save(t, firstHour)
+	backup, source := r.backUp(t), r.sourceOf("wind")
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, from(backup))
+	h.drop(t, dropped)
+	if got := must(source.LaterDeletes(h.State.View())); len(got) != 1 || got[0].Span != firstHour {
+		return fmt.Errorf("after a drop of %s it repeats %v", dropped, got)
+	}
+	return nil
+}
+
+func TestACopyRepeatsADeleteThatStoodUntilADrop(t *testing.T) {
+	check(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Newest, "hours"))
+	check(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Newest, "wind"))
+}
+
+func TestACopyRepeatsADeleteThatStoodUntilADropAtLevel5(t *testing.T) {
+	known.Bug(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Five, "hours"))
+}

@@ -409,7 +409,10 @@ type Order struct {
 	// The delete grace at that time, from level 5.
 	Grace int64 `protobuf:"varint,131,opt,name=grace,proto3" json:"grace,omitempty"`
 	// Destructive time at that moment, from level 6. No later tombstone has an earlier stamp.
-	Stamp         int64 `protobuf:"varint,210,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp int64 `protobuf:"varint,210,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// From level 6, of a delete that a restore lets stand: as in an Erasure, which it may not have.
+	Below         []string `protobuf:"bytes,480,rep,name=below,proto3" json:"below,omitempty"`
+	Window        int64    `protobuf:"varint,481,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +713,20 @@ func (x *Order) GetGrace() int64 {
 func (x *Order) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Order) GetBelow() []string {
+	if x != nil {
+		return x.Below
+	}
+	return nil
+}
+
+func (x *Order) GetWindow() int64 {
+	if x != nil {
+		return x.Window
 	}
 	return 0
 }
@@ -5239,7 +5256,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xad\t\n" +
+	"\x06change\"\xdd\t\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -5275,7 +5292,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
 	"\x05grace\x18\x83\x01 \x01(\x03R\x05grace\x12\x15\n" +
-	"\x05stamp\x18\xd2\x01 \x01(\x03R\x05stampB\b\n" +
+	"\x05stamp\x18\xd2\x01 \x01(\x03R\x05stamp\x12\x15\n" +
+	"\x05below\x18\xe0\x03 \x03(\tR\x05below\x12\x17\n" +
+	"\x06window\x18\xe1\x03 \x01(\x03R\x06windowB\b\n" +
 	"\x06actionB\v\n" +
 	"\t_if_index\"<\n" +
 	"\x04Span\x12\x19\n" +

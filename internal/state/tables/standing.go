@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -42,6 +43,9 @@ func (s *State) Stand(order *logpb.Order, window time.Duration, through []string
 		s.erase(d, plan.reaches, env)
 	}
 	s.standing = append(slices.Clip(s.standing), standing)
+	if s.level >= level.Six { // A drop ends the standing delete, and a copy or an adoption must still know whose points it took.
+		order.Below, order.Window = slices.Clone(through), int64(window)
+	}
 	s.jobs.RecordOrder(order, env)
 	return true
 }

@@ -168,9 +168,31 @@ func (s *State) RecallDeletes(env jobs.Env) {
 		s.markThinned(erasure.Table)
 		s.sealApart(erasure, env.Catalog)
 	}
+	hadCleared := map[string]bool{}
 	for order := range s.Orders() {
 		if d := order.GetDelete(); d != nil && !recorded[order.Index] {
 			s.recallUnreached(order.Table, spans.Of(d))
+		}
+		if order.GetClear() == jobs.Rollup {
+			hadCleared[order.Table] = true
+		}
+	}
+	for _, t := range s.SortedTables() {
+		if r := t.Rollup; r != nil && (r.Cleared || hadCleared[r.Source]) {
+			s.recallMissed(r, env.Catalog)
+		}
+	}
+}
+
+// recallMissed is for a rollup that may have been cleared. A window that has frozen short may count a point that was overwritten meanwhile.
+func (s *State) recallMissed(r *Tier, files jobs.Lister) {
+	rows := s.shown(files, r.Into, model.AllTime())
+	if rows == spans.Nowhere {
+		return
+	}
+	for _, short := range slices.Collect(s.shortWithin(r, r.align(rows))) {
+		for _, frozen := range slices.Collect(r.frozenWithin(short)) {
+			s.markSurplus(r, frozen, nil)
 		}
 	}
 }

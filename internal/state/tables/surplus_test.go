@@ -146,3 +146,38 @@ func TestTheRaiseDoubtsNoRollupThatWasFirstSetAfterADrop(t *testing.T) {
 	p.raiseToSix()
 	p.equal("surplus windows", len(p.coverage("minutes").Surplus), 0)
 }
+
+func TestTheRaiseRecallsAWriteThatAClearedRollupMissed(t *testing.T) {
+	for _, at := range []level.Level{level.Five, level.Six} {
+		p := plannerAt(t, at)
+		hour := spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.add("raw", minute(hour, 0))
+		p.add("raw", minute(hour, 5))
+		p.land("minutes")
+		p.clearRollup("raw")
+		p.add("raw", minute(hour, 5))
+		p.expire("raw", day)
+		p.raiseToSix()
+		p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 5)})
+	}
+}
+
+func TestTheRaiseRecallsAMissedWriteThoughTheClearIsForgotten(t *testing.T) {
+	p := plannerAt(t, level.Five)
+	window := p.minuteAgo(3 * day)
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.add("raw", window)
+	p.land("minutes")
+	p.clearRollup("raw")
+	p.add("raw", window)
+	p.expire("raw", day)
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.forgetOrders()
+	p.raiseToSix()
+	var wrong error
+	if len(p.coverage("minutes").Surplus) == 0 {
+		wrong = errors.New("it may stand in for the raw table")
+	}
+	known.Bug(t, wrong)
+}
