@@ -121,7 +121,7 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 					erasure.Table, s.Tables[0], d.Index)
 			}
 			if !dropped {
-				deletes = append(deletes, s.repeatOf(now, erasure))
+				deletes = append(deletes, s.repeatOf(erasure))
 			}
 		}
 	}
@@ -241,28 +241,20 @@ func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
 	return view.Jobs().ForgottenErasures() > 0
 }
 
-// takenBy takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
-// It spares only a window that the rollup itself may have kept.
-func (s CopySource) takenBy(now *state.View, erasure *logpb.Erasure) model.Span {
-	span := spans.Of(erasure.Delete)
-	if s.Window == 0 || erasure.Delete.Cut != logpb.RowDelete_CUT_KEEP {
-		return tables.WholeWindows(span, s.Window, true)
+// mayHaveKept reports whether a delete may have left a cut window as it was, in the source or in a table that it is made from.
+// Only its own record can tell, since a vouch, a reopen or a drop changes what the rollup shows.
+func (s CopySource) mayHaveKept(erasure *logpb.Erasure) bool {
+	if erasure.Delete.Cut != logpb.RowDelete_CUT_KEEP {
+		return false
 	}
-	taken, cuts := spans.Split(span, int64(s.Window))
-	if taken.Min > taken.Max {
-		taken = spans.Nowhere
-	}
-	for _, cut := range cuts {
-		if !now.Jobs().MayHaveKept(erasure, s.Tables[0], cut) {
-			taken = spans.Hull(taken, cut)
-		}
-	}
-	return taken
+	keptInChain := func(part *logpb.Erasure_Part) bool { return part.Kept && slices.Contains(s.Tables, part.Table) }
+	return garbage.PartOf(erasure, s.Tables[0]) < 0 || slices.ContainsFunc(erasure.Parts, keptInChain)
 }
 
-func (s CopySource) repeatOf(now *state.View, erasure *logpb.Erasure) model.Delete {
+// repeatOf takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
+func (s CopySource) repeatOf(erasure *logpb.Erasure) model.Delete {
 	d := erasure.Delete
-	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: s.takenBy(now, erasure), Tags: map[string]string{}}
+	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: tables.WholeWindows(spans.Of(d), s.Window, !s.mayHaveKept(erasure)), Tags: map[string]string{}}
 	for _, tag := range d.Tags {
 		repeat.Tags[tag.Name] = tag.Value
 	}

@@ -226,25 +226,48 @@ func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5(t *t
 	known.Bug(t, wrong)
 }
 
+var secondHour = model.Span{Min: hour, Max: 2*hour - 1}
+
+// takenFromCopy returns what a delete that may keep windows takes from the copy of a rollup, of which only the first hour is frozen.
+func takenFromCopy(t *testing.T, at level.Level, table string, span model.Span, afterwards func(ruin)) model.Span {
+	r := newRuinAt(t, at)
+	old := r.save(t, firstHour)
+	r.save(t, secondHour)
+	r.rollUp(t, "hours", firstHour)
+	r.land(t, "hours", secondHour)
+	r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "upper", Window: hour}}})
+	r.land(t, "upper", firstHour)
+	source := r.sourceOf(recovery.ChainOf(r.State.View(), table)...)
+	source.Window = time.Hour
+	r.expire(t, old)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Cut: logpb.RowDelete_CUT_KEEP}}})
+	afterwards(r)
+	return must(source.LaterDeletes(r.State.View()))[0].Span
+}
+
 func TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept(t *testing.T) {
+	nothing := func(ruin) {}
+	vouch := func(r ruin) {
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MaxTime: firstHour.Max}}})
+	}
 	for _, at := range []level.Level{level.Five, level.Newest} {
-		r, second := newRuinAt(t, at), model.Span{Min: hour, Max: 2*hour - 1}
-		old := r.save(t, firstHour)
-		r.save(t, second)
-		r.rollUp(t, "hours", firstHour)
-		r.land(t, "hours", second)
-		source := r.sourceOf("hours", "wind")
-		source.Window = time.Hour
-		cut := func(span model.Span) {
-			r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Cut: logpb.RowDelete_CUT_KEEP}}})
+		if got := takenFromCopy(t, at, "hours", model.Span{Min: hour + 7, Max: hour + 8}, nothing); got != secondHour {
+			t.Errorf("at level %d it takes %v for a window that was made again", at, got)
 		}
-		r.expire(t, old)
-		cut(model.Span{Min: 5, Max: 6})
-		cut(model.Span{Min: 5, Max: hour + 6})
-		cut(model.Span{Min: hour + 7, Max: hour + 8})
-		got := must(source.LaterDeletes(r.State.View()))
-		if len(got) != 3 || got[0].Span.Min <= got[0].Span.Max || got[1].Span != second || got[2].Span != second {
-			t.Errorf("at level %d it repeats %v", at, got)
+		for _, table := range []string{"hours", "upper"} {
+			for _, afterwards := range []func(ruin){nothing, vouch} {
+				if got := takenFromCopy(t, at, table, model.Span{Min: 5, Max: 6}, afterwards); got.Min <= got.Max {
+					t.Errorf("at level %d it takes %v from %s for a window that was kept", at, got, table)
+				}
+			}
 		}
 	}
+}
+
+func TestTheCopyOfARollupKeepsOnlyOneOfTwoCutWindows(t *testing.T) {
+	var wrong error
+	if takenFromCopy(t, level.Newest, "hours", model.Span{Min: 5, Max: hour + 6}, func(ruin) {}) != secondHour {
+		wrong = errors.New("it spares the window that was made again too")
+	}
+	known.Bug(t, wrong)
 }

@@ -6,10 +6,12 @@
 
 **Cause.** The copy spared every cut window of such a delete. The flag only says what becomes of a window that cannot be made again.
 
-**Fix.** The copy spares a window only if the delete's record says that it kept some in that rollup, and the rollup does not show that this one was made again. From level 6 it knows the very windows.
+**Fix.** The copy spares cut windows only if the delete's record says that it kept one, in that rollup or in one below it. A delete that did not reach the rollup, as after its drop, spares them too, as the flag asks.
+
+**A wrong fix.** At first it went by the rollup's own part of the record, and by its present state for each window. A tester (a model) showed that this took kept windows from the copy of an upper rollup, and after a vouch, a reopen or a new rollup of that name.
 
 **Cost.** As for a delete without the flag, the copy lacks the series in all of any other cut window.
 
-**Left.** Below level 6, or once the rollup has gone, a delete that kept one of its two cut windows may spare both. One that did not reach the rollup, as after its drop, spares both, as the flag asks.
+**Left.** The record does not say which of two cut windows was kept, so the copy spares both. `TestTheCopyOfARollupKeepsOnlyOneOfTwoCutWindows` is expected to fail.
 
-**Test.** `TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept`. No tester has tried the fix.
+**Test.** `TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept`.

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -142,18 +141,6 @@ func (v *View) CheckResumable(table string, policy *logpb.Policy, files jobs.Lis
 	return nil
 }
 
-// MayHaveKept reports whether a delete may have left a window of a rollup as it was. One that did not reach the rollup shows nothing.
-func (v *View) MayHaveKept(erasure *logpb.Erasure, table string, window model.Span) bool {
-	part, r := garbage.PartOf(erasure, table), v.Table(table).Rollup
-	switch {
-	case part < 0:
-		return true
-	case !erasure.Parts[part].Kept, r.CanRemake(window):
-		return false
-	}
-	return r == nil || v.level < level.Six || r.surplus.Overlaps(window)
-}
-
 // RecallDeletes is for the raise to level 6. It marks the surplus windows and thinned schemas of which the remembered deletes and drops tell.
 func (s *State) RecallDeletes(env jobs.Env) {
 	recorded := map[uint64]bool{}
@@ -220,19 +207,22 @@ func (s *State) recallDrop(erasure *logpb.Erasure, files jobs.Lister) {
 		case s.Table(erasure.Table).dropped: // It has been set again since, and has kept its old windows.
 			s.markUnmade(r, model.AllTime(), nil)
 		default:
-			s.recallOldWindows(r, erasure, files)
+			mayBeOld := s.mayHaveBeenSetBefore(r, erasure.Delete.Index)
+			s.recallOldWindows(r, erasure, mayBeOld, s.madeAfter(r, erasure.Delete.Index), files)
+			for _, above := range slices.Collect(s.above(r.Into)) { // Their later runs may have read old windows that have since expired.
+				s.recallOldWindows(above, erasure, mayBeOld, spans.Timeline{}, files)
+			}
 		}
 	}
 }
 
 // recallOldWindows tells the windows from before a drop from those that have frozen since. A file from after the drop may be
 // the rewrite of an older one, so its windows are trusted only if they are too late for the dropped rows, or are known to have been made since.
-func (s *State) recallOldWindows(r *Tier, drop *logpb.Erasure, files jobs.Lister) {
-	trusted := s.madeAfter(r, drop.Delete.Index)
+func (s *State) recallOldWindows(r *Tier, drop *logpb.Erasure, mayBeOld bool, trusted spans.Timeline, files jobs.Lister) {
 	if until := spans.Window(drop.RowsUntil, r.Window).Max; drop.RowsUntil != 0 && until < math.MaxInt64 {
 		trusted.Add(model.Span{Min: until + 1, Max: math.MaxInt64})
 	}
-	if !s.mayHaveBeenSetBefore(r, drop.Delete.Index) {
+	if !mayBeOld {
 		trusted.Add(model.AllTime())
 	}
 	for file := range files.Files(model.Selection{Table: r.Into, Span: model.AllTime()}) {

@@ -181,3 +181,20 @@ func TestTheRaiseRecallsAMissedWriteThoughTheClearIsForgotten(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestTheRaiseRecallsADropWhosePointsRemainOnlyInTheUpperRollup(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.clearRollup("raw")
+		p.must(p.drop("raw"))
+		p.purge("raw")
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.add("raw", minute(hour, 90))
+		p.land("minutes", "hours")
+		p.expire("raw", day)
+		p.expire("minutes", day)
+		p.raiseToSix()
+		if surplus := p.coverage("hours").Surplus; len(surplus) == 0 || !surplus[0].Covers(hour) {
+			t.Errorf("got %v", surplus)
+		}
+	})
+}
