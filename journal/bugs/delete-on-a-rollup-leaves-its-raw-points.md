@@ -16,3 +16,5 @@ The delete's record names its raw table, and the kept originals are matched by t
 The two tests below have twins that end in `AtLevel5`, which are expected to fail.
 
 **Tests.** `TestADeleteFromARollupTakesItsExpiredPointsOutOfALiveFile`, `TestADeleteFromARollupWaitsForTheOriginalsOfItsWindows`.
+
+**A gap.** A tester (a model) showed that such a delete became `erased` while the store refused to delete the object of an expired raw file. Only the undeleted objects of the tables that it reached counted against it. Those of the tables below its rollup now count too (`TestADeleteFromARollupWaitsForAnUndeletedObjectOfATableBelow`).

@@ -119,7 +119,8 @@ func (v *Bin) HeldByUndeleted(erasure *logpb.Erasure) bool {
 
 // collectedFor is Collected, less regard for objects of other tables that the bucket will not delete.
 func (v *Bin) collectedFor(erasure *logpb.Erasure) uint64 {
-	if tables := v.requeued.GetTables(); len(tables) > 0 && !slices.ContainsFunc(tables, func(table string) bool { return PartOf(erasure, table) >= 0 }) {
+	mayHoldRows := func(table string) bool { return PartOf(erasure, table) >= 0 || slices.Contains(erasure.Below, table) }
+	if tables := v.requeued.GetTables(); len(tables) > 0 && !slices.ContainsFunc(tables, mayHoldRows) {
 		return v.tombstones.First()
 	}
 	return v.Collected()

@@ -246,9 +246,15 @@ func (v *View) madeAfter(r *Tier, index uint64) (made spans.Timeline) {
 	return made
 }
 
+// mayHaveBeenSetBefore is false of a rollup that has itself been dropped since it was, and with it those above.
 func (v *View) mayHaveBeenSetBefore(r *Tier, index uint64) bool {
+	var undone []uint64
 	for order := range v.Orders() {
-		if order.Index < index && order.GetSet().GetInto() == r.Into {
+		undone = append(undone, order.GetUndo().GetIndexes()...)
+		switch {
+		case order.GetDrop() != nil && order.Table == r.Into && !slices.Contains(undone, order.Index):
+			return false
+		case order.Index < index && order.GetSet().GetInto() == r.Into:
 			return true
 		}
 	}

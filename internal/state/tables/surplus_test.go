@@ -198,3 +198,20 @@ func TestTheRaiseRecallsADropWhosePointsRemainOnlyInTheUpperRollup(t *testing.T)
 		}
 	})
 }
+
+func TestTheRaiseDoubtsNoRollupThatWasDroppedWithItsTable(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		for _, table := range []string{"hours", "minutes", "raw"} {
+			p.must(p.drop(table))
+			p.purge(table)
+		}
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.must(p.rollUp("minutes", "hours", time.Hour))
+		p.add("raw", minute(hour, 0))
+		p.land("minutes", "hours")
+		p.expire("raw", day)
+		p.expire("minutes", day)
+		p.raiseToSix()
+		p.equal("surplus windows", len(p.coverage("hours").Surplus), 0)
+	})
+}
