@@ -1,6 +1,7 @@
 package influx_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -80,4 +82,38 @@ func TestAnEarlierRawPointInAnOlderCopyOfARollupLetsNoDeleteCutAWindow(t *testin
 	}
 	check(t, erase(-3, -1))
 	c.answers("SELECT count(kw) FROM copy", "copy [0 48]")
+}
+
+func TestARollupOfAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {
+	c := withOlderCopy(t)
+	c.rollUp("copy", "halves", day/2)
+	c.awaitWhole("halves", hour(48))
+	for _, table := range []string{"copy", "halves"} {
+		c.refuses("SELECT count(kw) FROM "+table+" WHERE time >= 0 AND time < 2d GROUP BY time(12h)", "cuts the window")
+		c.refuses("SELECT count(kw) FROM "+table+" WHERE time >= 12h AND time < 1d", "cuts the window")
+		c.answers("SELECT count(kw) FROM "+table+" WHERE time >= 0 AND time < 2d GROUP BY time(1d)", table+" [0 24] [86400000 24]")
+	}
+}
+
+func TestARollupOfWholeWindowsOfAnOlderCopyAnswers(t *testing.T) {
+	c := withOlderCopy(t)
+	c.rollUp("copy", "pairs", 2*day)
+	c.awaitWhole("pairs", hour(48))
+	for _, table := range []string{"copy", "pairs"} {
+		c.answers("SELECT count(kw) FROM "+table, table+" [0 48]")
+		c.answers("SELECT count(kw) FROM "+table+" WHERE time >= 0 AND time < 2d GROUP BY time(2d)", table+" [0 48]")
+	}
+}
+
+func TestARollupOfAnOlderCopyThatHasExpiredHidesNoWindowThatIsCut(t *testing.T) {
+	c := withOlderCopy(t)
+	c.rollUp("copy", "halves", day/2)
+	c.awaitWhole("halves", hour(48))
+	c.expire("copy", hour(72), hour(48))
+	request := &api.QueryRequest{Table: "halves", Field: "kw", MinTime: api.TimeOf(hour(12).UnixNano()), MaxTime: api.TimeOf(hour(24).UnixNano() - 1)}
+	var wrong error
+	if _, err := c.Query.Query(t.Context(), connect.NewRequest(request)); err == nil {
+		wrong = errors.New("half of a window of the copy is answered")
+	}
+	known.Bug(t, wrong)
 }

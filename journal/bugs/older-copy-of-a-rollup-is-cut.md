@@ -46,3 +46,14 @@ A raise that read every file took 0.39 s for 3 million. That is 13 s for 100 mil
 `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5`, `TestAnEarlierPointInAnOlderCopyHidesNoWindowThatIsCutAtLevel5`, `TestAnOlderCopyWithAnEarlierRawPointTakesNoWriteAtLevel5` and `TestTheRaiseFindsAnOlderCopyBehindMoreRawFilesThanItsShare` are expected to fail.
 
 **Tests.** `TestALaterPointInAnOlderCopyHidesNoWindowThatIsCut`, `TestAnOlderCopyWithAnEarlierRawPointTakesNoWrite` and `TestAnOlderCopyWithAnEarlierRawPointMissesNoWindowThatIsCut` were expected failures. `TestTheRaiseFindsAnOlderCopyBehindAnEarlierRawPoint` is new.
+
+## A rollup of such a copy
+
+A tester (a model) set a rollup of 30 minutes on an hourly copy. Queries that had been refused then gave 60, 0, 60, 0 for four times 30. The rollup counts each of the copy's windows at its start, and only the legs that read the copy itself were checked.
+From level 6, a leg that reads a rollup of a marked table is checked against the copy's rows in its span. To refuse every rollup of such a copy would have barred those of whole windows too, and would not have mended one that was set before the upgrade.
+
+**Cost.** A query of such a rollup also reads the copy's files in its range.
+
+**Left.** The order is still accepted, since nothing records how long the copy's windows are. Once the copy's rows have gone, nothing shows the cut, and `TestARollupOfAnOlderCopyThatHasExpiredHidesNoWindowThatIsCut` is expected to fail. Below level 6 no table is marked.
+
+**Tests.** `TestARollupOfAnOlderCopyHidesNoWindowThatIsCut`, `TestARollupOfWholeWindowsOfAnOlderCopyAnswers`.

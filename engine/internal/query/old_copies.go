@@ -13,7 +13,9 @@ import (
 // checkOldCopy is for the copy of a rollup that an earlier release made. That does not say how long its windows are, so each
 // counts at its start. The query is refused where a window's last point shows that to be wrong. It is given the leg's files.
 func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.File) error {
-	if isCopy, err := e.readsOldCopy(ctx, leg, files); !isCopy || err != nil {
+	if below, found := e.oldCopyBelow(leg); found {
+		leg = below
+	} else if isCopy, err := e.readsOldCopy(ctx, leg, files); !isCopy || err != nil {
 		return err
 	}
 	windows := e.within(model.Span{Min: math.MinInt64, Max: leg.Span.Max})
@@ -37,6 +39,19 @@ func (e *execution) checkOldCopy(ctx context.Context, leg Leg, files []*model.Fi
 	})
 }
 
+// oldCopyBelow returns a rollup's leg as one of the older copy that it is made from, if it is. Such a rollup has counted each
+// of the copy's windows at its start, even if its own cut those, and only the copy's rows show that.
+func (s *Snapshot) oldCopyBelow(leg Leg) (below Leg, found bool) {
+	table, lineage := leg.Table, s.state.Lineage(leg.Table)
+	for lineage.Source != "" {
+		table, lineage = lineage.Source, s.state.Lineage(lineage.Source)
+	}
+	if table == leg.Table || !lineage.OldCopy {
+		return Leg{}, false
+	}
+	return Leg{Table: table, Grain: 1, Span: leg.Span}, true
+}
+
 // readsOldCopy asks about the table if the leg has no file of windows. The span of a file ends where its last window begins,
 // so a leg that begins within that window does not list it. The table's first file is fetched only for a leg with no file.
 func (s *Snapshot) readsOldCopy(ctx context.Context, leg Leg, files []*model.File) (bool, error) {
@@ -46,10 +61,12 @@ func (s *Snapshot) readsOldCopy(ctx context.Context, leg Leg, files []*model.Fil
 	return s.IsOldCopy(ctx, leg.Table)
 }
 
-// IsOldCopy reports whether a table has windows, though it does not say how long they are. Below level 6 only its first file tells.
+// IsOldCopy reports whether a table has windows, though it does not say how long they are, or is made from one that has.
+// Below level 6 only its first file tells.
 func (s *Snapshot) IsOldCopy(ctx context.Context, table string) (bool, error) {
 	if s.tier(table).Grain > 1 {
-		return false, nil
+		_, found := s.oldCopyBelow(Leg{Table: table})
+		return found, nil
 	}
 	if s.state.Lineage(table).OldCopy {
 		return true, nil
