@@ -153,7 +153,8 @@ func (r *rig) expireTheOriginal() {
 }
 
 // adoptAfterGoingBack restores a state from before the adoption, and fails if a new one brings the erased row back.
-func (r *rig) adoptAfterGoingBack() error {
+// If reported is set, it hands on the chain of the delete on the table hours, as package recovery does from its report.
+func (r *rig) adoptAfterGoingBack(reported bool) error {
 	lost, backup := r.view(), statetest.GenesisAt(r.view().Level())
 	start := model.Position{Index: 1000, Term: r.log.Term}
 	backup.BeginEpoch(state.Epoch{Number: 2, Position: start, Began: r.log.Now}, nil)
@@ -161,6 +162,10 @@ func (r *rig) adoptAfterGoingBack() error {
 	r.beginErasure()
 	backup.ExtendFork(start.Index)
 	backup.InheritHolds(1, lost)
+	if reported {
+		d := &logpb.RowDelete{Index: lost.Position().Index, MaxTime: firstHour.Max}
+		backup.InheritErased(lost, slices.Values([]*logpb.Erasure{{Table: "hours", Delete: d, Below: []string{"t"}, Window: int64(time.Hour)}}))
+	}
 	r.log.Pass(time.Second)
 	if err := r.adoption(false).Run(r.t.Context(), func(*api.AdoptResponse) error { return nil }); err != nil {
 		r.t.Fatal(err)
@@ -176,7 +181,7 @@ func eraseFromARollupThatALostHistoryDrops(t *testing.T, at level.Level) error {
 	r.expireTheOriginal()
 	r.eraseFromRollup(firstHour)
 	r.dropRollup()
-	return r.adoptAfterGoingBack()
+	return r.adoptAfterGoingBack(at < level.Six) // From level 6 the erasure names it too.
 }
 
 func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturn(t *testing.T) {
@@ -186,7 +191,9 @@ func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturn(t *testing.T) {
 }
 
 func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturnAtLevel5(t *testing.T) {
-	open.Bug(t, eraseFromARollupThatALostHistoryDrops(t, level.Five))
+	if err := eraseFromARollupThatALostHistoryDrops(t, level.Five); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore(t *testing.T) {
@@ -199,7 +206,9 @@ func TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore(t *testing.T) {
 		}
 	})
 	r.expireTheOriginal()
-	open.Bug(t, r.adoptAfterGoingBack())
+	if err := r.adoptAfterGoingBack(true); err != nil {
+		t.Error(err)
+	}
 }
 
 // awaitedAboveTheDrop returns the originals that a delete on the rollup of a dropped table waits for.

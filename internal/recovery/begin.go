@@ -110,6 +110,7 @@ func (r *Restore) inheritHolds() {
 		index = 0
 	}
 	r.source.InheritHolds(index, r.past.latest, placed...)
+	r.source.InheritErased(r.past.latest, r.erasuresAbove)
 	r.coverHeld()
 	r.source.NoteAbsent(r.uncopied)
 	for _, order := range newer {

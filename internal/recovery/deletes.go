@@ -109,6 +109,21 @@ func (d *Delete) root() string {
 	return d.Below[len(d.Below)-1]
 }
 
+// erasuresAbove yields the deletes that named a rollup, each with its chain. The history that ends may have no such record:
+// a standing delete has no erasure, and one from below level 6 names no chain.
+func (r *Restore) erasuresAbove(yield func(*logpb.Erasure) bool) {
+	for _, d := range r.Deletes {
+		if len(d.Below) == 0 || d.NotApplied == undoneByOperator {
+			continue
+		}
+		erasure := erasureAt(d.Index, d.Table, d.rows(d.span(), d.Shard))
+		erasure.Below, erasure.Window = d.Below, int64(d.Window)
+		if !yield(erasure) {
+			return
+		}
+	}
+}
+
 // chains holds the rollup that fills each table, as orders change that.
 type chains map[string]link
 

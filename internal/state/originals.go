@@ -1,27 +1,32 @@
 package state
 
 import (
+	"iter"
+
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// inheritErased is garbage.State.InheritErased.
-func (s *State) inheritErased(later *View) {
-	if later.jobs.LastAdoption() == 0 {
+// completeErasures yields those of a state, each with its raw table if the state knows that.
+func (v *View) completeErasures(yield func(*logpb.Erasure) bool) {
+	for erasure := range v.Jobs().Erasures() {
+		if !yield(v.withRawTable(erasure)) {
+			return
+		}
+	}
+}
+
+// InheritErased is garbage.State.InheritErased. InheritHolds calls it for the erasures that the later state records.
+func (s *State) InheritErased(later *View, erasures iter.Seq[*logpb.Erasure]) {
+	if s.Level() < level.Five || later.jobs.LastAdoption() == 0 {
 		return
 	}
 	own := garbage.Folder(later.Roster().Cluster)
 	isHidden := func(file *model.File) bool { return s.jobs.Table(file.Table).HidesAll(file) }
-	erasures := func(yield func(*logpb.Erasure) bool) {
-		for erasure := range later.Jobs().Erasures() {
-			if !yield(later.withRawTable(erasure)) {
-				return
-			}
-		}
-	}
 	s.jobs.Garbage().InheritErased(s.catalog.Current().Outside(own, 0), isHidden, &later.jobs.Bin, later.Catalog().Outside(own, 0), erasures)
 }
 

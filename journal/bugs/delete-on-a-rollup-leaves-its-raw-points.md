@@ -18,3 +18,14 @@ The two tests below have twins that end in `AtLevel5`, which are expected to fai
 **Tests.** `TestADeleteFromARollupTakesItsExpiredPointsOutOfALiveFile`, `TestADeleteFromARollupWaitsForTheOriginalsOfItsWindows`.
 
 **A gap.** A tester (a model) showed that such a delete became `erased` while the store refused to delete the object of an expired raw file. Only the undeleted objects of the tables that it reached counted against it. Those of the tables below its rollup now count too (`TestADeleteFromARollupWaitsForAnUndeletedObjectOfATableBelow`).
+
+## The fix asked for an original that an undo needed
+
+A tester (a model) showed that level 6 had that very hazard. A delete on a rollup leaves an original live if it keeps a cut window, or if a restore repeats it over raw rows that are back.
+When a later mistake took that file out of the catalog, the old delete told the operator to delete the original at once. The undo and a backup then failed, and 114 points were lost.
+
+An original was called free by the age of the delete. A delete on a rollup now names its originals only once the tombstone of each has been collected, which no undo and no backup outlasts.
+
+**Cost.** While one of them is needed, the others are not named either. Such a delete can go from `erased` back to `removed` when an original that it left live leaves the catalog.
+
+**Test.** `TestAnOldDeleteOnARollupAsksForNoOriginalThatAnUndoNeeds`.

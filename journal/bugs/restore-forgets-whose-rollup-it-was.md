@@ -8,11 +8,8 @@
 
 **Fix.** From level 6 the order of a standing delete names those tables and the window, as an erasure does. Level 5 is frozen, so `TestACopyRepeatsADeleteThatStoodUntilADropAtLevel5` is expected to fail.
 
-**Left.** A restore picks the originals to remember by the erasures of the history that it ends. There was no time for an attempt at either of these:
+**The originals.** A restore picked the originals to remember by the erasures of the history that it ends, and so missed two kinds of delete. An erasure from below level 6 whose rollup was dropped names no raw table, and a standing delete has no erasure, so a second restore missed it.
+The restore has worked out each delete's chain for its report, and now picks by those too. The repeated delete then waits for such an original, and bars its adoption.
 
-- An erasure from below level 6 whose rollup was dropped names no raw table (`TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturnAtLevel5`).
-- A standing delete has no erasure, so a second restore misses it (`TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore`).
-
-The restore has worked out each delete's chain in its report, so a fix would hand that to `InheritHolds`.
-
-**Test.** `TestACopyRepeatsADeleteThatStoodUntilADrop`. No tester has tried the fix.
+**Tests.** `TestACopyRepeatsADeleteThatStoodUntilADrop`, `TestARestoreRemembersTheOriginalsBelowADroppedRollup` and `TestASecondRestoreRemembersTheOriginalsUnderAStandingDelete`.
+`TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturnAtLevel5` and `TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore` were expected failures. They run no real restore, so they now hand on the chain themselves. No tester has tried the fixes.

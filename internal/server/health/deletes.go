@@ -79,6 +79,8 @@ func nameOriginals(d *api.Deletion, holders garbage.Holders, free bool) {
 	switch d.State = "removed"; {
 	case len(names) == 0:
 		d.WaitsFor = AwaitsAnotherDelete(holders.Readopted)
+	case free && holders.Uncollected:
+		d.WaitsFor = "the end of the grace and of the backups that keep an adopted original, which left the table after this delete. Leave the originals until then"
 	case free:
 		d.Originals, d.WaitsFor = names, AwaitsDeletionOf(names[0])
 	default:

@@ -137,6 +137,9 @@ type Holders struct {
 	Unused []string
 	// Readopted, unless empty, is one that was adopted again after the delete. It may be live, so nobody may be told to delete it.
 	Readopted string
+	// Uncollected is set if an undo or a backup may need one of Unused, however old the delete is. A delete on a rollup can
+	// leave an original live, which then leaves the catalog at any later time.
+	Uncollected bool
 }
 
 // KeptFor returns the holders of those of some deletes that have any.
@@ -146,7 +149,7 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 		table := rawTableOf(erasure)
 		open[table] = append(open[table], erasure)
 	}
-	for t := range v.outliving() {
+	for t, collected := range v.outliving() {
 		table := t.Burial.GetTable()
 		open[table] = slices.DeleteFunc(open[table], func(erasure *logpb.Erasure) (enough bool) {
 			if !t.MayHoldRowsOf(erasure) {
@@ -156,13 +159,17 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 			holders, last := found[erasure], lastRanks[alias.Original()]
 			switch {
 			case alias.VersionID != "" && lastRanks[alias.Object] > alias.Rank: // The bucket has lost its versions since.
-				found[erasure] = Holders{holders.Unused, t.Key}
+				holders.Readopted = t.Key
 			case last <= alias.Rank:
-				found[erasure] = Holders{append(holders.Unused, t.Key), holders.Readopted}
-			case last > erasure.Delete.Index: // Otherwise the delete has met the later file.
-				found[erasure] = Holders{holders.Unused, t.Key}
+				holders.Unused = append(holders.Unused, t.Key)
+				holders.Uncollected = holders.Uncollected || !collected && len(erasure.Below) > 0
+			case last > erasure.Delete.Index:
+				holders.Readopted = t.Key
+			default: // The delete has met the later file.
+				return false
 			}
-			return len(found[erasure].Unused) == few
+			found[erasure] = holders
+			return len(holders.Unused) == few
 		})
 		if len(open[table]) == 0 {
 			delete(open, table)
@@ -174,16 +181,16 @@ func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Hol
 	return found
 }
 
-// outliving yields the originals that no collection is going to delete.
-func (v *Bin) outliving() iter.Seq[Tombstone] {
-	return func(yield func(Tombstone) bool) {
+// outliving yields the originals that no collection is going to delete, and whether each one's tombstone has been collected.
+func (v *Bin) outliving() iter.Seq2[Tombstone, bool] {
+	return func(yield func(Tombstone, bool) bool) {
 		for t := range v.aliasesIn([]cow.Queue{v.kept}) {
-			if !yield(t) {
+			if !yield(t, true) {
 				return
 			}
 		}
 		for t := range v.aliasesIn(v.deadQueues()) {
-			if model.IsKept(t.Key) && !yield(t) {
+			if model.IsKept(t.Key) && !yield(t, false) {
 				return
 			}
 		}
