@@ -96,7 +96,7 @@ func (c condition) admits(ctx context.Context, series points.Series) bool {
 }
 
 func holds(expr influxql.Expr, values influxql.CallValuer) bool {
-	return expr == nil || arithmetic{values: values}.compute(expr) == true
+	return expr == nil || arithmetic{values: values}.compute(expr).value == true
 }
 
 // seriesTags gives an expression the tags of a series. A tag that is absent is empty.

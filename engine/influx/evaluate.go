@@ -51,7 +51,7 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 	}
 	sure := steps
 	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs)), digits: map[string]json.Number{}}
-	e := evaluation{selection: s, plan: p, out: out, row: row, shown: make([]any, len(p.computed))}
+	e := evaluation{selection: s, plan: p, out: out, row: row, types: p.operandTypes(), shown: make([]any, len(p.computed))}
 	for _, g := range groups {
 		e.group, e.passed, e.begun, e.sure = g, 0, false, steps
 		clear(row.values)
@@ -129,6 +129,8 @@ type evaluation struct {
 	// row has the values that the columns are computed from, and shown has the columns.
 	row   *rowValues
 	shown []any
+	// types has those of the row's values.
+	types []operandType
 
 	group group
 	// passed counts the group's rows so far, and scratch the memory that is held only for it.
@@ -278,7 +280,7 @@ func (e *evaluation) give(at int64) bool {
 		e.out.beginSeries(e.group.table, e.group.tags)
 	}
 	for i, column := range e.plan.computed {
-		e.shown[i] = arithmetic{values: e.row, inColumn: true}.compute(column)
+		e.shown[i] = arithmetic{values: e.row, types: e.types}.compute(column).value
 		if number, ok := e.shown[i].(float64); ok && math.IsNaN(number) {
 			e.shown[i] = nil
 		}

@@ -15,7 +15,7 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		return from
 	}
 	return func(yield func(sample) bool) {
-		f := filler{evaluation: e, span: span, constant: e.constantFill(c, inputs), yield: yield}
+		f := filler{evaluation: e, span: span, result: e.resultType(c, inputs), constant: e.constantFill(c, inputs), yield: yield}
 		hasStart := span.Min > math.MinInt64
 		cut, hasValue := e.column.sure != model.AllTime(), false
 		defer func() {
@@ -76,6 +76,7 @@ func fillNumber(value any, t influxql.DataType) points.Point {
 type filler struct {
 	*evaluation
 	span     model.Span
+	result   influxql.DataType
 	constant points.Point
 	yield    func(sample) bool
 
@@ -130,8 +131,11 @@ func (f *filler) between(earlier, later sample) sample {
 	stepsTo := func(at int64) float64 { return math.Round(distance(earlier.Time, at) / float64(f.plan.step.Every)) }
 	slope := asNumber[float64](subtract(later.Point, earlier.Point)) / stepsTo(later.Time)
 	value := floatAt(0, float64(slope*stepsTo(f.step.Min))+asNumber[float64](earlier.Point))
-	if earlier.Kind == later.Kind {
+	switch {
+	case earlier.Kind == later.Kind:
 		value = convert(value, dataTypes[earlier.Kind])
+	case isIntegerType(f.result) && isInteger(earlier.Point) && isInteger(later.Point): // One of them has outgrown the column's type.
+		value = fillNumber(native(value), influxql.Unsigned)
 	}
 	return sample{Point: value}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/engine/internal/names"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
@@ -31,6 +32,8 @@ type plan struct {
 	// inputs has one from each source: for each call, or else once for the raw rows.
 	inputs [][]*input
 	reads  []*read
+	// settled has the kinds by which its columns were checked, once its sources are read.
+	settled names.Schema
 }
 
 // input is the stream of points that one source gives to one call, or to all columns of raw rows.

@@ -113,6 +113,9 @@ func (r *read) noteKinds() error {
 			r.found[field] = kinds
 		}
 	}
+	if r.subquery != nil {
+		r.keepIntegerTypes()
+	}
 	for _, in := range r.inputs {
 		if !in.aggregated || in.function == "count" || !isField(in.field) {
 			continue

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // All turbines report at the same instants, and few values.
@@ -63,6 +65,27 @@ func TestTiesAreBrokenAsInfluxDBDoesWhereItHasOneAnswer(t *testing.T) {
 		if one.write(fmt.Sprintf("turbines,site=a%[1]d power=1 %[2]d\nturbines,site=z%[1]d power=1 %[2]d", i, middle.UnixMilli())); answers(one, form) == before {
 			t.Errorf("other series do not change InfluxDB's %q, so Keelson should be held to its answer", form)
 		}
+	}
+}
+
+func TestATieInAFieldOfSeveralTypesIsBrokenAlikeUnderACondition(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m,k=a y=8i,b=false,ok=1 0", `m,k=b y="z",b=true,ok=1 0`, "m,k=a b=5i,ok=1 60000")
+	for _, form := range []string{
+		"SELECT first(y) FROM m WHERE time >= 0 %s",
+		"SELECT last(y) FROM m WHERE time >= 0 %s",
+		"SELECT first(b) FROM m WHERE time >= 0 AND time < 2m %s GROUP BY time(1m)",
+	} {
+		plain, filtered := c.ask(fmt.Sprintf(form, "")), c.ask(fmt.Sprintf(form, "AND ok = 1"))
+		if len(plain.Series) != 1 || len(filtered.Series) != 1 {
+			t.Fatalf("%s: %q and %q", form, spell(plain), spell(filtered))
+		}
+		var wrong error
+		if spell(plain) != spell(filtered) {
+			wrong = fmt.Errorf("%s gives %s, and %s under a condition that every row passes", form, spell(plain), spell(filtered))
+		}
+		known.Bug(t, wrong)
 	}
 }
 

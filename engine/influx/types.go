@@ -92,6 +92,8 @@ func isNumber(t influxql.DataType) bool {
 	return t == influxql.Float || t == influxql.Integer || t == influxql.Unsigned
 }
 
+func isIntegerType(t influxql.DataType) bool { return t == influxql.Integer || t == influxql.Unsigned }
+
 // isCast reports whether a resolved name has a type that the statement gave it, as in power::integer.
 func isCast(t influxql.DataType) bool {
 	return isNumber(t) || t == influxql.String || t == influxql.Boolean
@@ -127,11 +129,11 @@ func (p *plan) settleTypes() error {
 }
 
 // widenFound adds a name's declared type where the values that were found may mislead. The planner gives only one value of
-// a step, so its booleans may have been among numbers. And a subquery's differences of unsigned integers may all be negative.
+// a step, so its booleans may have been among numbers.
 func (r *read) widenFound() {
 	for name, kinds := range r.found {
 		found, declared := widest(kinds), widest(r.declared[name])
-		if found == influxql.Boolean && isNumber(declared) || found == influxql.Integer && declared == influxql.Unsigned {
+		if found == influxql.Boolean && isNumber(declared) {
 			r.found[name] |= kindsOf(declared)
 		}
 	}
@@ -159,7 +161,40 @@ func (p *plan) settleFoundTypes() error {
 			}
 		}
 	}
+	p.settled = pooled
 	return nil
+}
+
+// operandTypes describes the calls and then the refs of a plan whose types are settled.
+func (p *plan) operandTypes() []operandType {
+	types := make([]operandType, 0, len(p.calls)+len(p.refs))
+	add := func(operand influxql.Expr) {
+		settled, _ := typeOf(operand, p.settled) // Only an operator can fail.
+		declared, _ := typeOf(operand, p.names)
+		types = append(types, operandType{settled: settled, hadNumbers: isNumber(settled) || isNumber(declared)})
+	}
+	for _, c := range p.calls {
+		add(c.Call)
+	}
+	for i := range p.refs {
+		add(&p.refs[i])
+	}
+	return types
+}
+
+// keepIntegerTypes gives a subquery's column of integers its own type, though some values may have outgrown it, as a negative one
+// among unsigned ones has. To widen the column to a float would round the others, and refuse their bits.
+func (r *read) keepIntegerTypes() {
+	integers := kindsOf(influxql.Integer) | kindsOf(influxql.Unsigned)
+	for name, kinds := range r.found {
+		column := slices.Index(r.subquery.columnNames, name)
+		if column < 0 || kinds&integers == 0 {
+			continue
+		}
+		if t, _ := typeOf(r.subquery.written[column], r.subquery.settled); isIntegerType(t) {
+			r.found[name] = kinds&^integers | kindsOf(t)
+		}
+	}
 }
 
 // typeFor goes by the input's own source. If a function can use none of its values, the kinds of all sources decide,
