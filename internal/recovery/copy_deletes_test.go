@@ -271,3 +271,21 @@ func TestTheCopyOfARollupKeepsOnlyOneOfTwoCutWindows(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept(t *testing.T) {
+	for _, at := range []level.Level{level.Five, level.Newest} {
+		r := newRuinAt(t, at)
+		source := r.expiredBelowARollup(t)
+		cutting := &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: 1, MaxTime: secondHour.Max, Cut: logpb.RowDelete_CUT_KEEP}
+		r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: cutting}})
+		got := must(source.LaterDeletes(r.State.View()))
+		if len(got) != 1 || !got[0].Span.Covers(secondHour) {
+			t.Fatalf("it repeats %v", got)
+		}
+		var wrong error
+		if got[0].Span != secondHour {
+			wrong = errors.New("it takes points from the window that was kept")
+		}
+		known.Bug(t, wrong)
+	}
+}

@@ -215,3 +215,21 @@ func TestTheRaiseDoubtsNoRollupThatWasDroppedWithItsTable(t *testing.T) {
 		p.equal("surplus windows", len(p.coverage("hours").Surplus), 0)
 	})
 }
+
+func TestTheRaiseRecallsAMissedWriteWhoseWindowRemainsOnlyInTheUpperRollup(t *testing.T) {
+	var wrong error
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		recorded := p.State.View().Level() == level.Six
+		p.clearRollup("raw")
+		p.add("raw", minute(hour, 0))
+		p.expire("raw", day)
+		p.expire("minutes", day)
+		p.raiseToSix()
+		if surplus := p.coverage("hours").Surplus; recorded {
+			p.equal("hours", surplus, []model.Span{hour})
+		} else if len(surplus) == 0 {
+			wrong = errors.New("the upper rollup may stand in for the raw table")
+		}
+	})
+	known.Bug(t, wrong)
+}
