@@ -33,3 +33,9 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Queries | One of 8,677 queries that one table could answer was refused. It had steps of 20 minutes over expired points, with rollups of 15 and 20 minutes. Another tester saw the like once. Twelve variants and a replay did not repeat it. | Not traced |
 | InfluxQL | Over fields of several types, about 20 of 2,000 statements differed between the planner and raw points, also before `3471b967`: 0 or 1 against false or true, `fill(0)` as 0 or "", "explicit cast is required" on one path only, and the rounding of `::float` past 2^53. Of 4,418 more, 166 differed across that commit, and were read only for new refusals. With strings among numbers 19 of 1,640 differed, of which those that were read had a tag beside tied values, or only strings. A lone `min` of an expired table once named another series with the same value. One write on a busy machine was not answered with 204, and its status was not kept. | The planner sees only each step's end, so it finds other types than the raw points have. It also rounds after it computes, and the evaluator before. The rest was not traced. |
+| Undo | With three clients undoing at once on full cores, undos took over 15 s. A client that hung up at 15 s did not get its undo through in 100 s, in three runs. | Each loser begins its redo again. |
+| Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
+| Adoption | An `adopt` that ran across a power cut once called a file "adopted before" that its own retry seems to have saved. The rows were there. | Not traced |
+| Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
+| Deletes | Read only: a delete on a rollup may leave expired raw points in their file, in a cut window of which that rollup has no file left. | `descend` goes by the rollup's files. |
+| Undo | Read only: the undo's check of originals that have been freed may miss a delete that named a rollup. | `noteFreedAmongReleased` goes by the delete's own table. |
