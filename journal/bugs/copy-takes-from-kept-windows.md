@@ -6,4 +6,8 @@
 
 **Cause.** `lowerErasure` adjusts the range of a delete that widens, but not of one that keeps.
 
+**Tried.** Narrowing the range of every such delete to its whole windows takes two lines. The test passed, and the tester's script gave 60, 0 and 60 for all three tables. It was taken out again, since `keep` keeps a cut window only if the rollup shows rows there. In a probe, a delete within a window where the rollup had none recorded no kept window, and yet the copy repeated an empty range. So deleted points would return wherever the rollup's own rows had gone. Adoption uses the same function to keep erased rows out.
+
+Narrowing only when the record says that a window was kept was not tried. It would still spare both cut windows when one was kept, [as the copy of a rollup does](copy-keeps-what-the-delete-did-not.md). An exact fix needs the delete to record which windows it kept.
+
 **Test.** `TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept` is expected to fail.

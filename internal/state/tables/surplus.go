@@ -166,12 +166,14 @@ func (s *State) RecallDeletes(env jobs.Env) {
 	}
 	for _, t := range s.SortedTables() {
 		if r := t.Rollup; r != nil && (r.Cleared || hadCleared[r.Source]) {
-			s.recallMissed(r, env.Catalog)
+			for _, tier := range slices.AppendSeq([]*Tier{r}, s.above(r.Into)) { // A window may have expired from all but the highest.
+				s.recallMissed(tier, env.Catalog)
+			}
 		}
 	}
 }
 
-// recallMissed is for a rollup that may have been cleared. A window that has frozen short may count a point that was overwritten meanwhile.
+// recallMissed is for a rollup that may have been cleared, or is above one. A window that has frozen short may count a point that was overwritten meanwhile.
 func (s *State) recallMissed(r *Tier, files jobs.Lister) {
 	rows := s.shown(files, r.Into, model.AllTime())
 	if rows == spans.Nowhere {

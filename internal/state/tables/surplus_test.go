@@ -217,19 +217,25 @@ func TestTheRaiseDoubtsNoRollupThatWasDroppedWithItsTable(t *testing.T) {
 }
 
 func TestTheRaiseRecallsAMissedWriteWhoseWindowRemainsOnlyInTheUpperRollup(t *testing.T) {
-	var wrong error
 	beforeOrAtSix(t, func(p *planner, hour model.Span) {
-		recorded := p.State.View().Level() == level.Six
 		p.clearRollup("raw")
 		p.add("raw", minute(hour, 0))
 		p.expire("raw", day)
 		p.expire("minutes", day)
 		p.raiseToSix()
-		if surplus := p.coverage("hours").Surplus; recorded {
-			p.equal("hours", surplus, []model.Span{hour})
-		} else if len(surplus) == 0 {
-			wrong = errors.New("the upper rollup may stand in for the raw table")
+		p.equal("hours", p.coverage("hours").Surplus, []model.Span{hour})
+	})
+}
+
+func TestTheRaiseDoubtsNoUpperWindowThatAClearedRollupHadFinished(t *testing.T) {
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		p.clearRollup("raw")
+		p.add("raw", minute(hour, 90))
+		p.expire("raw", day)
+		p.expire("minutes", day)
+		p.raiseToSix()
+		for _, surplus := range p.coverage("hours").Surplus {
+			p.equal("the finished hour is surplus", surplus.Overlaps(hour), false)
 		}
 	})
-	known.Bug(t, wrong)
 }
