@@ -239,3 +239,26 @@ func TestTheRaiseDoubtsNoUpperWindowThatAClearedRollupHadFinished(t *testing.T) 
 		}
 	})
 }
+
+func TestTheRaiseKnowsTheWindowsOfADropThoughTheRollupWasSetAgain(t *testing.T) {
+	var wrong error
+	beforeOrAtSix(t, func(p *planner, hour model.Span) {
+		recorded := p.State.View().Level() == level.Six
+		p.clearRollup("raw")
+		p.must(p.drop("raw"))
+		p.purge("raw")
+		p.add("raw", minute(hour, 90))
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.land("minutes", "hours")
+		p.expire("raw", day)
+		p.raiseToSix()
+		c := p.coverage("minutes")
+		p.equal("some are surplus", len(c.Surplus) > 0, true)
+		if recorded {
+			p.equal("some are dropped", len(c.Dropped) > 0, true)
+		} else if len(c.Dropped) == 0 {
+			wrong = errors.New("the old windows are only in doubt, so queries of their time are refused")
+		}
+	})
+	known.Bug(t, wrong)
+}
