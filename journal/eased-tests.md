@@ -37,6 +37,8 @@ One allowed refusal can still fail the check: that of a bare majority whose read
 
 The tests of `e2e/faults` that count elections [play a run again that the machine has spoiled](bugs/machine-pauses-fail-the-tests-that-count-elections.md). That page has their review.
 
+One share of `AStoreThatRefusesAShareAtAnyRateIsStillUsed` [became an expected failure](bugs/half-refused-store-is-underused.md). A second model read that change, and found it weaker and truly described.
+
 ## Tests that are gone
 
 | Test | Successor | As strict? |

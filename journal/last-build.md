@@ -1,5 +1,15 @@
 # The check of the last build
 
+## After the last fixes
+
+A model that wrote none of the fixes recorded clients in ten runs, seven on c6444722 and three on ff8ab00b. They had 123 episodes, 13 restores and four upgrades from 13e2537c, and compared 187,945 rows and 4,403 queries.
+No confirmed data was lost, and no number was shown to be wrong. One needless refusal after an upgrade is now a known issue. The other flags were gaps of the checker or faults of the old release, or are among [the suspicions](suspicions.md).
+Its cores were full, so it judged no times. It had no power cuts, wrong clocks, TLS or paged readers. One change to the product, ee255851, came after those runs.
+
+On 764dfb8e, 154 of the 162 cases of eleven sets passed in one run. Five have [a set-up that is refused](cases-that-adopt-repeats.md). The other three are known issues: `full-bucket-frees-nothing`, `store-that-caps-versions` and `window-that-missed-its-turn-waits-for-the-backlog`.
+
+## The wider check, of an earlier commit
+
 A model that wrote none of the fixes checked commit 15b31779, as unchanged processes on one overloaded machine. It found no lost confirmed write and no wrong query result.
 
 **Faults.** An earlier tester's checker recorded clients in six runs, three with 3 writers and three with 5. Their 158 episodes included kills, pauses, cuts, restarts, old and wiped disks, bucket faults, an upgrade and 7 restores. It compared 565,809 rows. Three runs had no or almost no undos, so deletion went on, and all 155 erasures that were judged held. Two restores lost 2 and 130 unarchived plain commits, as the manual allows. The checker caught 42 planted errors; 3 others had no place.
@@ -67,5 +77,4 @@ The late window's cause was not traced. Nothing was timed on an idle host or at 
 
 ## After the check
 
-One change to the product came later, so neither model has checked it: [a dry run gives up listings that hang](bugs/dry-run-waits-out-the-grace.md).
 [The test that needed a shell](bugs/quick-tests-needed-a-shell.md) is mended. [The critical zones](bugs/no-critical-zone-after-an-outage.md) and [the late windows](bugs/missed-window-waits-for-the-backlog.md) are in the known issues, and the other misses among [the suspicions](suspicions.md).

@@ -39,3 +39,4 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
 | Deletes | Read only: a delete on a rollup may leave expired raw points in their file, in a cut window of which that rollup has no file left. | `descend` goes by the rollup's files. |
 | Undo | Read only: the undo's check of originals that have been freed may miss a delete that named a rollup. | `noteFreedAmongReleased` goes by the delete's own table. |
+| InfluxQL | If the top rollup is cleared and `policy reopen` then forgets a day of expired points, a query of the raw table leaves them out with no refusal, though that rollup has them. It repeats. | The operator asked for that, but the manual can be read to demand a refusal. |
