@@ -19,7 +19,7 @@ func errorIf(wrong bool, what string) error {
 func TestNoRollupIsWholeWithoutThePointsOfASegmentThatNoWitnessHasSeen(t *testing.T) {
 	r, _ := lostUnwitnessed(t)
 	plan, err := r.planAt(t, "prod", toTheEnd)
-	known.Bug(t, errorIf(err == nil && r.apply(t, plan, recovery.Options{}).isWhole("hours", firstHour), "the window of a lost point is whole"))
+	known.Needs(t, known.TheStoreKeepsItsWord, errorIf(err == nil && r.apply(t, plan, recovery.Options{}).isWhole("hours", firstHour), "the window of a lost point is whole"))
 }
 
 func TestAnInventoryNamesAHeldObjectThatIsCutShortAtLevel5(t *testing.T) {

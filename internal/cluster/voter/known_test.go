@@ -122,7 +122,7 @@ func TestTheLossOfAChangeThatOnlyRolledBackDisksHeldHaltsTheCluster(t *testing.T
 	if again.Err == nil && again.At != saved {
 		unnoticed = fmt.Errorf("a change that was saved at %v is taken as new at %v", saved, again.At)
 	}
-	known.Bug(t, unnoticed)
+	known.Needs(t, known.SomeDiskKeepsAChange, unnoticed)
 }
 
 // A move is recorded only after an election and a further write of the witness, and changes wait for that.

@@ -35,7 +35,7 @@ func TestAQuorumThatIsWronglyDeclaredDeadConfirmsNothing(t *testing.T) {
 	if confirmed := confirmFor(s, followers[0], time.Second); len(confirmed) > 0 {
 		lost = fmt.Errorf("it has confirmed %d commits since the restore", len(confirmed))
 	}
-	known.Bug(t, lost)
+	known.Needs(t, known.LostWritersAreLost, lost)
 	setBucket(true, s.Nodes...)
 }
 

@@ -2,6 +2,8 @@
 // other, and hands over what it found wrong as an error. A failure of its set-up is an ordinary failure.
 //
 // The page docs/known-issues.md names each such test, which package lint checks.
+//
+// It also marks the tests that show why Keelson needs one of its assumptions. That page names none of those.
 package known
 
 import (

@@ -20,3 +20,12 @@ func TestOnlyABugThatDoesNotShowFails(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAssumptionThatIsNotNeededFails(t *testing.T) {
+	for _, harm := range []error{errors.New("shown"), nil} {
+		got := &outcome{TB: t}
+		if Needs(got, TheStoreKeepsItsWord, harm); got.failed != (harm == nil) {
+			t.Errorf("given %v, it failed: %v", harm, got.failed)
+		}
+	}
+}

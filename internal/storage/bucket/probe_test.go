@@ -284,5 +284,5 @@ func TestAStoreThatOnlyRarelyLetsTwoWritesWinIsRefused(t *testing.T) {
 	if err == nil {
 		wrong = errors.New("it passes the check")
 	}
-	known.Bug(t, wrong)
+	known.Needs(t, known.TheStoreKeepsItsWord, wrong)
 }
