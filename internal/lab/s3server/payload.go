@@ -1,7 +1,6 @@
 package s3server
 
 import (
-	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
@@ -33,7 +32,7 @@ var (
 		"X-Amz-Checksum-Crc32":     func() hash.Hash { return crc32.NewIEEE() },
 		"X-Amz-Checksum-Crc32c":    func() hash.Hash { return crc32.New(castagnoli) },
 		"X-Amz-Checksum-Crc64nvme": func() hash.Hash { return crc64.New(nvme) },
-		"X-Amz-Checksum-Sha1":      sha1.New,
+		"X-Amz-Checksum-Sha1":      bucket.NewSHA1,
 		"X-Amz-Checksum-Sha256":    sha256.New,
 		"X-Amz-Checksum-Sha512":    sha512.New,
 	}

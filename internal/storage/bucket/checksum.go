@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/fips140"
 	"crypto/md5"
+	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
 	"hash"
@@ -17,6 +18,9 @@ import (
 // NewMD5 returns a hash that works in a process which allows only the algorithms of FIPS 140. That standard does
 // not cover a sum which guards against accidents alone.
 func NewMD5() hash.Hash { return exempt{md5.New()} }
+
+// NewSHA1 is as NewMD5.
+func NewSHA1() hash.Hash { return exempt{sha1.New()} }
 
 type exempt struct{ hash.Hash }
 

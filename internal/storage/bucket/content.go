@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"context"
-	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -71,7 +70,7 @@ func etagsLike(etag string, size int64) (makers []*etagMaker) {
 		})
 	}
 	for _, partBytes := range sizes {
-		makers = append(makers, &etagMaker{partBytes: partBytes, part: md5.New()})
+		makers = append(makers, &etagMaker{partBytes: partBytes, part: NewMD5()})
 	}
 	return makers
 }
@@ -93,5 +92,7 @@ func (e *etagMaker) finish() string {
 	if e.partBytes == 0 {
 		return hex.EncodeToString(sums)
 	}
-	return fmt.Sprintf("%x-%d", md5.Sum(sums), len(sums)/md5.Size)
+	whole := NewMD5()
+	whole.Write(sums)
+	return fmt.Sprintf("%x-%d", whole.Sum(nil), len(sums)/whole.Size())
 }

@@ -98,4 +98,10 @@ func TestAStoreWorksWithOnlyTheAlgorithmsOfFIPS140(t *testing.T) {
 	wantError(t, bucket.Probe(t.Context(), machine.System(), store, "n"), nil)
 	wantError(t, store.Delete(t.Context(), []string{"k"}), nil)
 	create(t, bucket.NewMemory(time.Now), "k", "x")
+	for _, etag := range []string{"", "of-1"} { // An adoption works out the ETag of an upload in one piece, or in parts.
+		originals := buckettest.NewVersions()
+		alias := originals.Upload("old/f", buckettest.Version{Body: "x", ETag: etag})
+		_, err := bucket.NeededDigest(t.Context(), originals, alias.Key(), 1)
+		wantError(t, err, nil)
+	}
 }

@@ -2,7 +2,6 @@ package buckettest
 
 import (
 	"context"
-	"crypto/md5"
 	"fmt"
 	"maps"
 	"slices"
@@ -48,7 +47,9 @@ func (v *Versions) Upload(key string, version Version) model.Alias {
 	v.uploads++
 	version.id = fmt.Sprint("v", v.uploads)
 	if version.ETag == "" {
-		version.ETag = fmt.Sprintf("%x", md5.Sum([]byte(version.Body)))
+		sum := bucket.NewMD5()
+		sum.Write([]byte(version.Body))
+		version.ETag = fmt.Sprintf("%x", sum.Sum(nil))
 	}
 	if version.Modified.IsZero() {
 		version.Modified = time.Now()
