@@ -80,6 +80,20 @@ func TestTheBucketPoliciesForbidWhatARoleDoesNotNeed(t *testing.T) {
 	}
 }
 
+// By S3's reference, a denial of s3:DeleteObjectVersion also refuses the delete of an object that has no version.
+func TestOnlyThePolicyForABucketWithVersionsDeniesDeletingThem(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]bool{"bucket": false, "bucket-with-versions": true} {
+		denies := false
+		for _, s := range readPolicy(t, name).Statement {
+			denies = denies || s.Effect == "Deny" && slices.Contains(s.Action, "s3:DeleteObjectVersion")
+		}
+		if denies != want {
+			t.Errorf("%s.json denies it: %v", name, denies)
+		}
+	}
+}
+
 // policy is as much of an IAM policy as the shipped ones use.
 type policy struct {
 	Statement []struct {
@@ -89,8 +103,8 @@ type policy struct {
 	}
 }
 
-func readPolicy(t *testing.T, role model.Role) (p policy) {
-	text, err := os.ReadFile(filepath.Join("..", "deploy", "iam", string(role)+".json"))
+func readPolicy[Name ~string](t *testing.T, name Name) (p policy) {
+	text, err := os.ReadFile(filepath.Join("..", "deploy", "iam", string(name)+".json"))
 	if err := errors.Join(err, json.Unmarshal(text, &p)); err != nil {
 		t.Fatal(err)
 	}

@@ -124,7 +124,7 @@ func (w *Runner) probe(ctx context.Context) error {
 	// A probe has many requests, and waits for each. A second one gets past a request that was lost.
 	hedging := machine.Hedging{Delay: probeTime + stallAfter, Most: 2, Settles: func(err error) bool { return errors.Is(err, bucket.ErrUnfit) }}
 	_, err := machine.Hedge(ctx, w.deps.Runtime, hedging, func(ctx context.Context, _ int) (none struct{}, _ error) {
-		return none, bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket.As(transfer.Control).Once(), w.deps.Node)
+		return none, bucket.ProbeAndWarn(ctx, w.deps.Runtime, w.deps.Bucket.As(transfer.Control).Once(), w.deps.Node, w.deps.Logger)
 	})
 	if err == nil {
 		w.probed.Store(true)

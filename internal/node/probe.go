@@ -22,7 +22,7 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 	}
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, startProbeTimeout)
 	defer cancel()
-	err := bucket.Probe(ctx, cfg.Runtime, cfg.Bucket.Once(), cfg.Name)
+	err := bucket.ProbeAndWarn(ctx, cfg.Runtime, cfg.Bucket.Once(), cfg.Name, cfg.Logger)
 	if errors.Is(err, bucket.ErrUnfit) {
 		return false, err
 	}

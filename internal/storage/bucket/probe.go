@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -47,12 +48,14 @@ type probe struct {
 	Store
 	runtime machine.Runtime
 	prefix  string
+	// logger is told what is wrong with a store that can still be used.
+	logger *slog.Logger
 }
 
 func newProbe(runtime machine.Runtime, store Store, node string) probe {
 	var random [8]byte
 	_, _ = runtime.Read(random[:]) // It never fails.
-	return probe{store, runtime, fmt.Sprintf("%s%s%s%x-", probePrefix, node, probeFolder, random)}
+	return probe{store, runtime, fmt.Sprintf("%s%s%s%x-", probePrefix, node, probeFolder, random), slog.New(slog.DiscardHandler)}
 }
 
 // ProbeLength stores so many zeros, and deletes them. If that fails, a later probe deletes what is left.
@@ -76,7 +79,13 @@ func ProbeWriting(ctx context.Context, store Store, node string) error {
 // could not give, whatever requests were lost or late. Any other error proves nothing, as when the
 // bucket is unreachable: try again later.
 func Probe(ctx context.Context, runtime machine.Runtime, store Store, node string) error {
+	return ProbeAndWarn(ctx, runtime, store, node, slog.New(slog.DiscardHandler))
+}
+
+// ProbeAndWarn is Probe, and also logs what a store that passes will keep a leader from doing.
+func ProbeAndWarn(ctx context.Context, runtime machine.Runtime, store Store, node string, logger *slog.Logger) error {
 	p := newProbe(runtime, store, node)
+	p.logger = logger
 
 	// One plain write comes first, so a store that is down or denies the node gets one request and not thirty.
 	etag, err := p.createFresh(ctx, p.prefix+plainKey, "first")
@@ -266,7 +275,12 @@ func (p probe) checkListing(ctx context.Context) (leftovers []string, err error)
 }
 
 func (p probe) checkDelete(ctx context.Context, keys []string) error {
-	if err := p.Delete(ctx, keys); err != nil {
+	err := p.Delete(ctx, keys)
+	if errors.Is(err, ErrDenied) {
+		p.logger.Warn("the bucket denies deletes, and a leader that cannot delete frees no space and erases nothing: "+
+			"allow s3:DeleteObject, and deny s3:DeleteObjectVersion only in a bucket with versions", "error", err)
+	}
+	if err != nil {
 		return err
 	}
 	// A late copy of the first write may create the key again, but not with a later body.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -220,6 +221,17 @@ func TestProbeGivesNoVerdictWithoutEvidence(t *testing.T) {
 		store, requests := scripted(t, reply)
 		if err := bucket.Probe(t.Context(), machine.System(), store, "n"); err == nil || errors.Is(err, bucket.ErrUnfit) || requests.Load() != 1 {
 			t.Errorf("got %v after %d requests, want an error that is no verdict after one", err, requests.Load())
+		}
+	}
+}
+
+func TestProbePassesAStoreThatDeniesDeletesAndSaysSo(t *testing.T) {
+	for _, answer := range []error{bucket.ErrDenied, &bucket.UndeletedError{Err: bucket.ErrDenied}, bucket.ErrThrottled} {
+		var log strings.Builder
+		store := quirky{Memory: bucket.NewMemory(time.Now), delete: func() error { return answer }}
+		wantError(t, bucket.ProbeAndWarn(t.Context(), machine.System(), store, "n", slog.New(slog.NewTextHandler(&log, nil))), nil)
+		if strings.Contains(log.String(), "denies deletes") != errors.Is(answer, bucket.ErrDenied) {
+			t.Errorf("after %v the log has %q", answer, log.String())
 		}
 	}
 }
