@@ -7,6 +7,7 @@
 //   - A lane is one kind of work on one table. It is looked at only when something has woken it: a change
 //     to the table, the end of a job, or the time at which its next work falls due.
 //   - Each kind has its own queue of lanes and its own pool of jobs and memory, so no kind waits for another.
+//   - Turns outlast terms: a new leader begins with the lanes that have waited longest.
 //   - A lane's first job may use all of the pool, and its others only half. So a table with a backlog, or
 //     one whose jobs hang, leaves room for the rest.
 //   - If the first jobs of several lanes fill the pool and hang, they are displaced, and then share half of it.
@@ -14,6 +15,7 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +32,8 @@ const (
 	// jobs at which it takes no further turn. They are opened by one entry, behind which clients wait.
 	roundCost = 8192
 	roundJobs = 128
+	// A new leader reads runsPerLane of the latest runs for each lane. Its first windows wait for that.
+	runsPerLane = 4
 	// retryRest is the rest of a lane whose job did not land.
 	retryRest = 100 * time.Millisecond
 	// filePause is the rest for each file that was read in vain, so that searching cannot hold a core.
@@ -159,6 +163,30 @@ func (p *Planner) follow(view *state.View) {
 		if r := view.Jobs().Table(name).Rollup; r != nil {
 			p.wake(r.Source)
 		}
+	}
+	if before == nil {
+		p.resumeTurns()
+	}
+}
+
+// resumeTurns puts last the lanes whose jobs have lately landed. A term may end before each lane has had a turn, so
+// terms that all began in one order would never reach the last tables.
+func (p *Planner) resumeTurns() {
+	landed, unread := map[jobs.Kind]map[string]uint64{}, 0
+	for _, k := range p.kinds {
+		landed[k.Kind] = map[string]uint64{}
+		unread += runsPerLane * len(k.queue.ready)
+	}
+	for run := range p.view.Jobs().Runs() {
+		if unread--; unread < 0 {
+			break
+		}
+		if lanes, table := landed[run.Kind], cmp.Or(run.Into, run.Table); lanes != nil {
+			lanes[table] = max(lanes[table], run.Index)
+		}
+	}
+	for _, k := range p.kinds {
+		k.queue.reorder(landed[k.Kind], p.view.Position().Term)
 	}
 }
 

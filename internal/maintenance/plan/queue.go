@@ -2,6 +2,8 @@ package plan
 
 import (
 	"cmp"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -31,6 +33,22 @@ func (q *queue) wake(table string) {
 		q.woken[table] = true
 	case !q.isReady[table]:
 		q.ready, q.isReady[table] = append(q.ready, table), true
+	}
+}
+
+// reorder sorts the ready tables by when they were last served. The seed decides among equals, so that none is always last.
+func (q *queue) reorder(served map[string]uint64, seed uint64) {
+	type place struct {
+		table       string
+		served, lot uint64
+	}
+	places, lots := make([]place, len(q.ready)), rand.NewPCG(seed, 0)
+	for i, table := range q.ready {
+		places[i] = place{table, served[table], lots.Uint64()}
+	}
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.served, b.served), cmp.Compare(a.lot, b.lot)) })
+	for i := range places {
+		q.ready[i] = places[i].table
 	}
 }
 
