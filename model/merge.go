@@ -10,7 +10,7 @@ type Merger interface {
 }
 
 // The periods, aligned to the Unix epoch, by which files are offered to a Merger. Any but an hour is
-// offered only once it has ended, and not if it has over MaxOffered files.
+// offered only once it has ended, and not if it has over MaxOffered files. An hour with more is offered in parts.
 const (
 	MergeShift = 4 * time.Hour
 	MergeDay   = 24 * time.Hour

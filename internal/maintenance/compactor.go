@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -129,11 +130,10 @@ func (c *compactor) round(ctx context.Context, wall int64) (ended bool) {
 func (c *compactor) takeTurn(ctx context.Context, p period, wall int64) (more bool) {
 	w := c.queue.turn(p)
 	if w.counted != wall {
-		o := offersOf(c.Replica.View(), p, c.owns)
-		c.queue.count(w, wall, o.files, c.ready(o), o.obstructed)
+		c.count(p, w, wall)
 	}
 	if w.backlog > 0 {
-		taken := c.startMerge(ctx, p)
+		taken := c.startMerge(ctx, p, w)
 		c.queue.setBacklog(w, max(w.backlog-taken, 0))
 		more = taken > 0 && w.backlog > 0
 	}
@@ -143,19 +143,40 @@ func (c *compactor) takeTurn(ctx context.Context, p period, wall int64) (more bo
 	return more
 }
 
+// count looks at all of a period. It plans only as far as the first part that has work, and takes the files behind that for ready.
+func (c *compactor) count(p period, w *watch, wall int64) {
+	files, ready, obstructed := 0, 0, false
+	for o := range partsOf(c.Replica.View(), p, catalog.Cursor{}, c.owns) {
+		files += o.files
+		obstructed = obstructed || o.obstructed
+		if ready == 0 {
+			ready, w.from = c.ready(o), o.from
+		} else {
+			ready += o.files
+		}
+	}
+	c.queue.count(w, wall, files, ready, obstructed)
+}
+
 // startMerge returns the number of files that it has claimed. It picks them only once there is room for the merge,
 // since another compactor may have come first.
-func (c *compactor) startMerge(ctx context.Context, p period) (files int) {
+func (c *compactor) startMerge(ctx context.Context, p period, w *watch) (files int) {
 	if c.room.await(ctx) != nil {
 		return 0
 	}
 	view := c.Replica.View()
-	o := offersOf(view, p, c.owns)
-	merge := c.pick(view, o)
-	if len(merge.Inputs) == 0 || !c.claim(ctx, merge, o.stripeTag) {
-		return 0
+	for o := range partsOf(view, p, w.from, c.owns) {
+		merge := c.pick(view, o)
+		if len(merge.Inputs) == 0 {
+			continue
+		}
+		w.from = o.from
+		if !c.claim(ctx, merge, o.stripeTag) {
+			return 0
+		}
+		return len(merge.Inputs)
 	}
-	return len(merge.Inputs)
+	return 0
 }
 
 // ready counts the files that the executor would merge, as far as a merge for each stripe goes.

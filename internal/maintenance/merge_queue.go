@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
 )
 
 // A period is looked at when a file is added to it, and then less and less often, as the executor may
@@ -38,6 +40,8 @@ type watch struct {
 	active, next, counted int64
 	// files is that count. Of those, backlog were ready to be merged and are not yet claimed.
 	files, backlog int
+	// from is where the first part begins that had any of those.
+	from catalog.Cursor
 	// turn is the number of its last turn.
 	turn uint64
 }

@@ -2,11 +2,13 @@ package maintenance
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -21,17 +23,34 @@ type period struct {
 
 func (p period) wide() bool { return p.span.Max-p.span.Min >= int64(time.Hour) }
 
-// offers is what can be merged in a period.
+// offers is what can be merged in a part of a period.
 type offers struct {
 	// Each of sets holds files that may be merged with each other, in order of time.
 	sets [][]model.File
-	// files counts those of the period, and obstructed is set if another job is in the way of one.
+	// files counts those of the part, and obstructed is set if another job is in the way of one.
 	files      int
 	obstructed bool
 	stripeTag  string
+	// The part begins after from. If the period has more files, they come after last.
+	from, last catalog.Cursor
+	more       bool
 }
 
-func offersOf(view *state.View, p period, owns func(model.File) bool) (o offers) {
+// partsOf yields a period's offers after a cursor, in parts of up to model.MaxOffered files. The choice of a merge
+// reads all that is offered, so a whole backlog would cost its square. A wide period can wait until it fits one part.
+func partsOf(view *state.View, p period, from catalog.Cursor, owns func(model.File) bool) iter.Seq[offers] {
+	return func(yield func(offers) bool) {
+		for {
+			o := offersOf(view, p, from, owns)
+			if o.more && p.wide() || !yield(o) || !o.more {
+				return
+			}
+			from = o.last
+		}
+	}
+}
+
+func offersOf(view *state.View, p period, from catalog.Cursor, owns func(model.File) bool) (o offers) {
 	obstacles := slices.DeleteFunc(view.Jobs().Obstacles(jobs.Compaction, p.table, view.Position().Term, clockOf(view)), func(job *logpb.Job) bool {
 		return job.Shard != p.shard
 	})
@@ -42,15 +61,17 @@ func offersOf(view *state.View, p period, owns func(model.File) bool) (o offers)
 		o.obstructed = o.obstructed || hit
 		return !hit
 	}
-	o.stripeTag = view.Jobs().Table(p.table).StripeTag
+	o.from, o.stripeTag = from, view.Jobs().Table(p.table).StripeTag
 	windows, sets := openWindowsOf(view, p.table), map[[2]int64][]int{}
-	for file := range view.Files(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}) {
+	for file := range view.FilesAfter(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}, from) {
 		if file.Span.Min < p.span.Min || !owns(file) || model.IsKept(file.Key) { // To merge a kept original would only copy it.
 			continue
 		}
-		if o.files++; p.wide() && o.files > model.MaxOffered {
-			return offers{}
+		if o.more = o.files == model.MaxOffered; o.more {
+			break
 		}
+		o.files++
+		o.last = catalog.CursorAt(file)
 		if o.stripeTag = cmp.Or(o.stripeTag, file.Striping.Tag); !free(&file, &file) {
 			continue
 		}
