@@ -14,7 +14,10 @@ A second leaf over the time's own bytes would cost nothing, but was not built: o
 
 **Cost.** A file with finer times has one more column, of up to about 2 bytes a row before compression, and the format's version 5. Other programs see that column in some files and not in others. Every other file is 20 bytes longer.
 
-**Left.** In files from below level 6 a retry and a near neighbour look alike to DuckDB. To fail there would fail every table that has had a retry.
+**Third fix.** In files from below level 6 a retry and a near neighbour look alike to DuckDB. The script now fails there, and where a pending delete ends within such a row's microsecond.
+The user can say that the table has only whole microseconds, which is true of most, and the script is then exact.
+To have the finish of the upgrade rewrite every such file that overlaps another was weighed. The merges of one hour often overlap, so that could copy much of the bucket, and a later correction would make a new overlap.
+The cost is that a table with an old retry, which no merge has met, needs that one line.
 
 **Tried,** with DuckDB 1.5.1 on a file that has the times 1,001 and 1,002 ns:
 
@@ -24,6 +27,6 @@ A second leaf over the time's own bytes would cost nothing, but was not built: o
 | `read_parquet` with a `schema` that names `TIMESTAMP_NS` or `BIGINT` | It reads the zoned type first, and has no cast from that. |
 | The same file without the mark of UTC | Both times are right. But that helps no stored file, and every other program would take the times of new ones for local, so it was not built. |
 
-**Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`, `TestTheDocumentedScriptTellsThemApartInFilesThatOverlap`, `TestTheDocumentedScriptGivesKeelsonsAnswerToTheNanosecond`, `TestEveryRowHasItsNanosecondsIfAnyHasSome`. `TestTheDocumentedScriptTellsThemApartInFilesOfLevel5` is expected to fail.
+**Test.** `TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart`, `TestTheDocumentedScriptTellsThemApartInFilesThatOverlap`, `TestTheDocumentedScriptGivesKeelsonsAnswerToTheNanosecond`, `TestEveryRowHasItsNanosecondsIfAnyHasSome`. `TestTheDocumentedScriptGuessesNoNanosecondsOfAnOldFile`.
 
 **What the second fix broke,** by a tester (a model). DuckDB's plain read of several files fails if the first has the column and another lacks it. To give every file the column would still fail across an upgrade, and was not tried. The fix stays, since this failure is loud and the old answer was wrong in silence. `TestDuckDBReadsFilesOfFineAndWholeTimesTogether` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** The script reads those columns into `F_min` and `F_max` too. They keep their own names as well.
 
-**Cost.** Beside a double, such a bound is given as the nearest double.
+**Second fix.** Beside any small bound, such a one was still given as the nearest double. The column is now a `HUGEINT` if all of its doubles are whole.
 
-**Test.** `TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds`.
+**Cost.** One more pass over a rollup that has such a bound. No type holds both these integers and fractions, so a field with both keeps doubles, and has the exact bounds in `F_max::integer`.
+
+**Test.** `TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds`, `TestTheDocumentedScriptGivesARollupsLargeIntegerBoundsExactly`.

@@ -111,12 +111,12 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	for field, as := range map[string]string{"power": "double", "long": "double", "odd": "double", "mixed": "double", "rare": "double", "wide": "bigint", "top": "ubigint"} {
 		query += fmt.Sprintf("select '%s', count(*), bit_xor(hash(time, t, %[1]s::%s)) from points('%[1]s');", field, as)
 	}
-	want := askDuckDB(t, n, "m", query)
-	if got := askDuckDB(t, quick, "m", query); got != want {
+	want := askDuckDB(t, n, "m", query, wholeMicroseconds)
+	if got := askDuckDB(t, quick, "m", query, wholeMicroseconds); got != want {
 		t.Errorf("from dense flushes:\n%swant\n%s", got, want)
 	}
 	expect := func(when string) {
-		if got := askDuckDB(t, n, "m", query); got != want {
+		if got := askDuckDB(t, n, "m", query, wholeMicroseconds); got != want {
 			t.Errorf("%s:\n%swant\n%s", when, got, want)
 		}
 	}

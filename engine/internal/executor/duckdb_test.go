@@ -46,16 +46,18 @@ func TestDuckDBReadsTheFiles(t *testing.T) {
 	expect("r", "time,site,power_count,power_sum,power_min,power_max\n0,a,2,4.0,1.0,3.0\n")
 }
 
+const wholeMicroseconds = "set variable whole_microseconds = true"
+
 // askDuckDB runs a query after the documented script.
-func askDuckDB(t *testing.T, n *fakeNode, table, query string) string {
-	out, err := runDuckDB(t, n, table, query)
+func askDuckDB(t *testing.T, n *fakeNode, table, query string, settings ...string) string {
+	out, err := runDuckDB(t, n, table, query, settings...)
 	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return out
 }
 
-func runDuckDB(t *testing.T, n *fakeNode, table, query string) (string, error) {
+func runDuckDB(t *testing.T, n *fakeNode, table, query string, settings ...string) (string, error) {
 	folder, files := t.TempDir(), n.FilesOf(table, model.AllTime())
 	for i := range files {
 		body := n.Objects[files[i].Key]
@@ -68,7 +70,7 @@ func runDuckDB(t *testing.T, n *fakeNode, table, query string) (string, error) {
 		t.Fatal("cannot write the listing", err)
 	}
 	variables := fmt.Sprintf("set variable listing = '%s/listing.json'; set variable folder = '%[1]s/'", folder)
-	out, err := exec.Command("duckdb", "-csv", "-noheader", "-nullvalue", "", "-c", variables, "-c", ".read ../../../docs/points.sql", "-c", query).CombinedOutput()
+	out, err := exec.Command("duckdb", "-csv", "-noheader", "-nullvalue", "", "-c", strings.Join(append(settings, variables), "; "), "-c", ".read ../../../docs/points.sql", "-c", query).CombinedOutput()
 	return strings.ReplaceAll(string(out), "\r", ""), err
 }
 
@@ -81,7 +83,7 @@ func TestTheDocumentedScriptSaysThatAListingHasNoFiles(t *testing.T) {
 
 func TestTheDocumentedScriptGivesKeelsonsAnswer(t *testing.T) {
 	need.Program(t, "duckdb")
-	n, random := newFakeNode(), rand.New(rand.NewPCG(1, 2))
+	n, random := nodeAtLevel6(), rand.New(rand.NewPCG(1, 2))
 	hide := func(table string) {
 		for i := range n.Files {
 			if file := &n.Files[i]; file.Table == table {
@@ -160,7 +162,7 @@ func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
 		"names that differ in case": {writes: []string{tags + "kw=1i 1000", tags + "kW=5i 2000", tags + "kw=2i,kW=7i 3000"}, field: "kw::2", want: "2,3\n"},
 		"the script's own names":    {writes: []string{tags + "kw=1i,_version=9i,r=1,filename=1,_row=1 1000", tags + "kw=2i,_version=1i 1000"}, field: "kw", want: "1,2\n"},
 	} {
-		n := newFakeNode()
+		n := nodeAtLevel6()
 		for _, text := range c.writes {
 			n.MustWrite(t, text)
 		}
@@ -193,23 +195,31 @@ func TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds(t *testing.T) {
 
 func TestTheDocumentedScriptGivesARollupsLargeIntegerBoundsExactly(t *testing.T) {
 	need.Program(t, "duckdb")
-	n := newFakeNode()
-	n.MustWrite(t, "m at=1i 0\nm at=9007199254740993i 5000")
-	n.MustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 5000, Span: model.AllTime()})
-	var wrong error
-	switch got := askDuckDB(t, n, "r", "select max(at_max)::hugeint from visible"); got {
-	case "9007199254740993\n":
-	case "9007199254740992\n":
-		wrong = fmt.Errorf("the bound is rounded to %s", got)
-	default:
-		t.Fatalf("the bound is %s", got)
+	for values, want := range map[string]string{
+		"1i 9007199254740993i":                           "1,9007199254740993\n",
+		"-9223372036854775807i 5i 18446744073709551615u": "-9223372036854775807,18446744073709551615\n",
+		"2.0 9007199254740993i":                          "2,9007199254740993\n",
+		"1.5 1e300 9007199254740993i":                    "1.5,1e+300\n",
+		"1i 2i":                                          "1.0,2.0\n",
+	} {
+		n := newFakeNode()
+		for i, value := range strings.Fields(values) {
+			n.MustWrite(t, fmt.Sprintf("m at=%s %d", value, 5000*i))
+			n.MustRollUp(t, model.RollupTask{Table: "m", Into: "one", Window: 5000, Span: model.Span{Min: 5000 * int64(i), Max: 5000 * int64(i)}})
+			n.Files[len(n.Files)-1].Table = "apart"
+		}
+		n.MustRollUp(t, model.RollupTask{Table: "m", Into: "together", Window: 5000, Span: model.AllTime()})
+		for _, table := range []string{"apart", "together"} {
+			if got := askDuckDB(t, n, table, "select min(at_min), max(at_max) from visible"); got != want {
+				t.Errorf("%s, in files %s: the bounds are %s", values, table, got)
+			}
+		}
 	}
-	known.Bug(t, wrong)
 }
 
 func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 	need.Program(t, "duckdb")
-	n := newFakeNode()
+	n := nodeAtLevel6()
 	n.MustWrite(t, `m state=0,kw="n/a",both=1 1000`+"\n"+`m state="a",kw=9,both="x" 2000`)
 	n.MustWrite(t, `m state="b",kw=10 1000`)
 	for field, want := range map[string]string{"state": "2,2,b\n", "kw": "2,2,10.0\n", "both": "2,1,1.0\n"} {
@@ -243,7 +253,7 @@ func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
 
 func TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart(t *testing.T) {
 	need.Program(t, "duckdb")
-	n := newFakeNode()
+	n := nodeAtLevel6()
 	n.MustWrite(t, "m power=1 1001")
 	n.MustWrite(t, "m power=1 1002")
 	n.MustWrite(t, "m power=5 1002")
@@ -255,17 +265,50 @@ func TestTheDocumentedScriptTellsPointsOfOneMicrosecondApart(t *testing.T) {
 	}
 }
 
-func TestTheDocumentedScriptTellsThemApartInFilesOfLevel5(t *testing.T) {
+func TestTheDocumentedScriptGuessesNoNanosecondsOfAnOldFile(t *testing.T) {
 	need.Program(t, "duckdb")
+	const count = "select count(*), sum(power) from points('power')"
+	for name, c := range map[string]struct {
+		old, later string
+		deleted    *model.Span
+		// want is empty if the script must fail.
+		want string
+	}{
+		"a near neighbour":                {old: "m power=1 1001\nm power=1 5000", later: "m power=1 1002"},
+		"a correction":                    {old: "m power=1 1000\nm power=1 5000", later: "m power=4 1000"},
+		"a delete within a microsecond":   {old: "m power=1 1001\nm power=1 5000", later: "m power=1 9000", deleted: &model.Span{Min: 1002, Max: 3999}},
+		"another microsecond":             {old: "m power=1 1001\nm power=1 5000", later: "m power=1 2001", want: "3,3.0\n"},
+		"another series":                  {old: "m power=1 1001\nm power=1 5000", later: "m,site=a power=1 1001", want: "3,3.0\n"},
+		"files that share no nanosecond":  {old: "m power=1 1001", later: "m power=1 1002", want: "2,2.0\n"},
+		"a delete of a whole microsecond": {old: "m power=1 1001\nm power=1 5000", later: "m power=1 9000", deleted: &model.Span{Min: 1000, Max: 1999}, want: "2,2.0\n"},
+	} {
+		n := withOldFile(t, c.old, c.later)
+		if c.deleted != nil {
+			n.Files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: *c.deleted}}
+		}
+		got, err := runDuckDB(t, n, "m", count)
+		if refused := err != nil && strings.Contains(got, filepath.Base(n.Files[0].Key)+" is an old file"); c.want == "" && !refused || c.want != "" && got != c.want {
+			t.Errorf("%s: got %s and %v", name, got, err)
+		}
+	}
+}
+
+func TestTheDocumentedScriptTakesTheWordThatOldTimesAreWholeMicroseconds(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := withOldFile(t, "m power=1 1000\nm power=1 5000", "m power=4 1000\nm power=8 5001")
+	if got := askDuckDB(t, n, "m", "select count(*), sum(power) from points('power')", wholeMicroseconds); got != "3,13.0\n" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// withOldFile writes some lines as level 5 did, and then others.
+func withOldFile(t *testing.T, old, later string) *fakeNode {
 	n := newFakeNode()
 	n.AtLevel = 5
-	n.MustWrite(t, "m power=1 1001\nm power=1 5000")
-	n.MustWrite(t, "m power=1 1002")
-	var wrong error
-	if got := askDuckDB(t, n, "m", "select count(*) from points('power')"); got != "3\n" {
-		wrong = fmt.Errorf("it counts %s", got)
-	}
-	known.Bug(t, wrong)
+	n.MustWrite(t, old)
+	n.AtLevel = 6
+	n.MustWrite(t, later)
+	return n
 }
 
 func TestDuckDBReadsFilesOfFineAndWholeTimesTogether(t *testing.T) {

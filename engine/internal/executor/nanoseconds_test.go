@@ -67,6 +67,7 @@ func TestTheDocumentedScriptCountsAPointOnceAcrossAnUpgrade(t *testing.T) {
 	n.AtLevel = 6
 	n.MustWrite(t, "m power=2 2001")
 	n.MustWrite(t, "m power=4 3000")
+	n.MustRewrite(t, n.Files[:1]) // Until then the script cannot tell these from near neighbours, and fails.
 	if got := askDuckDB(t, n, "m", "select count(*), sum(power) from points('power')"); got != "3,7.0\n" {
 		t.Errorf("got %s", got)
 	}
