@@ -49,6 +49,8 @@ func (d *door) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor > 1 {
 			visitorOf(connOf(r)).addStream()
+		} else {
+			visitorOf(connOf(r)).serve()
 		}
 		held, admitted := budget.Reservation{Part: d.headers}, false
 		defer held.Release()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -52,6 +53,8 @@ type visitor struct {
 	// unanswered is by how much it has sent more than it took, while an answer was waiting for it.
 	unanswered int64
 	writing    bool
+	// serving is set over HTTP/1 from the end of a request's headers until its answer has been sent.
+	serving bool
 	// hurried is set while net/http waits for the rest of a request, which shows only in its deadline.
 	hurried bool
 	// gone is set once it is no longer counted: it is closed or evicted, or a peer has hijacked it.
@@ -120,9 +123,23 @@ func (v *visitor) Read(p []byte) (int, error) {
 		}
 	})
 	if needs != nil && n > 0 && !v.takeTurn(needs) {
-		return 0, net.ErrClosed
+		n, err = 0, net.ErrClosed
+	}
+	if err != nil && v.isCutOff(err) {
+		// net/http would take the headers so far for malformed, and answer 400, on which agents drop their points.
+		_ = v.CloseWrite() // fails only on a closed connection
 	}
 	return n, err
+}
+
+// isCutOff reports whether a read has failed because this node would wait no longer for a request.
+func (v *visitor) isCutOff(err error) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.hijacked || v.multiplexed || v.serving {
+		return false
+	}
+	return v.gone || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (v *visitor) Write(p []byte) (int, error) {
@@ -171,6 +188,9 @@ func (v *visitor) SetReadDeadline(t time.Time) error {
 	v.update(func() { v.hurried = !t.IsZero() && time.Until(t) <= headerTimeout })
 	return v.Conn.SetReadDeadline(t)
 }
+
+// serve notes that the headers of a request over HTTP/1 are whole.
+func (v *visitor) serve() { v.update(func() { v.serving = true }) }
 
 // addStream charges for a request over HTTP/2.
 func (v *visitor) addStream() {
@@ -233,6 +253,7 @@ func follow(conn net.Conn, state http.ConnState) {
 				v.received = 0
 			}
 			v.forgetStreams()
+			v.serving = false
 		})
 	case http.StateHijacked, http.StateClosed: // Only a peer that was accepted gets its connection.
 		v.update(func() {
