@@ -93,6 +93,24 @@ func (s secured) token(right model.Right) string {
 	return token
 }
 
+func TestAnAgentOfInfluxDB1KeepsItsPointsWhileItsTokenIsExpired(t *testing.T) {
+	s := assembleSecured(t)
+	for _, path := range []string{"/write", "/api/v2/write"} {
+		s.Handle("POST "+path, model.IngestRight, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a write was let in") }))
+	}
+	s.serve()
+	expired, err := s.authority.Token(identity.Holder{Name: "gateway", Rights: []model.Right{model.IngestRight}}, time.Nanosecond)
+	s.check(err)
+	write := func(path, token string) *http.Request {
+		req := s.request(path, strings.NewReader("m f=1 1"))
+		req.SetBasicAuth("gateway", token)
+		return req
+	}
+	s.expect(s.plain, write("/write", expired), http.StatusServiceUnavailable, `"error"`, "expired at")
+	s.expect(s.plain, write("/api/v2/write", expired), http.StatusUnauthorized, "expired at")
+	s.expect(s.plain, write("/write", expired+"A"), http.StatusUnauthorized, "damaged")
+}
+
 func TestEachRouteDemandsItsRight(t *testing.T) {
 	s := startSecured(t)
 	for path, needs := range map[string]model.Right{

@@ -98,16 +98,19 @@ func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([]
 	return chain[0].Verify(options)
 }
 
+// ErrExpired marks a credential whose only fault is that its time has passed.
+var ErrExpired = errors.New("expired")
+
 // admit applies the checks whose outcome can change while a connection stays open.
 func (m *material) admit(h Holder, expires time.Time) (Holder, error) {
-	if time.Now().After(expires) {
-		return Holder{}, fmt.Errorf("the credential of %q expired at %s", h.Name, expires.UTC().Format(time.RFC3339))
-	}
 	if m.revokes(h.Name) {
 		return Holder{}, fmt.Errorf("the credential of %q is revoked", h.Name)
 	}
 	if m.told.revoke(h) {
 		return Holder{}, fmt.Errorf("the credential of %q is revoked by a writer's file", h.Name)
+	}
+	if time.Now().After(expires) {
+		return Holder{}, fmt.Errorf("the credential of %q %w at %s", h.Name, ErrExpired, expires.UTC().Format(time.RFC3339))
 	}
 	return h, nil
 }

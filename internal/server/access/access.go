@@ -3,6 +3,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -90,8 +91,9 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The handler may change the request's header while the credential is checked again.
 		proof := &http.Request{TLS: r.TLS, Header: http.Header{"Authorization": r.Header["Authorization"]}}
-		holder, err := g.authenticate(proof)
+		holder, err := g.credentials.Authenticate(proof)
 		if err != nil {
+			err = model.Refuse(reasonToRefuse(r, err), "%v", err)
 			// A browser would hide a challenge from the status page, and with it why its token is refused.
 			if proof.Header.Get("Authorization") == "" || r.Header.Get("Sec-Fetch-Dest") != "empty" {
 				w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
@@ -107,11 +109,14 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 			return
 		}
 		c := caller{holder, func() error {
-			_, err := g.authenticate(proof)
-			if err != nil && proof.Header.Get("Authorization") == "" {
+			_, err := g.credentials.Authenticate(proof)
+			if err == nil {
+				return nil
+			}
+			if proof.Header.Get("Authorization") == "" {
 				admit.CloseConn(r) // only a new connection can show a renewed certificate
 			}
-			return err
+			return model.Refuse(model.Unauthenticated, "%v", err)
 		}}
 		ctx, end := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, c))
 		defer end(nil)
@@ -124,12 +129,12 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 	})
 }
 
-func (g Guard) authenticate(r *http.Request) (identity.Holder, error) {
-	holder, err := g.credentials.Authenticate(r)
-	if err != nil {
-		return holder, model.Refuse(model.Unauthenticated, "%v", err)
+// reasonToRefuse has an agent of InfluxDB 1 keep its points until its credential is renewed. It drops them after any 4xx.
+func reasonToRefuse(r *http.Request, failure error) model.Reason {
+	if r.URL.Path == admit.InfluxWritePath && errors.Is(failure, identity.ErrExpired) {
+		return model.Unreachable
 	}
-	return holder, nil
+	return model.Unauthenticated
 }
 
 // CutDisowned closes a peer's link once its certificate has expired or is withdrawn. A peer that has renewed it dials again.

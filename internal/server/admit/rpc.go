@@ -119,13 +119,17 @@ var errorWriter = connect.NewErrorWriter()
 // is also InfluxDB's form.
 func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	err = api.ErrorOf(err)
-	if r.URL.Path == influxQLPath {
+	if r.URL.Path == influxQLPath || r.URL.Path == InfluxWritePath {
 		w = influxError{w, err.Error()}
 	}
 	_ = errorWriter.Write(w, r, err) // fails only if the client has gone
 }
 
-const influxQLPath = "/query"
+// The paths of InfluxDB 1.
+const (
+	InfluxWritePath = "/write"
+	influxQLPath    = "/query"
+)
 
 // influxError adds the key "error" to an error in JSON. Some clients of InfluxDB 1 take an answer without it for an
 // empty result, whatever its status.
