@@ -9,7 +9,7 @@ import (
 const (
 	// A column takes about columnBytes until it is saved, and as few as 4 in the text.
 	columnBytes = 500
-	// requestColumns fits a request with the most tables and names, if each field has one type.
+	// requestColumns is as many as a flush can encode in time.
 	requestColumns = 1 << 20
 	// freeColumns are paid for by requestBytes.
 	freeColumns = 16

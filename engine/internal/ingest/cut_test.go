@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -96,13 +95,22 @@ func TestAFlushMakesDueJustTheWindowsThatItHasPointsIn(t *testing.T) {
 	})
 }
 
-func TestARequestWithTooManyGapsIsToBeSplit(t *testing.T) {
+func TestAFlushWithTooManyGapsNamesTheLongest(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
 	n.AtLevel, n.Rules.Window = host.GapLevel, time.Second
+	const lines, far = 2 * model.MaxChangeGaps, 100
 	until := time.Unix(1.7e9, 0)
-	if reply := n.Post(oneSeries(2*model.MaxChangeGaps, time.Minute, until)); reply.Code != http.StatusRequestEntityTooLarge || len(n.Objects) > 0 {
-		t.Errorf("%d %s, with %d objects", reply.Code, reply.Body, len(n.Objects))
+	n.MustWrite(t, oneSeries(lines, time.Minute, until)+oneSeries(far, 2*time.Minute, until.Add(-lines*time.Minute)))
+	var named, long int
+	for _, file := range n.Files {
+		for _, gap := range file.Gaps {
+			if named++; gap.Max-gap.Min > int64(time.Minute) {
+				long++
+			}
+		}
 	}
-	n.MustLoad(t, oneSeries(model.MaxChangeGaps, time.Minute, until), oneSeries(model.MaxChangeGaps, time.Minute, until.Add(-time.Hour*24*30)))
+	if count := n.Total(t, "m", "f").Count; count != lines+far || named != model.MaxChangeGaps || long < far-2 {
+		t.Errorf("%d points, with %d gaps, of which %d are long", count, named, long)
+	}
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -20,7 +21,8 @@ const memoryPerFileColumn = 1000
 // filesPerTable shares out a flush's files. Each column of each file takes time to encode, however few cells it has. So all
 // files together get no more than the widest request has, or it could never be saved in time.
 func filesPerTable(tables map[string][]*points.Pile, files int) int {
-	return min(max(minFilesPerTable, files/len(tables)), filesWithin(tables, requestColumns))
+	share := max(minFilesPerTable, files/len(tables))
+	return min(share, max(1, points.MaxTables/len(tables)), filesWithin(tables, requestColumns))
 }
 
 // filesWithin returns how many files each table may have, if all together are to have so many columns. It is at least one.
@@ -42,21 +44,10 @@ type tableObject struct {
 	model.Output
 }
 
-// errTooSparse is also the reason to save several writes apart.
-var errTooSparse = sparseError{}
-
-type sparseError struct{}
-
-func (sparseError) Error() string {
-	return fmt.Sprintf("the points leave over %d gaps between the windows of their rollups: split the body into several requests", model.MaxChangeGaps)
-}
-
-func (sparseError) Unwrap() error { return txn.ErrNotTogether }
-
 // encode returns files that share no point, as files that will have one log index must. Their rows
 // carry the version, unless it is zero.
 func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, catalog host.Catalog) (objects []tableObject, err error) {
-	l, gaps := layout{now: catalog.Now(), files: filesPerTable(tables, files), namesGaps: catalog.Level() >= host.GapLevel}, 0
+	l := layout{now: catalog.Now(), files: filesPerTable(tables, files), namesGaps: catalog.Level() >= host.GapLevel}
 	// A write is charged once for each column, however many files come to have it.
 	l.files = min(l.files, filesWithin(tables, int(catalog.Resources().Memory(model.IngestMemory).Size()/memoryPerFileColumn)))
 	for table, piles := range tables {
@@ -69,17 +60,39 @@ func encode(ctx context.Context, tables map[string][]*points.Pile, version uint6
 		if err != nil {
 			return nil, fmt.Errorf("table %q: %w", table, err)
 		}
-		for _, object := range ofTable {
-			gaps += len(object.gaps)
-		}
-		if objects = append(objects, ofTable...); gaps > model.MaxChangeGaps {
-			return nil, errTooSparse
-		}
+		objects = append(objects, ofTable...)
 	}
+	keepLongestGaps(objects, model.MaxChangeGaps)
 	return objects, nil
 }
 
-// encodeTable holds several writes together to the limits that the parser has held each one to.
+// keepLongestGaps leaves no more gaps than a change may name. One that is not named only has its windows rolled up again.
+func keepLongestGaps(objects []tableObject, most int) {
+	var lengths []uint64
+	for _, object := range objects {
+		for _, gap := range object.gaps {
+			lengths = append(lengths, uint64(gap.Max-gap.Min))
+		}
+	}
+	if len(lengths) <= most {
+		return
+	}
+	slices.Sort(lengths)
+	shortest := lengths[len(lengths)-most]
+	longer, _ := slices.BinarySearch(lengths, shortest+1)
+	ties := most - (len(lengths) - longer)
+	for i := range objects {
+		objects[i].gaps = slices.DeleteFunc(objects[i].gaps, func(gap model.Span) bool {
+			length := uint64(gap.Max - gap.Min)
+			if length == shortest {
+				ties--
+				return ties < 0
+			}
+			return length < shortest
+		})
+	}
+}
+
 func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush parquetfile.Flush, level int, l layout) (objects []tableObject, err error) {
 	all := points.Join(piles)
 	windows := l.occupiedBy(all.Times)
@@ -88,10 +101,10 @@ func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush 
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		rows, schema := sorted.Slice(part.Run), parquetfile.NewSchema()
-		schema.Add(rows)
-		if columns := len(schema) - 1; len(piles) > 1 && (columns > points.MaxColumns || columns*len(rows.Times) > points.MaxSlots) {
-			return nil, txn.ErrNotTogether
+		rows := sorted.Slice(part.Run)
+		schema, err := schemaOf(rows, len(piles))
+		if err != nil {
+			return nil, err
 		}
 		output, err := flush.Encode(table, schema, rows, level)
 		if err != nil {
@@ -101,4 +114,19 @@ func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush 
 		objects = append(objects, tableObject{table, l.policy.StripeTag, l.gaps(windows, output.Span), output})
 	}
 	return objects, nil
+}
+
+// schemaOf packs a file that is too wide or too sparse for columns, as a merge would. Other tools cannot read such
+// a file, so several writes are first tried apart.
+func schemaOf(rows *points.Vectors, writes int) (parquetfile.Schema, error) {
+	schema, cells := parquetfile.NewSchema(), 0
+	schema.Add(rows)
+	for _, column := range rows.Columns {
+		cells += len(column.Bits)
+	}
+	schema = schema.Fit(uint64(len(rows.Times)), uint64(cells))
+	if schema.Packed() && writes > 1 {
+		return nil, txn.ErrNotTogether
+	}
+	return schema, nil
 }

@@ -16,7 +16,7 @@ import (
 // numberedLines is how many refused lines a message lists. Clients log only the message.
 const numberedLines = 10
 
-// linesError says that a request had lines which were refused, and that the outcome of the others is known.
+// linesError says that a request had lines which were refused or flawed, and that the outcome of the others is known.
 //
 // InfluxDB's official clients hide an error from their caller if it says "partial write" or "unable
 // to parse", so no message here does.
@@ -28,15 +28,15 @@ type linesError struct {
 func (e *linesError) Error() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "line %d: %s", e.Named[0].Number, e.Named[0].Cause)
-	if e.Refused > 1 {
+	if faulty := e.Refused + e.Flawed; faulty > 1 {
 		var numbers []string
 		for _, line := range e.Named[:min(len(e.Named), numberedLines)] {
 			numbers = append(numbers, strconv.Itoa(line.Number))
 		}
-		if e.Refused > numberedLines {
+		if faulty > numberedLines {
 			numbers = append(numbers, "and more")
 		}
-		fmt.Fprintf(&text, "; %d lines were refused (%s)", e.Refused, strings.Join(numbers, ", "))
+		fmt.Fprintf(&text, "; %d lines %s (%s)", faulty, e.fate(), strings.Join(numbers, ", "))
 	}
 	if e.Unread > 0 {
 		fmt.Fprintf(&text, "; so many are malformed that none from line %d on was read", e.Unread)
@@ -45,6 +45,13 @@ func (e *linesError) Error() string {
 		return text.String() + "; nothing was written"
 	}
 	return fmt.Sprintf("%s; saved %d of %d lines", &text, e.saved, e.saved+e.Refused)
+}
+
+func (e *linesError) fate() string {
+	if e.Flawed > 0 {
+		return "have faults"
+	}
+	return "were refused"
 }
 
 // failure is the answer to a write that was not saved whole.
@@ -60,9 +67,11 @@ func (d *dialect) failureOf(err error) failure {
 	f := failure{status: http.StatusServiceUnavailable, message: err.Error()}
 	f.lines, _ = errors.AsType[*linesError](err)
 	switch reason := model.ReasonOf(err); {
-	case f.lines != nil && f.lines.Closed == f.lines.Refused:
+	case f.lines != nil && f.lines.Excess: // A client that then sends halves loses nothing.
+		f.status = http.StatusRequestEntityTooLarge
+	case f.lines != nil && f.lines.Closed == f.lines.Refused+f.lines.Flawed:
 		f.status = d.closed
-	case errors.Is(err, errTooLarge), errors.Is(err, errOverMemory), errors.Is(err, errTooManyColumns), errors.Is(err, errTooSparse):
+	case errors.Is(err, errTooLarge), errors.Is(err, errOverMemory), errors.Is(err, errTooManyColumns):
 		f.status = http.StatusRequestEntityTooLarge
 	case f.lines != nil, reason == model.Invalid && !errors.Is(err, txn.ErrRefused):
 		f.status = http.StatusBadRequest

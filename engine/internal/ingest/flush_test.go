@@ -115,19 +115,12 @@ func TestClientIsToldToRetryAfterAFaultOfTheCluster(t *testing.T) {
 	}
 }
 
-func TestWritesThatAreOnlyTooWideTogetherAreSaved(t *testing.T) {
-	wide := func(prefix string, tags int) string {
-		line := "m"
-		for i := range tags {
-			line += fmt.Sprintf(",%s%d=v", prefix, i)
-		}
-		return line + " f=1 1"
-	}
+func TestWritesThatAreOnlyTooWideTogetherAreSavedApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
-		statuses := postTogether(t, n, wide("a", 600), wide("b", 600), wide("c", 1000))
-		if count := n.Total(t, "m", "f").Count; fmt.Sprint(statuses) != "[204 204 400]" || count != 2 {
-			t.Fatalf("statuses %v, count %v", statuses, count)
+		statuses := postTogether(t, n, numbered(9000, "m a%d=1,f=1 1"), numbered(9000, "m b%d=1,f=1 2"))
+		if count := n.Total(t, "m", "f").Count; fmt.Sprint(statuses) != "[204 204]" || count != 2 || len(n.FilesOf("m", model.AllTime())) != 2 {
+			t.Fatalf("statuses %v, count %v, files %v", statuses, count, n.Files)
 		}
 	})
 }

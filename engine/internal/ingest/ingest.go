@@ -114,7 +114,7 @@ func (in *Service) saveLines(client context.Context, w write, held *account, tur
 			}
 			current = true
 			continue
-		case batch.Refused > 0 && (batch.Taken == 0 || !o.partial):
+		case batch.Faulty() && (batch.Taken == 0 || !o.partial):
 			return &linesError{Batch: batch}
 		case batch.Taken == 0:
 			return nil
@@ -127,7 +127,7 @@ func (in *Service) saveLines(client context.Context, w write, held *account, tur
 			return err
 		}
 		refusal = w.wait()
-		if refusal == nil && batch.Refused > 0 {
+		if refusal == nil && batch.Faulty() {
 			return &linesError{batch, batch.Taken}
 		}
 		if model.ReasonOf(refusal) != model.Precondition {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -55,9 +56,9 @@ func TestEscapesAreUndone(t *testing.T) {
 
 func TestBadLineIsNamedAndTheOthersAreSaved(t *testing.T) {
 	t.Parallel()
-	var fields string
+	var tags string
 	for i := range 1001 {
-		fields += fmt.Sprintf("f%d=1,", i)
+		tags += fmt.Sprintf(",t%d=v", i)
 	}
 	for line, cause := range map[string]string{
 		"m":                               "expected tag key or field",
@@ -77,13 +78,18 @@ func TestBadLineIsNamedAndTheOthersAreSaved(t *testing.T) {
 		"m f=1 9223372036854775807":       "timestamp is outside",
 		"m f=1,s=\"\nm f=9 9\n\" x":       "invalid timestamp",
 		"m\tf=1":                          `'\t'`,
-		"m,t=\xff f=1":                    "utf-8",
+		"m\xff f=1":                       "utf-8",
+		"\x00m f=1":                       `'\x00'`,
+		"m f=1,s=high":                    "unrecognized type",
+		"m f=1,s=":                        "unrecognized type",
+		"m f=1,s=NaN x":                   "invalid timestamp",
 		"\uFEFFm f=1":                     "U+FEFF",
-		"m " + fields + "g=1":             "at most 1000 tags and fields",
+		"m" + tags + " f=1":               "at most 1000 tags",
 		strings.Repeat("m", 256) + " f=1": "the limit is 255",
 
 		"m,t=" + strings.Repeat("v", 65535) + " f=1": "at most 65535 bytes",
 		`m f="` + strings.Repeat("v", 65537) + `"`:   "at most 65536 bytes",
+		"m f=1" + strings.Repeat(",f=1", 1<<16):      "at most 65536 fields",
 		"m f=1 1 " + strings.Repeat("junk", 10_000):  "unexpected text",
 	} {
 		n := newFakeNode()
@@ -130,27 +136,105 @@ func TestSpoiledLinesCostNoOther(t *testing.T) {
 	})
 }
 
-func TestEachLimitOfARequestCostsOnlyTheLinesPastIt(t *testing.T) {
+func TestAFieldThatNoTableCouldHoldCostsNoOther(t *testing.T) {
 	t.Parallel()
-	lines := func(count int, format string) (text string) {
-		var b strings.Builder
-		for i := range count {
-			fmt.Fprintf(&b, format+"\n", i)
-		}
-		return b.String()
-	}
-	for want, text := range map[string]string{
-		"line 1001: a request may name at most 1000 tables; saved 1001 of 1002":                     lines(1001, "m%d f=1 1") + "m0 f=1 2",
-		"line 1001: a request may name at most 1000 tags and fields of a table; saved 1001 of 1002": lines(1001, "m f%d=1 1") + "m f0=1 2",
-		"line 1000: a request may name at most 1000 tags and fields of a table; saved 1000 of 1001": lines(1000, "m,t%d=v f=1 1") + "m f=1 2",
-		"may be at most 134217728; saved 134218 of 134219":                                          lines(1000, "m f%d=1 1") + lines(133_218, "m f0=1 %d") + "other f=1 1",
-		"none from line 100002 on was read; saved 1 of 100001":                                      "m f=1 1\n" + lines(200_000, "%d"),
+	for field, cause := range map[string]string{
+		"time=1700000000":         `may not be named "time"`,
+		`time="noon"`:             `may not be named "time"`,
+		"g=NaN":                   "unrecognized type",
+		"g=+Inf":                  "unrecognized type",
+		"g=-inf":                  "not a finite number",
+		"g=None":                  "unrecognized type",
+		"g=1e999":                 "out of range",
+		"g=18446744073709551615i": "out of range",
+		`g="` + strings.Repeat("v", 70_000) + `"`:    "at most 65536 bytes",
+		`g="` + strings.Repeat("\xb0", 70_000) + `"`: "at most 65536 bytes",
+		strings.Repeat("g", 70_000) + "=1":           "at most 65535 bytes",
 	} {
-		parser := points.Parser{Precision: 1, Door: func(table string) func(int64) error { return doorOf(table, model.Policy{}, options{}) }}
-		batch := parser.Parse([]byte(text))
-		if got := (&linesError{batch, batch.Taken}).Error(); !strings.Contains(got, want) {
-			t.Errorf("got %s\nwant %s", got, want)
+		// The usual lines give the table a template.
+		usual := numbered(40, "m f=1,g=1 %d")
+		text := usual + "m " + field + ",f=100 100\nm f=200," + field + " 200\n" + usual
+		n := newFakeNode()
+		reply := n.Post(text)
+		var body errorBody
+		_ = json.Unmarshal(reply.Body.Bytes(), &body)
+		if reply.Code != http.StatusBadRequest || !strings.HasPrefix(body.Message, "line 41: saved without the field") || !strings.Contains(body.Message, cause) ||
+			!strings.HasSuffix(body.Message, "2 lines have faults (41, 42); saved 82 of 82 lines") || n.Total(t, "m", "f").Sum != 340 || n.Total(t, "m", "g").Count != 40 {
+			t.Errorf("%.40q: %d %.600s", field, reply.Code, reply.Body)
 		}
+		if n := newFakeNode(); n.PostTo("/write?accept_partial=false", text).Code != http.StatusBadRequest || len(n.Files) > 0 {
+			t.Errorf("%.40q: a part was saved unasked", field)
+		}
+	}
+}
+
+func TestBytesThatAreNoTextAreSpelledOutAndKeepSeriesApart(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{version1.path, version2.path} {
+		n := newFakeNode()
+		text := numbered(40, "m,unit=u f=1 %d") + "m,unit=u\x00 f=2 1\nm,unit=u\x00\x00 f=4 1\nm,unit=é\xe9 f=8 1\nm,unit=é\xe8 f=16,s=\"85 \xb0C\",\xb5g=1 1\n"
+		if reply := n.PostTo(target, text); reply.Code != http.StatusBadRequest || !strings.Contains(reply.Body.String(), "saved 44 of 44 lines") {
+			t.Errorf("%d %s", reply.Code, reply.Body)
+		}
+		for unit, sum := range map[string]float64{"u": 40, `u\x00`: 2, `u\x00\x00`: 4, `é\xe9`: 8, `é\xe8`: 16} {
+			rows, err := n.Query(&api.QueryRequest{Table: "m", Field: "f", Tags: map[string]string{"unit": unit}})
+			if err != nil || len(rows) != 1 || rows[0].Sum != sum {
+				t.Errorf("%s: %v, %v", unit, rows, err)
+			}
+		}
+		if n.Total(t, "m", "s").Strings != 1 || n.Total(t, "m", `\xb5g`).Count != 1 {
+			t.Error("a field is missing")
+		}
+	}
+}
+
+// numbered gives each line its number.
+func numbered(count int, format string) string {
+	var text strings.Builder
+	for i := range count {
+		fmt.Fprintf(&text, format+"\n", i)
+	}
+	return text.String()
+}
+
+func TestARequestMayHaveAnyNumberOfNames(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		text   string
+		points uint64
+	}{
+		"a signal to a line":     {numbered(3000, "m,id=%[1]d f%[1]d=1,f=1 1"), 3000},
+		"too wide for columns":   {numbered(20_000, "m,id=%[1]d f%[1]d=1,f=1 1"), 20_000},
+		"all in one row":         {numbered(20_000, "m f%d=1,f=1 1"), 1},
+		"all in one line":        {"m " + strings.ReplaceAll(numbered(5000, "f%d=1"), "\n", ",") + "f=1 1", 1},
+		"a tag to a line":        {numbered(20_000, "m,t%d=v f0=1,f=1 1"), 20_000},
+		"too sparse for columns": {numbered(10_000, "m f%[1]d=1,f=1 %[1]d") + numbered(10_000, "m f=1 -1%d"), 20_000},
+	} {
+		n := newFakeNode()
+		n.MustWrite(t, c.text)
+		n.MustWrite(t, "m f0=2 1")
+		before := n.Total(t, "m", "f0")
+		n.MustRewrite(t, n.FilesOf("m", model.AllTime()))
+		if after := n.Total(t, "m", "f0"); n.Total(t, "m", "f").Count != c.points || before.Max != 2 || after.Sum != before.Sum {
+			t.Errorf("%s: %v, then %v", name, before, after)
+		}
+	}
+}
+
+func TestOnlyTheLinesPastTheLimitOfTablesAreToBeSentAgain(t *testing.T) {
+	need.Long(t)
+	n := newFakeNode()
+	reply := n.Post(numbered(points.MaxTables+1, "m%d f=1 1") + "m0 f=1 2")
+	if reply.Code != http.StatusRequestEntityTooLarge || !strings.Contains(reply.Body.String(), "saved 10001 of 10002") || len(n.Files) != points.MaxTables {
+		t.Errorf("%d %s, and %d files", reply.Code, reply.Body, len(n.Files))
+	}
+}
+
+func TestTextThatIsNoLineProtocolIsNotReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	const want = "none from line 100002 on was read; saved 1 of 100001"
+	if reply := newFakeNode().Post("m f=1 1\n" + numbered(200_000, "%d")); !strings.Contains(reply.Body.String(), want) {
+		t.Errorf("%.500s", reply.Body)
 	}
 }
 

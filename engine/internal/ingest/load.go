@@ -15,7 +15,7 @@ func (in *Service) Load(texts ...string) error {
 	var writes []write
 	for _, text := range texts {
 		batch := parser.Parse([]byte(text))
-		if batch.Refused > 0 {
+		if batch.Faulty() {
 			return &linesError{Batch: batch}
 		}
 		w := newWrite(in.catalog.BeginWrite(new(http.Request)), len(text))

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -13,6 +12,8 @@ const (
 	// flushBytes of line protocol are flushed without waiting out the pause. So is this fraction of the memory for
 	// writes, of which the text then holds about a quarter. A small writer's rate would otherwise fall as its pauses grow.
 	flushBytes, flushFraction = 16 << 20, 20
+	// Writes share a flush only up to flushTables.
+	flushTables = 1000
 	// A store that throttles lengthens a pause up to throttledPause, so that the next flush finds the queue empty.
 	throttledPause = 2 * time.Second
 	// startUp is how long a flush is expected at the uploader. It first reserves its place, which may fail.
@@ -64,7 +65,7 @@ func (q *flushQueue) add(w write) error {
 	if !q.fits(now, added) {
 		return errBucketBusy
 	}
-	if len(q.tables)+added > points.MaxTables {
+	if len(q.tables)+added > flushTables {
 		q.start()
 		q.oldest = now
 	}

@@ -7,8 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// Each write is limited in its tags and fields, but a window holds any number of writes, and a few
-// with fresh names give it more columns than a file can have. Its rollup could then never land. So
+// A write or a window may have more tags and fields than a file can have columns, and must land all the same. So
 // such a file is packed: one column holds each row's series, and another all of its cells.
 const (
 	// maxSlots bounds rows times columns, which is what encoding costs however few are filled, unless

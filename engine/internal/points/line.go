@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -14,6 +15,7 @@ import (
 const (
 	maxKeyBytes  = 65535 // a field's name with its series
 	maxTextBytes = 64 << 10
+	maxFields    = 1 << 16 // which bounds the memory for reading a line
 	minTime      = math.MinInt64 + 2
 	maxTime      = math.MaxInt64 - 1
 )
@@ -42,10 +44,21 @@ type value struct {
 	field *field
 }
 
-var errTooManyColumns = fmt.Errorf("a line may have at most %d tags and fields", MaxColumns)
+var (
+	errTooManyTags   = fmt.Errorf("a line may have at most %d tags", MaxColumns)
+	errTooManyFields = fmt.Errorf("a line may have at most %d fields", maxFields)
+
+	errLongKey   = &unfitError{fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)}
+	errLongText  = &unfitError{fmt.Errorf("a string may take at most %d bytes", maxTextBytes)}
+	errNamedTime = &unfitError{errors.New(`a field may not be named "time"`)}
+)
+
+// unfitError is the fault of a field that no table could hold, and whose end is beyond doubt. It costs only that
+// field. Any other fault may mean that the whole line was misread, as with the decimal comma of "kw=1,5".
+type unfitError struct{ error }
 
 func (l *line) read(s *scanner, precision time.Duration, now time.Time) (err error) {
-	s.unescaped = s.unescaped[:0]
+	s.unescaped, s.flaw = s.unescaped[:0], nil
 	switch l.table, err = s.token(s.grammar().table); {
 	case err != nil:
 		return err
@@ -68,7 +81,7 @@ func (l *line) readTags(s *scanner) error {
 	inOrder := true
 	for s.take(',') {
 		if len(l.tags) == MaxColumns {
-			return errTooManyColumns
+			return errTooManyTags
 		}
 		t := extend(&l.tags)
 		if err := t.read(s); err != nil {
@@ -109,10 +122,13 @@ func (t *tag) read(s *scanner) (err error) {
 	return err
 }
 
+// readValues leaves out the unfit fields, unless no other is left.
 func (l *line) readValues(s *scanner) (err error) {
-	for l.values = l.values[:0]; len(l.values) == 0 || s.take(','); {
-		if len(l.tags)+len(l.values) == MaxColumns {
-			return errTooManyColumns
+	l.values = l.values[:0]
+	var unfit *unfitError
+	for more := true; more; more = s.take(',') {
+		if len(l.values) == maxFields {
+			return errTooManyFields
 		}
 		v := extend(&l.values)
 		switch v.name, err = s.token(s.grammar().field); {
@@ -122,16 +138,36 @@ func (l *line) readValues(s *scanner) (err error) {
 			return fmt.Errorf("expected field key but found %s", s.found())
 		case !s.take('='):
 			return fmt.Errorf("want '=' after field key %q, found %s", v.name, s.found())
-		case l.seriesBytes+len(v.name) > maxKeyBytes:
-			return fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)
-		case string(v.name) == "time":
-			return errors.New(`a field may not be named "time"`)
-		case s.shortNumber(v):
-		default:
-			if err := v.read(s); err != nil {
-				return err
-			}
+		case !s.shortNumber(v):
+			err = v.read(s)
 		}
+		if err == nil {
+			err = l.checkName(v.name)
+		}
+		if err == nil {
+			continue
+		}
+		fault, isUnfit := errors.AsType[*unfitError](err)
+		if !isUnfit {
+			return err
+		}
+		if unfit == nil {
+			unfit, s.flaw = fault, fmt.Errorf("saved without the field %.60q: %w", v.name, fault)
+		}
+		l.values = l.values[:len(l.values)-1]
+	}
+	if len(l.values) == 0 {
+		return unfit
+	}
+	return nil
+}
+
+func (l *line) checkName(field []byte) error {
+	switch {
+	case l.seriesBytes+len(field) > maxKeyBytes:
+		return errLongKey
+	case string(field) == "time":
+		return errNamedTime
 	}
 	return nil
 }
@@ -140,18 +176,36 @@ func (v *value) read(s *scanner) (err error) {
 	if s.take('"') {
 		return v.readText(s)
 	}
-	switch word := s.word(); {
+	word := s.word()
+	switch {
 	case len(word) > 0 && (word[0]-'0' <= 9 || word[0] == '-' || word[0] == '.'):
 		err = parseNumber(word, v)
 	case len(word) > 0 && bytes.IndexByte([]byte("tTfF"), word[0]) >= 0:
 		err = parseBoolean(word, v)
 	default:
-		return errors.New("field value has unrecognized type")
+		err = errNoType
 	}
-	if err != nil {
-		return fmt.Errorf("cannot parse value for field key %q: %w", v.name, err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	unfit := errors.Is(err, strconv.ErrRange) || meansNoValue(word)
+	if !errors.Is(err, errNoType) {
+		err = fmt.Errorf("cannot parse value for field key %q: %w", v.name, err)
+	}
+	if unfit {
+		return &unfitError{err}
+	}
+	return err
+}
+
+var errNoType = errors.New("field value has unrecognized type")
+
+// meansNoValue reports whether a word is how some language prints a reading that is missing, or is no finite number.
+func meansNoValue(word []byte) bool {
+	word = bytes.TrimLeft(word, "+-")
+	return slices.ContainsFunc([]string{"nan", "inf", "infinity", "null", "none", "nil", "undefined"}, func(spelling string) bool {
+		return bytes.EqualFold(word, []byte(spelling))
+	})
 }
 
 func (v *value) readText(s *scanner) (err error) {
@@ -164,7 +218,7 @@ func (v *value) readText(s *scanner) (err error) {
 	case !s.atEndOfWord():
 		return fmt.Errorf("unexpected character %s after field", s.found())
 	case len(v.text) > maxTextBytes:
-		return fmt.Errorf("field %q: a string may take at most %d bytes", v.name, maxTextBytes)
+		return errLongText
 	}
 	return nil
 }

@@ -13,10 +13,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-// ours spells the first entry of a text, or is empty if that is malformed or absent.
+// ours spells the first entry of a text, or is empty if that is malformed, flawed or absent.
 func ours(text []byte) (spelled string) {
 	var l line
-	if s := (&scanner{text: text}); !s.nextEntry() || l.read(s, time.Nanosecond, time.Unix(0, 7)) != nil {
+	if s := (&scanner{text: text}); !s.nextEntry() || l.read(s, time.Nanosecond, time.Unix(0, 7)) != nil || s.flaw != nil {
 		return ""
 	}
 	for _, t := range l.tags {

@@ -8,12 +8,11 @@ import (
 	"time"
 )
 
-// The limits of one request. A line that would pass one is refused, and the others are not.
 const (
-	MaxTables  = 1000
-	MaxColumns = 1000 // the names of a table's tags and fields
-	// MaxSlots bounds a table's lines times its columns, which is what encoding costs however few are filled.
-	MaxSlots = 1 << 27
+	// MaxTables bounds those of one request. Each costs an upload, and no client would wait for more.
+	MaxTables = 10_000
+	// MaxColumns bounds the tags of a line. A file of so many tags and fields is never too wide.
+	MaxColumns = 1000
 	// After maxMalformed lines the text is taken not to be line protocol, and the rest is not read.
 	maxMalformed = 100_000
 	// maxNamed refused lines are described, each in up to excerptRunes of its text and of its cause.
@@ -59,7 +58,11 @@ type Batch struct {
 	Taken, Refused int
 	// Closed counts the refused lines that were sound, and that a table's door turned away.
 	Closed int
-	// Named describes the first of the refused lines.
+	// Excess is set if a sound line was refused for being past MaxTables.
+	Excess bool
+	// Flawed counts the lines that were taken, but not just as they were sent.
+	Flawed int
+	// Named describes the first of the refused and the flawed lines.
 	Named []RefusedLine
 	// Unread is the line from which on nothing was read, or zero.
 	Unread int
@@ -72,6 +75,9 @@ type Batch struct {
 	Err error
 }
 
+// Faulty reports whether the sender must be told of some line.
+func (b *Batch) Faulty() bool { return b.Refused+b.Flawed > 0 }
+
 // RefusedLine is counted from one, with blank lines and comments.
 type RefusedLine struct {
 	Number      int
@@ -81,7 +87,7 @@ type RefusedLine struct {
 // ErrClosed marks a door's refusal of a line that has no fault in itself.
 var ErrClosed = errors.New("the table does not take it")
 
-// Parse takes the good lines of the text, each whole or not at all. It keeps no reference to the text.
+// Parse takes the good lines of the text, without the fields that no table could hold. It keeps no reference to the text.
 func (p *Parser) Parse(text []byte) Batch {
 	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
 	p.section, p.outside = nil, nil
@@ -102,6 +108,9 @@ func (p *Parser) Parse(text []byte) Batch {
 			}
 			if err := p.take(&p.line); err != nil {
 				p.refuse(s.text, start, err)
+			} else if s.flaw != nil {
+				p.batch.Flawed++
+				p.name(s.text, start, s.flaw)
 			} else if !p.general && p.batch.Err == nil {
 				p.batch.Taken += p.last.takeAlike(s, &p.line, p.Precision)
 			}
@@ -197,13 +206,17 @@ func (p *Parser) refuse(text []byte, start int, cause error) {
 	if p.batch.Refused++; errors.Is(cause, ErrClosed) {
 		p.batch.Closed++
 	}
+	p.name(text, start, cause)
+}
+
+func (p *Parser) name(text []byte, start int, cause error) {
 	if len(p.batch.Named) < maxNamed {
 		line := firstLine(text[bytes.LastIndexByte(text[:start], '\n')+1:])
 		p.batch.Named = append(p.batch.Named, RefusedLine{p.numberAt(text, start), fmt.Sprintf("%.*s", excerptRunes, line), fmt.Sprintf("%.*v", excerptRunes, cause)})
 	}
 }
 
-var errTooManyTables = fmt.Errorf("a request may name at most %d tables", MaxTables)
+var errTooManyTables = fmt.Errorf("a request may name at most %d tables: split the body into several requests", MaxTables)
 
 func (p *Parser) take(l *line) error {
 	if p.outside != nil {
@@ -215,6 +228,7 @@ func (p *Parser) take(l *line) error {
 	}
 	if t == nil {
 		if len(p.tables) == MaxTables {
+			p.batch.Excess = true
 			return errTooManyTables
 		}
 		name := string(l.table)
@@ -226,9 +240,7 @@ func (p *Parser) take(l *line) error {
 		return err
 	}
 	before := t.width()
-	if err := t.add(l); err != nil {
-		return err
-	}
+	t.add(l)
 	if added := t.width() - before; added > 0 && p.Widened != nil {
 		p.batch.Err = p.Widened(added)
 	}

@@ -2,6 +2,7 @@ package points
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -14,6 +15,8 @@ type scanner struct {
 	at   int
 	// unescaped holds the tokens of the present line that had an escape.
 	unescaped []byte
+	// flaw says how the present line differs from what was sent, if it does.
+	flaw error
 	export
 	// version1 is as in a Parser.
 	version1 bool
@@ -24,6 +27,8 @@ type alphabet struct {
 	class [256]uint8
 	// escapes holds what a byte stands for after a backslash. Before any other, a backslash is itself.
 	escapes [256]byte
+	// spells is set if a byte that the token cannot hold is spelled out. Otherwise it makes the line malformed.
+	spells bool
 }
 
 const (
@@ -31,6 +36,8 @@ const (
 	ending
 	// special is a backslash, or a byte that may not be UTF-8.
 	special
+	// control is a control character that is to be spelled out.
+	control
 )
 
 func newAlphabet(ends, escaped, meant string, controls bool) *alphabet {
@@ -57,20 +64,32 @@ func isControl(c rune) bool { return c < ' ' || c == 0x7f }
 type grammar struct{ table, tag, field, text *alphabet }
 
 var (
-	nameAlphabet = newAlphabet(",= ", ",= ", ",= ", false)
+	nameAlphabet = newAlphabet(",= ", ",= ", ",= ", false).spelling()
 	newerGrammar = grammar{
 		table: newAlphabet(", ", ", ", ", ", false), tag: nameAlphabet, field: nameAlphabet,
-		text: newAlphabet(`"`, `\"nrt`, "\\\"\n\r\t", true),
+		text: newAlphabet(`"`, `\"nrt`, "\\\"\n\r\t", true).spelling(),
 	}
 	// version1Grammar is that of InfluxDB 1, whose clients and exports rely on it.
 	version1Grammar = grammar{
-		table: newAlphabet(", ", `,= "`, `,= "`, false), tag: nameAlphabet.allowing('\t'), field: newAlphabet(",= ", `,= "`, `,= "`, false),
-		text: newAlphabet(`"`, `\"`, `\"`, true),
+		table: newAlphabet(", ", `,= "`, `,= "`, false), tag: nameAlphabet.allowing('\t'), field: newAlphabet(",= ", `,= "`, `,= "`, false).spelling(),
+		text: newAlphabet(`"`, `\"`, `\"`, true).spelling(),
 	}
 )
 
 func (a alphabet) allowing(c byte) *alphabet {
 	a.class[c] = plain
+	return &a
+}
+
+// spelling lets a token have what devices pad or encode their text with. A tab still ends one, since it is mostly
+// a mistake for a space.
+func (a alphabet) spelling() *alphabet {
+	for c, class := range a.class {
+		if class == ending && isControl(rune(c)) && c != '\n' && c != '\r' && c != '\t' {
+			a.class[c] = control
+		}
+	}
+	a.spells = true
 	return &a
 }
 
@@ -88,7 +107,7 @@ func (s *scanner) token(a *alphabet) ([]byte, error) {
 		if class := a.class[c]; class == ending {
 			s.at += i
 			return rest[:i], nil
-		} else if class == special {
+		} else if class != plain {
 			break
 		}
 	}
@@ -96,9 +115,10 @@ func (s *scanner) token(a *alphabet) ([]byte, error) {
 }
 
 func (s *scanner) specialToken(a *alphabet) ([]byte, error) {
-	start := len(s.unescaped)
+	start, controls := len(s.unescaped), false
 	for ; s.at < len(s.text) && a.class[s.text[s.at]] != ending; s.at++ {
 		c := s.text[s.at]
+		controls = controls || a.class[c] == control
 		if c == '\\' && s.at+1 < len(s.text) && a.escapes[s.text[s.at+1]] != 0 {
 			s.at++
 			c = a.escapes[s.text[s.at]]
@@ -106,10 +126,34 @@ func (s *scanner) specialToken(a *alphabet) ([]byte, error) {
 		s.unescaped = append(s.unescaped, c)
 	}
 	token := s.unescaped[start:]
-	if !utf8.Valid(token) {
+	switch {
+	case !controls && utf8.Valid(token):
+		return token, nil
+	case !a.spells:
 		return nil, fmt.Errorf("invalid utf-8 sequence in token %q", token)
+	case len(token) > maxTextBytes: // It is past every limit, and would only grow.
+		return token, nil
+	}
+	token = a.spellOut(token)
+	if s.flaw == nil {
+		s.flaw = fmt.Errorf(`saved with \x and two digits for each byte that is a control character or is not UTF-8, as in %.60s`, token)
 	}
 	return token, nil
+}
+
+// spellOut writes each byte that a token cannot hold as \xNN. That guesses no encoding, and keeps apart the
+// series that differ in such bytes. To drop the bytes, or their tag, would let one series overwrite another.
+func (a *alphabet) spellOut(token []byte) (spelled []byte) {
+	for len(token) > 0 {
+		c, size := utf8.DecodeRune(token)
+		if a.class[token[0]] == control || c == utf8.RuneError && size == 1 {
+			spelled = hex.AppendEncode(append(spelled, `\x`...), token[:1])
+		} else {
+			spelled = append(spelled, token[:size]...)
+		}
+		token = token[size:]
+	}
+	return spelled
 }
 
 // take steps over a byte if that is next.

@@ -1,7 +1,5 @@
 package points
 
-import "fmt"
-
 // table is the part of a request that is for one table.
 type table struct {
 	Pile
@@ -23,25 +21,14 @@ type field struct {
 	rows   uint32
 }
 
-var (
-	errTooWide   = fmt.Errorf("a request may name at most %d tags and fields of a table", MaxColumns)
-	errTooSparse = fmt.Errorf("a request's lines for a table, times the tags and fields that they name, may be at most %d", MaxSlots)
-)
-
-// add changes nothing unless the line fits.
-func (t *table) add(l *line) error {
+func (t *table) add(l *line) {
 	usual, freshTags := t.hasJust(l.tags), 0
 	for i := 0; i < len(l.tags) && !usual; i++ {
 		if !t.tags[string(l.tags[i].name)] {
 			freshTags++
 		}
 	}
-	switch columns := len(t.tags) + freshTags + len(t.fields) + t.findFields(l.values); {
-	case columns > MaxColumns:
-		return errTooWide
-	case columns*(len(t.Times)+1) > MaxSlots:
-		return errTooSparse
-	}
+	t.findFields(l.values)
 	if usual {
 		for i := range l.tags {
 			t.pushTag(i, l.tags[i].value)
@@ -54,7 +41,6 @@ func (t *table) add(l *line) error {
 		t.addValue(&l.values[i], uint32(len(t.Times)))
 	}
 	t.Times = append(grow(t.Times, max(1, t.room(0))), l.time)
-	return nil
 }
 
 func (t *table) width() int { return len(t.tags) + len(t.Columns) }
@@ -71,20 +57,17 @@ func (t *table) hasJust(tags []tag) bool {
 	return true
 }
 
-func (t *table) findFields(values []value) (fresh int) {
+func (t *table) findFields(values []value) {
 	for len(t.recent) < len(values) {
 		t.recent = append(t.recent, nil)
 	}
 	for i := range values {
 		v := &values[i]
 		if v.field = t.recent[i]; v.field == nil || v.field.name != string(v.name) {
-			if v.field = t.fields[string(v.name)]; v.field == nil {
-				fresh++
-			}
+			v.field = t.fields[string(v.name)]
 			t.recent[i] = v.field
 		}
 	}
-	return fresh
 }
 
 func (t *table) addOtherTags(tags []tag, fresh int) {

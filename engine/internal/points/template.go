@@ -92,7 +92,7 @@ func (t *table) follow(s *scanner, precision time.Duration) {
 	if m.width != t.width() || t.Whole() {
 		return
 	}
-	for mostRows := MaxSlots / (len(t.tags) + len(t.fields)); len(t.Times) < mostRows; {
+	for {
 		at, fits := m.readTags(s.text, s.at)
 		if fits {
 			at, fits = m.readFields(s.text, at)

@@ -62,7 +62,7 @@ func lastKey(word uint64, bytes, length int) uint64 {
 // isPlainValue reports whether a tag's value is sound, and means just what it spells.
 func isPlainValue(value []byte) bool {
 	return len(value) > 0 && utf8.Valid(value) &&
-		!slices.ContainsFunc(value, func(c byte) bool { return c == '\\' || nameAlphabet.class[c] == ending })
+		!slices.ContainsFunc(value, func(c byte) bool { return c < utf8.RuneSelf && nameAlphabet.class[c] != plain })
 }
 
 // find returns the key's slot, or the empty one that it would take.
