@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
@@ -18,20 +19,21 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 var histories = flag.String("histories", "testdata/level*", "the folders of histories that releases have recorded")
 
 // step is one step of a history, as a release applied it: 9824077e0a7e in testdata/level2, e50b777a8800 in
-// level3, and 13e2537c5dba in level4 and level5.
-// The first has only the roster, and each other one an entry or a restore. journal/levels.md
+// level3, 13e2537c5dba in level4 and level5, and b27aac5c602d in level6.
+// The first has only a roster or a restored state, and each other one an entry or a restore. journal/levels.md
 // says how they were recorded.
 type step struct {
-	Roster []byte
-	Entry  state.Entry
-	Epoch  *state.Epoch
-	Lost   []model.File
+	Roster, Snapshot []byte
+	Entry            state.Entry
+	Epoch            *state.Epoch
+	Lost             []model.File
 	// Sum is that release's sumOf.
 	Sum uint32
 }
@@ -68,6 +70,10 @@ func readHistory(path string) (*state.State, []step, error) {
 			return nil, nil, err
 		}
 		steps = append(steps, s)
+	}
+	if first := steps[0].Snapshot; first != nil {
+		restored, err := snapshot.Read(bytes.NewReader(first))
+		return restored, steps[1:], err
 	}
 	var stored logpb.Roster
 	if err := proto.Unmarshal(steps[0].Roster, &stored); err != nil {
