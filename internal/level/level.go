@@ -14,14 +14,14 @@
 // from the same log. That includes a fix that only turns an answer into a refusal.
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
-//  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
-//     the build's. Write "if l < level.Six", and keep old code of any length in a file named for its level.
-//  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
-//     level on. Package state sees that the released levels lack it, writes a command that uses it in
-//     the newer format, and refuses that until the cluster is there. Before adding a level, record
-//     what the last one added in state/schema.go.
-//  4. Leave a new field of the stored state unset below its level, so that the bytes and the hash
-//     stay the same. State that must be converted is converted in State.raise.
+//  2. Give the changed rule a new kind of command, field or enum value, so that an entry carries its own
+//     meaning. No new rule in package state reads the cluster's level. That package sees that the released
+//     levels lack the addition, writes a command that uses it in the newer format, and refuses that until
+//     the cluster is there. Before adding a level, record what the last one added in state/schema.go.
+//  3. Put the gate where the command or the file is made, and nowhere else. Decide by the cluster's level,
+//     as in "if view.Level() >= level.Seven", and never by the build's.
+//  4. Let only such an entry, or the raise, set a new field of the stored state, so that below its level
+//     the bytes and the hash stay the same. See state/raise7.go.
 //  5. Add the case to the workload in e2e/upgrade_work_test.go, which runs beside the released program.
 package level
 
@@ -43,6 +43,8 @@ const (
 	Five Level = 5
 	// Six holds the fixes to level 5 that change what an entry does, or what is stored.
 	Six Level = 6
+	// Seven has only data that has been certified, and its entries carry their own meaning.
+	Seven Level = 7
 
 	// Oldest is the lowest level whose stored data this build reads.
 	Oldest = One
@@ -50,7 +52,7 @@ const (
 	// knows the rules below it.
 	Served = Four
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Six
+	Newest = Seven
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

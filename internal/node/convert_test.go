@@ -49,7 +49,7 @@ func TestAnOldClusterServesOnlyOnceItsWritersHaveConvertedIt(t *testing.T) {
 			c.awaitReady()
 			c.save(c.leader())
 			c.checkSaved()
-			if members := reader.replica.Roster(); members.Level != level.Newest || members.Raised != 3 {
+			if members := reader.replica.Roster(); members.Level != level.Six || members.Raised != 3 {
 				t.Errorf("the cluster reached level %d at index %d, and not by its first command", members.Level, members.Raised)
 			}
 		})

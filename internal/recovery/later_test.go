@@ -244,7 +244,7 @@ func TestABackupOfAnOldLevelIsRaisedBeforeItObeysTheLaterDeletes(t *testing.T) {
 		r.checkpoint(t)
 		r = r.restore(t, from(backup))
 		filled := r.State.View().Jobs().Table("hours").Rollup != nil
-		if r.report.Deletes[0].NotApplied != "" || r.counted("hours") != 0 || filled == drops || !r.isHeld(hold) || r.State.Level() != level.Newest {
+		if r.report.Deletes[0].NotApplied != "" || r.counted("hours") != 0 || filled == drops || !r.isHeld(hold) || r.State.Level() != level.Six {
 			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, r.report)
 		}
 	}

@@ -125,9 +125,12 @@ func (r *Restore) chooseLevel(keep bool) {
 	case keep:
 		r.Level = stored
 	case stored.NeedsConversion():
-		r.Level = level.Newest
+		r.Level = level.Six
 	default:
 		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
+	}
+	if stored < level.Seven && r.Level == level.Seven && (stored < level.Six || len(r.past.source.RaiseObstacles()) > 0) {
+		r.Level = level.Six
 	}
 	if r.Level < level.Five && r.past.latest.Jobs().LastAdoption() != 0 {
 		r.addCaveat("Level %d forgets which originals were adopted. Those that were kept still have the rows of later deletes, and those that were handed over may yet be deleted.", r.Level)

@@ -13,17 +13,25 @@ func EncodeRaise(to level.Level) []byte {
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Raise{Raise: &logpb.Raise{Level: uint32(to)}}})
 }
 
-// Convert raises a checkpoint or a backup that is too old to serve, to the newest level. That takes up the next
-// index, so no entry of the old log may follow. It leaves any other state as it is.
+// Convert raises a checkpoint or a backup that is too old to serve, to the oldest level that is served. That takes
+// up the next index, so no entry of the old log may follow. It leaves any other state as it is.
 func (s *State) Convert() {
 	if s.Level().NeedsConversion() {
-		s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term, Data: EncodeRaise(level.Newest)})
+		s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term, Data: EncodeRaise(level.Six)})
 	}
 }
 
 // raise moves the state to a higher level. A second copy of the command changes nothing, and is no
 // refusal, since its sender has what it asked for.
 func (s *State) raise(to level.Level) {
+	s.raiseUpToSix(min(to, level.Six))
+	if s.Level() < to {
+		s.raiseToSeven()
+	}
+}
+
+// raiseUpToSix is the raise as the releases up to level 6 have it.
+func (s *State) raiseUpToSix(to level.Level) {
 	from, reachedThree := s.Level(), s.roster.Raised
 	if s.Level() < level.Three {
 		reachedThree = s.position.Index

@@ -59,6 +59,12 @@ var level5Schema = schema{
 	"Erasure": append(upTo(8), 130), "Part": upTo(6), "StandingDelete": upTo(4),
 }
 
+// level6Schema is what level 6 added.
+var level6Schema = schema{
+	"Tick": {210}, "Order": {210, 480, 481}, "Extend": {1}, "Job": {310}, "JobEnd": {250}, "UndoStep": {310},
+	"TableRecord": {440, 441, 470}, "RollupRecord": {230, 231, 340}, "TableSchema": {230, 231}, "Erasure": {470, 471},
+}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -79,6 +85,8 @@ func introduced(parent protoreflect.Descriptor, number int32) level.Level {
 		return level.Four
 	case slices.Contains(level5Schema[name], number):
 		return level.Five
+	case slices.Contains(level6Schema[name], number):
+		return level.Six
 	}
-	return level.Six
+	return level.Seven
 }

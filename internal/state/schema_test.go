@@ -41,11 +41,17 @@ func describe(m protoreflect.MessageDescriptor, at level.Level) map[int32]string
 func TestEachReleasedLevelHasTheSchemaOfItsRelease(t *testing.T) {
 	for at, want := range map[level.Level]uint64{
 		level.One: 0xba727bdac89d72cb, level.Two: 0xa0a294ae9f70351d, level.Three: 0xeba35acc35f8008d, level.Four: 0x76acac511c45376f,
-		level.Five: 0x20ff7d25922587dc,
+		level.Five: 0x20ff7d25922587dc, level.Six: 0x488b7d93145057ab,
 	} {
 		schema := fmt.Sprint(describe((&logpb.Command{}).ProtoReflect().Descriptor(), at))
 		if got := xxhash.Sum64String(schema); got != want {
 			t.Errorf("level %d has the checksum %#x, of %s", at, got, schema)
 		}
+	}
+}
+
+func TestWhateverIsAddedToACommandIsOfTheNewestLevel(t *testing.T) {
+	if got := introduced((&logpb.Order{}).ProtoReflect().Descriptor(), 1<<20); got != level.Newest {
+		t.Errorf("a new field is of level %d", got)
 	}
 }

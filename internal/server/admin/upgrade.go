@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,6 +38,9 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		if awaited := health.AwaitedTakeBack(s.node.Replica().View()); awaited != "" {
 			return nil, model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet. %s", level.Newest, awaited)
 		}
+		if err := s.checkData(ctx); err != nil {
+			return nil, err
+		}
 		at, err := s.node.Propose(ctx, state.EncodeRaise(level.Newest))
 		if err != nil {
 			return nil, err
@@ -54,6 +58,18 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		}
 	}
 	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised}), nil
+}
+
+// checkData refuses while the cluster's data is not ready for the newest level.
+func (s Cluster) checkData(ctx context.Context) error {
+	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
+	if err != nil || view.Level() == level.Newest {
+		return err
+	}
+	if obstacles := view.RaiseObstacles(); len(obstacles) > 0 {
+		return model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet. %s", level.Newest, strings.Join(obstacles, " "))
+	}
+	return nil
 }
 
 // awaitSupport refuses unless every voter, and every other member that is live, supports the newest level.
