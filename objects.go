@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // Objects is a database's access to the bucket, with keys relative to its prefix. It can neither overwrite nor
@@ -53,14 +54,21 @@ func (o Objects) noted(err error) error {
 
 // Upload writes the object of a file that is yet to be committed. After an error
 // the object may or may not exist, so upload again under a new id.
+//
+// The bucket takes none of its requests that comes over 15 minutes after the call, or after the txn.Arrival of a write.
+// So under the default grace none can store the object again once it has been deleted.
 func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
+	since, ofWrite := txn.Arrival(ctx)
+	if !ofWrite {
+		since = time.Now()
+	}
 	if _, err := model.KeyID(key); err != nil {
 		return err
 	}
 	if err := o.confirmEpoch(ctx); err != nil {
 		return err
 	}
-	_, err := o.uploads.Create(ctx, key, body)
+	_, err := o.uploads.Do(ctx, bucket.Request{Op: bucket.Create, Key: key, Body: body, Since: since})
 	return err
 }
 

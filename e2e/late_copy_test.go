@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,15 +10,17 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
+// The default grace and the usual life of a signature are as long as each other, and here both are shortened.
 func TestALateCopyOfAWritesUploadIsRefusedAfterItsObjectIsDeleted(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c, proxy := startBehindProxy(t, local.Config{Writers: 1, Flags: shortGrace})
+	c, proxy := startBehindProxy(t, local.Config{Writers: 1, Flags: []string{"--delete-grace", "20s"}, BucketFlags: []string{"--signature-life", "20s"}})
 	writer, caught := c.leader(), false
 	held := proxy.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
 		first := !caught && r.Method == http.MethodPut && strings.Contains(r.Key, "/wind/")
@@ -43,14 +44,17 @@ func TestALateCopyOfAWritesUploadIsRefusedAfterItsObjectIsDeleted(t *testing.T) 
 		return found
 	}
 	awaitRequest("the object is deleted", time.Time{}, func(e fault.Exchange) bool { return slices.Contains(e.Deletes, key) })
-	time.Sleep(time.Second) // A seal would follow the delete at once.
 
 	released := time.Now()
 	held.Lift()
 	late := awaitRequest("the held copy arrives", released, func(e fault.Exchange) bool { return e.Key == key && len(e.Body) > 0 })
-	var stored error
-	if late.Status != http.StatusPreconditionFailed {
-		stored = fmt.Errorf("the bucket answers %d to an upload of the deleted rows", late.Status)
+	if late.Status != http.StatusForbidden {
+		t.Errorf("the bucket answers %d to an upload of the deleted rows", late.Status)
 	}
-	known.Bug(t, stored)
+}
+
+func TestTheDefaultGraceOutlastsASignature(t *testing.T) {
+	if roster.DefaultGrace < bucket.SignatureLife {
+		t.Errorf("an upload can be stored %v after its object was deleted", bucket.SignatureLife-roster.DefaultGrace)
+	}
 }

@@ -148,7 +148,7 @@ func (b batch) draw(ctx context.Context, at place, members []member) (model.Chan
 	for _, m := range members {
 		draft.Writes = append(draft.Writes, m.position)
 	}
-	change, err := b.build(ctx, draft)
+	change, err := b.build(withArrival(ctx, b.log, members), draft)
 	if err == nil && len(change.Remove) > 0 {
 		err = fmt.Errorf("%w: %w", ErrRefused, errRemoves)
 	}

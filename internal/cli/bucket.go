@@ -29,6 +29,7 @@ type manners struct {
 	ConditionsFirst bool          `help:"Judge a PUT's condition before asking for its body."`
 	NoOverlaps      bool          `help:"Answer 409 to a PUT of a key while another is under way."`
 	KeySpacing      time.Duration `placeholder:"DURATION" help:"Answer 429 to a PUT that comes sooner after the last write of its key."`
+	SignatureLife   time.Duration `placeholder:"DURATION" help:"Refuse a signature whose time is this far from the present. The default is 15m."`
 }
 
 func (bucketCommand) Help() string {

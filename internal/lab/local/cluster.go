@@ -29,6 +29,8 @@ type Config struct {
 	Binary string
 	// BucketBinary is the keelson program that serves the bucket. The default is Binary.
 	BucketBinary string
+	// BucketFlags are added to its command.
+	BucketFlags []string
 	// Dir holds a data directory and a log for each process. A cluster resumes from what is there.
 	Dir string
 

@@ -24,6 +24,8 @@ type Manners struct {
 	NoOverlaps bool
 	// KeySpacing answers 429 to a PUT that comes sooner after the last write of its key.
 	KeySpacing time.Duration
+	// SignatureLife takes the place of bucket.SignatureLife, so that a test can outlast it.
+	SignatureLife time.Duration
 }
 
 // mannerly gives PUTs their Manners.

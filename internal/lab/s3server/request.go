@@ -20,13 +20,13 @@ type request struct {
 	signer      *signer
 }
 
-func parseRequest(r *http.Request, credentials bucket.Credentials, now time.Time) (*request, error) {
+func parseRequest(r *http.Request, credentials bucket.Credentials, now time.Time, signatureLife time.Duration) (*request, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, errInvalidArgument.because("the query string is malformed: %v", err)
 	}
 	req := &request{Request: r, query: query}
-	if req.signer, err = authenticate(r, query, credentials, now); err != nil {
+	if req.signer, err = authenticate(r, query, credentials, now, signatureLife); err != nil {
 		return nil, err
 	}
 	req.bucket, req.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")

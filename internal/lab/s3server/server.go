@@ -103,7 +103,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 		return errClosing
 	}
 	defer s.serving.RUnlock()
-	req, err := parseRequest(r, s.credentials, time.Now())
+	req, err := parseRequest(r, s.credentials, time.Now(), cmp.Or(s.manners.SignatureLife, bucket.SignatureLife))
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,6 @@ import (
 const (
 	signatureAlgorithm = "AWS4-HMAC-SHA256"
 	payloadHashHeader  = "X-Amz-Content-Sha256"
-	maxClockSkew       = 15 * time.Minute
 )
 
 // signer checks one request's chain of Version 4 signatures: its headers, then any signed chunks.
@@ -28,7 +27,7 @@ type signer struct {
 }
 
 // authenticate checks the signature over a request's headers. Any region is accepted.
-func authenticate(r *http.Request, query url.Values, credentials bucket.Credentials, now time.Time) (*signer, error) {
+func authenticate(r *http.Request, query url.Values, credentials bucket.Credentials, now time.Time, life time.Duration) (*signer, error) {
 	if query.Has("X-Amz-Signature") {
 		return nil, errNotImplemented.because("presigned URLs are not implemented")
 	}
@@ -43,7 +42,7 @@ func authenticate(r *http.Request, query url.Values, credentials bucket.Credenti
 	switch signedAt, err := time.Parse("20060102T150405Z", s.time); {
 	case err != nil || signedAt.Format("20060102") != claim.scope[0]:
 		return nil, errAccessDenied.because("X-Amz-Date is missing, malformed or not the credential's date")
-	case now.Sub(signedAt).Abs() > maxClockSkew:
+	case now.Sub(signedAt).Abs() > life:
 		return nil, errClockSkew
 	case r.Header.Get(payloadHashHeader) == "":
 		return nil, errInvalidRequest.because("the header %s is missing", payloadHashHeader)

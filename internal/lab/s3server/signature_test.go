@@ -97,7 +97,7 @@ func TestSignedChunks(t *testing.T) {
 			"Authorization: AWS4-HMAC-SHA256 Credential=AKIAIOSFODNN7EXAMPLE/20130524/us-east-1/s3/aws4_request,"+
 				"SignedHeaders=content-encoding;host;x-amz-content-sha256;x-amz-date;x-amz-decoded-content-length;x-amz-storage-class;x-amz-trailer,"+
 				"Signature=106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e")
-		req, err := parseRequest(r, testKey, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC))
+		req, err := parseRequest(r, testKey, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC), bucket.SignatureLife)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -109,7 +109,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	s.Methods, s.patiently = Methods{s}, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 })
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys
-		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew}, true
+		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew, s.clock}, true
 		o.APIOptions = append(o.APIOptions, s.traffic.install, versions.install, refuseForeignReplies, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
 func TestAConnectionToASickGatewayIsGivenUp(t *testing.T) {
@@ -62,6 +63,53 @@ func TestANodeWithAWrongClockFailsNoCall(t *testing.T) {
 	}
 	if requests.Load() != 4 {
 		t.Errorf("three calls made %d requests", requests.Load())
+	}
+}
+
+func uploadSince(t *testing.T, store bucket.Store, since time.Time) error {
+	_, err := queued(store).Do(t.Context(), bucket.Request{Op: bucket.Create, Key: "k", Body: []byte("x"), Since: since})
+	return err
+}
+
+// A slow upload's repeat is some minutes old, and one that follows a long pause is older.
+func TestTheSignatureOfAnUploadExpiresOnTimeWhateverTheNodesClockShows(t *testing.T) {
+	for _, ahead := range []time.Duration{0, time.Minute, 14 * time.Minute, 16 * time.Minute, 48 * time.Hour} {
+		for _, ahead := range []time.Duration{ahead, -ahead} {
+			for age, want := range map[time.Duration]error{0: nil, 14 * time.Minute: nil, bucket.SignatureLife + time.Second: bucket.ErrSkewed} {
+				store, _ := scripted(t, clocked(ahead, ahead))
+				wantBody(t, queued(store), "k", "")
+				if err := uploadSince(t, store, time.Now().Add(-age)); !errors.Is(err, want) {
+					t.Errorf("with the store %v ahead, an upload that is %v old gets %v", ahead, age, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAGatewaysWrongDateFailsNoUpload(t *testing.T) {
+	for _, ahead := range []time.Duration{time.Hour, 10 * time.Minute, -10 * time.Minute, -bucket.SignatureLife + time.Second, -16 * time.Minute, -time.Hour} {
+		for _, age := range []time.Duration{0, 10 * time.Minute} {
+			store, _ := scripted(t, clocked(0, ahead))
+			wantBody(t, store, "k", "")
+			if err := uploadSince(t, store, time.Now().Add(-age)); err != nil {
+				t.Errorf("with the Date %v ahead, an upload that is %v old gets %v", ahead, age, err)
+			}
+		}
+	}
+}
+
+func TestEveryRequestOfAnUploadIsSignedForTheTimeOfTheFirst(t *testing.T) {
+	dates := make(chan time.Time, 2)
+	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+		dates <- signed
+		if w.Header().Set("ETag", `"e"`); len(dates) == 1 {
+			<-r.Context().Done()
+		}
+	})
+	create(t, queued(store).As(transfer.Ingest), "k", "x") // Its copy comes a second later.
+	if first, second := <-dates, <-dates; second.After(first) {
+		t.Errorf("they are signed for %v and %v", first, second)
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 	briefPatience     = time.Second
 
 	plainKey, absentKey, damagedKey = "plain", "absent", "damaged"
+	expiredKey                      = "expired"
 	secondBody                      = "the second"
 )
 
@@ -41,6 +42,8 @@ const (
 	lateBody
 	// wrongSum sends a Content-MD5 that is not the body's, as if that had been damaged on the way.
 	wrongSum
+	// oldSignature signs for a time that has long passed.
+	oldSignature
 )
 
 // probe is one examination of a store.
@@ -82,7 +85,7 @@ func Probe(ctx context.Context, runtime machine.Runtime, store Store, node strin
 	return ProbeAndWarn(ctx, runtime, store, node, slog.New(slog.DiscardHandler))
 }
 
-// ProbeAndWarn is Probe, and also logs what a store that passes will keep a leader from doing.
+// ProbeAndWarn is Probe, and also logs what is wrong with a store that passes.
 func ProbeAndWarn(ctx context.Context, runtime machine.Runtime, store Store, node string, logger *slog.Logger) error {
 	p := newProbe(runtime, store, node)
 	p.logger = logger
@@ -107,6 +110,7 @@ func (p probe) checkAll(ctx context.Context, etag string) error {
 		},
 		func() error { return p.checkRaces(ctx) },
 		func() error { return p.checkSum(ctx) },
+		func() error { p.checkExpiry(ctx); return nil },
 	})
 	if err == nil && p.Time().IsZero() {
 		err = unfit("it sends no Date, without which no time is safe to delete by")
@@ -172,6 +176,15 @@ func (p probe) checkSum(ctx context.Context) error {
 		return nil
 	default:
 		return err
+	}
+}
+
+// checkExpiry only warns, since no answer and no saved change depends on it.
+func (p probe) checkExpiry(ctx context.Context) {
+	key, since := p.prefix+expiredKey+TrialSuffix, p.runtime.Now().Add(-3*SignatureLife) // This clock may be ahead by one.
+	_, err := ClientOf(p.Store).Do(ctx, Request{Op: Swap, Key: key, Body: []byte("{}"), ETag: NoETag, Since: since, flaw: oldSignature})
+	if Offered(key, err) == nil {
+		p.logger.Warn("the bucket accepts a signature that has expired, so a write's upload that is held up can put erased rows back, until the sweep finds them")
 	}
 }
 

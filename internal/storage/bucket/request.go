@@ -34,6 +34,9 @@ type Request struct {
 	Keys           []string
 	// A List starts behind the key After, or goes on from the Token of an empty page.
 	After, Token string
+	// Since, if set, is the time for which a write is signed, by this machine's clock. The store then refuses it from
+	// SignatureLife after that, however late it is sent and however long it is held up.
+	Since time.Time
 	// Moved, if set, counts the bytes of the object as they reach the other end.
 	Moved *atomic.Int64
 
@@ -131,6 +134,9 @@ type inProcess struct{ Store }
 func (s inProcess) Do(ctx context.Context, r Request) (reply Reply, err error) {
 	if r.flaw == wrongSum { // It has no wire on which a body could be damaged.
 		return reply, fmt.Errorf("put %s: %w", r.Key, ErrBadRequest)
+	}
+	if r.flaw == oldSignature { // Nor does it take a signature.
+		return reply, fmt.Errorf("put %s: %w", r.Key, ErrSkewed)
 	}
 	switch r.Op {
 	case Get:

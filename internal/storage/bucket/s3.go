@@ -77,6 +77,7 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 	} else {
 		in.IfMatch = &r.ETag
 	}
+	ctx = context.WithValue(ctx, sinceKey{}, r.Since)
 	out, err := s.client.PutObject(ctx, in, withContentMD5(r.flaw), func(o *s3.Options) {
 		if o.HTTPClient = (followsUploads{o.HTTPClient, r.Moved}); r.flaw == lateBody {
 			o.HTTPClient = delaysBodies{o.HTTPClient}

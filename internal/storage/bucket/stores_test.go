@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -17,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/s3server"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
@@ -83,6 +85,22 @@ func TestAFrontEndMayChangeAcceptEncoding(t *testing.T) {
 		r.Header.Set("Accept-Encoding", "identity,gzip")
 		return false
 	}), nil)
+}
+
+func TestProbeWarnsOfAStoreOnWhichSignaturesDoNotExpire(t *testing.T) {
+	for life, want := range map[time.Duration]bool{bucket.SignatureLife: false, 24 * time.Hour: true} {
+		server, err := s3server.Open(s3server.Config{Dir: t.TempDir(), Credentials: testKey, Buckets: []string{"keelson"}, Manners: s3server.Manners{SignatureLife: life}})
+		wantError(t, err, nil)
+		front := httptest.NewServer(server)
+		store := buckettest.Open(t, bucket.Config{URL: "s3://keelson/p", Endpoint: front.URL, Credentials: testKey})
+		var log strings.Builder
+		wantError(t, bucket.ProbeAndWarn(t.Context(), machine.System(), store, "n", slog.New(slog.NewTextHandler(&log, nil))), nil)
+		if strings.Contains(log.String(), "has expired") != want {
+			t.Errorf("with a life of %v the log has %q", life, log.String())
+		}
+		front.Close()
+		wantError(t, server.Close(), nil)
+	}
 }
 
 func TestAStoreWorksWithOnlyTheAlgorithmsOfFIPS140(t *testing.T) {

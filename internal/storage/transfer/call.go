@@ -204,6 +204,9 @@ func (c *call) send(ctx context.Context, now time.Time) {
 	if c.waiting = nil; c.began.IsZero() {
 		c.began = now
 	}
+	if c.request.Op == bucket.Create && c.request.Since.IsZero() { // A copy that follows a long pause must not outlive the first.
+		c.request.Since = now
+	}
 	c.attempts.send(now)
 	switch open := len(c.underWay); {
 	case t.crowded && open > 0:

@@ -1,0 +1,69 @@
+package bucket
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// SignatureLife is how far the time of a signature may lie from the store's clock when its request begins.
+const SignatureLife = 15 * time.Minute
+
+// signatureRefusals are the statuses with which stores refuse the time of a signature.
+var signatureRefusals = []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}
+
+// learnsSkew notes how far the store's clock is ahead of this node's, but only when a signature may have been
+// refused. A time that the store accepts needs no correction, whatever Date a gateway puts on the reply.
+type learnsSkew struct {
+	s3.HTTPClient
+	skew *atomic.Int64
+}
+
+func (c learnsSkew) Do(r *http.Request) (*http.Response, error) {
+	reply, err := c.HTTPClient.Do(r)
+	if err != nil || !slices.Contains(signatureRefusals, reply.StatusCode) {
+		return reply, err
+	}
+	date, err := http.ParseTime(reply.Header.Get("Date"))
+	if err == nil {
+		c.skew.Store(int64(time.Until(date)))
+	}
+	return reply, nil
+}
+
+// sinceKey is that of a context's value, which is the Since of its Request.
+type sinceKey struct{}
+
+// skewedSigner signs for the time that learnsSkew has found, or for the Since of a request that has one.
+type skewedSigner struct {
+	s3.HTTPSignerV4
+	skew  *atomic.Int64
+	clock *storeClock
+}
+
+func (s skewedSigner) SignHTTP(ctx context.Context, key aws.Credentials, r *http.Request, hash, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
+	now := time.Now()
+	at := now.Round(0).Add(time.Duration(s.skew.Load()))
+	if since, _ := ctx.Value(sinceKey{}).(time.Time); !since.IsZero() {
+		at = notAhead(at, s.clock.read(now)).Add(-age(since, now))
+	}
+	return s.HTTPSignerV4.SignHTTP(ctx, key, r, hash, service, region, at, options...)
+}
+
+// notAhead keeps a fast clock from making a signature outlive SignatureLife. The store would not accept a clock that is
+// ahead by more than that, so a Date which says so is a gateway's, and is ignored.
+func notAhead(own, date time.Time) time.Time {
+	if lead := own.Sub(date); lead > 0 && lead <= SignatureLife {
+		return date
+	}
+	return own
+}
+
+// age asks both clocks, since only the wall clock counts a suspension, and only the monotonic one cannot be set back.
+func age(since, now time.Time) time.Duration { return max(now.Sub(since), now.Round(0).Sub(since)) }
