@@ -56,6 +56,9 @@ const (
 	// MaintenanceServiceVouchProcedure is the fully-qualified name of the MaintenanceService's Vouch
 	// RPC.
 	MaintenanceServiceVouchProcedure = "/keelson.v1.MaintenanceService/Vouch"
+	// MaintenanceServiceDeclareWindowProcedure is the fully-qualified name of the MaintenanceService's
+	// DeclareWindow RPC.
+	MaintenanceServiceDeclareWindowProcedure = "/keelson.v1.MaintenanceService/DeclareWindow"
 	// MaintenanceServiceDropTableProcedure is the fully-qualified name of the MaintenanceService's
 	// DropTable RPC.
 	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
@@ -123,6 +126,8 @@ type MaintenanceServiceClient interface {
 	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
 	// changes no row, and lets wholeUntil pass the windows that the span covers.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error)
+	// DeclareWindow says how long the windows are in the copy of a rollup that an earlier release made.
+	DeclareWindow(context.Context, *connect.Request[DeclareWindowRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
@@ -211,6 +216,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+MaintenanceServiceVouchProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
+		declareWindow: connect.NewClient[DeclareWindowRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceDeclareWindowProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("DeclareWindow")),
 			connect.WithClientOptions(opts...),
 		),
 		dropTable: connect.NewClient[DropTableRequest, DropTableResponse](
@@ -316,6 +327,7 @@ type maintenanceServiceClient struct {
 	listDeletes     *connect.Client[ListDeletesRequest, ListDeletesResponse]
 	reopen          *connect.Client[ReopenRequest, ReopenResponse]
 	vouch           *connect.Client[VouchRequest, OrderResponse]
+	declareWindow   *connect.Client[DeclareWindowRequest, OrderResponse]
 	dropTable       *connect.Client[DropTableRequest, DropTableResponse]
 	undo            *connect.Client[UndoRequest, UndoResponse]
 	dropLostFile    *connect.Client[DropLostFileRequest, OrderResponse]
@@ -371,6 +383,11 @@ func (c *maintenanceServiceClient) Reopen(ctx context.Context, req *connect.Requ
 // Vouch calls keelson.v1.MaintenanceService.Vouch.
 func (c *maintenanceServiceClient) Vouch(ctx context.Context, req *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error) {
 	return c.vouch.CallUnary(ctx, req)
+}
+
+// DeclareWindow calls keelson.v1.MaintenanceService.DeclareWindow.
+func (c *maintenanceServiceClient) DeclareWindow(ctx context.Context, req *connect.Request[DeclareWindowRequest]) (*connect.Response[OrderResponse], error) {
+	return c.declareWindow.CallUnary(ctx, req)
 }
 
 // DropTable calls keelson.v1.MaintenanceService.DropTable.
@@ -469,6 +486,8 @@ type MaintenanceServiceHandler interface {
 	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
 	// changes no row, and lets wholeUntil pass the windows that the span covers.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error)
+	// DeclareWindow says how long the windows are in the copy of a rollup that an earlier release made.
+	DeclareWindow(context.Context, *connect.Request[DeclareWindowRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
@@ -553,6 +572,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceVouchProcedure,
 		svc.Vouch,
 		connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceDeclareWindowHandler := connect.NewUnaryHandler(
+		MaintenanceServiceDeclareWindowProcedure,
+		svc.DeclareWindow,
+		connect.WithSchema(maintenanceServiceMethods.ByName("DeclareWindow")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceDropTableHandler := connect.NewUnaryHandler(
@@ -663,6 +688,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceReopenHandler.ServeHTTP(w, r)
 		case MaintenanceServiceVouchProcedure:
 			maintenanceServiceVouchHandler.ServeHTTP(w, r)
+		case MaintenanceServiceDeclareWindowProcedure:
+			maintenanceServiceDeclareWindowHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropTableProcedure:
 			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceUndoProcedure:
@@ -732,6 +759,10 @@ func (UnimplementedMaintenanceServiceHandler) Reopen(context.Context, *connect.R
 
 func (UnimplementedMaintenanceServiceHandler) Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Vouch is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) DeclareWindow(context.Context, *connect.Request[DeclareWindowRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.DeclareWindow is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {

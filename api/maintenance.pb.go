@@ -1400,6 +1400,66 @@ func (x *VouchRequest) GetMaxTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type DeclareWindowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Window        *durationpb.Duration   `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareWindowRequest) Reset() {
+	*x = DeclareWindowRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareWindowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareWindowRequest) ProtoMessage() {}
+
+func (x *DeclareWindowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareWindowRequest.ProtoReflect.Descriptor instead.
+func (*DeclareWindowRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DeclareWindowRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeclareWindowRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DeclareWindowRequest) GetWindow() *durationpb.Duration {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
 type DropLostFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1413,7 +1473,7 @@ type DropLostFileRequest struct {
 
 func (x *DropLostFileRequest) Reset() {
 	*x = DropLostFileRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1485,7 @@ func (x *DropLostFileRequest) String() string {
 func (*DropLostFileRequest) ProtoMessage() {}
 
 func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1498,7 @@ func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
 func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropLostFileRequest) GetId() string {
@@ -1474,7 +1534,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1546,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1559,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1534,7 +1594,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1606,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1619,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1592,7 +1652,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1664,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1677,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UndoRequest) GetId() string {
@@ -1662,7 +1722,7 @@ type UndoResponse struct {
 
 func (x *UndoResponse) Reset() {
 	*x = UndoResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1734,7 @@ func (x *UndoResponse) String() string {
 func (*UndoResponse) ProtoMessage() {}
 
 func (x *UndoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1747,7 @@ func (x *UndoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResponse.ProtoReflect.Descriptor instead.
 func (*UndoResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndoResponse) GetIndex() uint64 {
@@ -1738,7 +1798,7 @@ type UndoneTable struct {
 
 func (x *UndoneTable) Reset() {
 	*x = UndoneTable{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1810,7 @@ func (x *UndoneTable) String() string {
 func (*UndoneTable) ProtoMessage() {}
 
 func (x *UndoneTable) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1823,7 @@ func (x *UndoneTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneTable.ProtoReflect.Descriptor instead.
 func (*UndoneTable) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndoneTable) GetTable() string {
@@ -1820,7 +1880,7 @@ type FileTotal struct {
 
 func (x *FileTotal) Reset() {
 	*x = FileTotal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1892,7 @@ func (x *FileTotal) String() string {
 func (*FileTotal) ProtoMessage() {}
 
 func (x *FileTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1905,7 @@ func (x *FileTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileTotal.ProtoReflect.Descriptor instead.
 func (*FileTotal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FileTotal) GetFiles() uint64 {
@@ -1885,7 +1945,7 @@ type OvertakenWrite struct {
 
 func (x *OvertakenWrite) Reset() {
 	*x = OvertakenWrite{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1957,7 @@ func (x *OvertakenWrite) String() string {
 func (*OvertakenWrite) ProtoMessage() {}
 
 func (x *OvertakenWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1970,7 @@ func (x *OvertakenWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OvertakenWrite.ProtoReflect.Descriptor instead.
 func (*OvertakenWrite) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OvertakenWrite) GetIndex() uint64 {
@@ -1981,7 +2041,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2053,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2066,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Run) GetKind() string {
@@ -2127,7 +2187,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2199,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2212,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -2188,7 +2248,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2260,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2273,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2269,7 +2329,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2341,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2354,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Policy) GetKind() string {
@@ -2413,7 +2473,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2485,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2498,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Stripe) GetTable() string {
@@ -2464,7 +2524,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2536,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2549,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -2514,7 +2574,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2586,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2599,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2592,7 +2652,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2664,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2677,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2664,7 +2724,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2736,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2749,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2727,7 +2787,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2799,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2812,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Job) GetId() string {
@@ -2862,7 +2922,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2934,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2947,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -2915,7 +2975,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2987,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3000,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3003,7 +3063,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3075,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3088,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -3054,7 +3114,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3126,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3139,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -3100,7 +3160,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3172,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3185,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -3161,7 +3221,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3233,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3246,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -3249,7 +3309,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3321,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3334,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -3301,7 +3361,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3373,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3386,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -3461,7 +3521,11 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
 	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"e\n" +
+	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"o\n" +
+	"\x14DeclareWindowRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x121\n" +
+	"\x06window\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06window\"e\n" +
 	"\x13DropLostFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.keelson.v1.FileR\x04file\x12\x18\n" +
@@ -3622,7 +3686,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x8f\r\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xdd\r\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
@@ -3631,7 +3695,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
 	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
 	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12<\n" +
-	"\x05Vouch\x12\x18.keelson.v1.VouchRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
+	"\x05Vouch\x12\x18.keelson.v1.VouchRequest\x1a\x19.keelson.v1.OrderResponse\x12L\n" +
+	"\rDeclareWindow\x12 .keelson.v1.DeclareWindowRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x129\n" +
 	"\x04Undo\x12\x17.keelson.v1.UndoRequest\x1a\x18.keelson.v1.UndoResponse\x12J\n" +
 	"\fDropLostFile\x12\x1f.keelson.v1.DropLostFileRequest\x1a\x19.keelson.v1.OrderResponse\x12N\n" +
@@ -3661,7 +3726,7 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),    // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),   // 1: keelson.v1.SetRetentionResponse
@@ -3682,159 +3747,163 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*ReopenRequest)(nil),          // 16: keelson.v1.ReopenRequest
 	(*ReopenResponse)(nil),         // 17: keelson.v1.ReopenResponse
 	(*VouchRequest)(nil),           // 18: keelson.v1.VouchRequest
-	(*DropLostFileRequest)(nil),    // 19: keelson.v1.DropLostFileRequest
-	(*DropTableRequest)(nil),       // 20: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),      // 21: keelson.v1.DropTableResponse
-	(*UndoRequest)(nil),            // 22: keelson.v1.UndoRequest
-	(*UndoResponse)(nil),           // 23: keelson.v1.UndoResponse
-	(*UndoneTable)(nil),            // 24: keelson.v1.UndoneTable
-	(*FileTotal)(nil),              // 25: keelson.v1.FileTotal
-	(*OvertakenWrite)(nil),         // 26: keelson.v1.OvertakenWrite
-	(*Run)(nil),                    // 27: keelson.v1.Run
-	(*ListRunsRequest)(nil),        // 28: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),       // 29: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                 // 30: keelson.v1.Policy
-	(*Stripe)(nil),                 // 31: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),    // 32: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),   // 33: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),          // 34: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),          // 35: keelson.v1.OrderResponse
-	(*Job)(nil),                    // 36: keelson.v1.Job
-	(*ListJobsRequest)(nil),        // 37: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 38: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),        // 39: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),           // 40: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),    // 41: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                  // 42: keelson.v1.Order
-	(*ListOrdersRequest)(nil),      // 43: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 44: keelson.v1.ListOrdersResponse
-	nil,                            // 45: keelson.v1.DeleteRequest.TagsEntry
-	nil,                            // 46: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 48: google.protobuf.Timestamp
-	(*Read)(nil),                   // 49: keelson.v1.Read
-	(*File)(nil),                   // 50: keelson.v1.File
-	(*Striping)(nil),               // 51: keelson.v1.Striping
+	(*DeclareWindowRequest)(nil),   // 19: keelson.v1.DeclareWindowRequest
+	(*DropLostFileRequest)(nil),    // 20: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),       // 21: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),      // 22: keelson.v1.DropTableResponse
+	(*UndoRequest)(nil),            // 23: keelson.v1.UndoRequest
+	(*UndoResponse)(nil),           // 24: keelson.v1.UndoResponse
+	(*UndoneTable)(nil),            // 25: keelson.v1.UndoneTable
+	(*FileTotal)(nil),              // 26: keelson.v1.FileTotal
+	(*OvertakenWrite)(nil),         // 27: keelson.v1.OvertakenWrite
+	(*Run)(nil),                    // 28: keelson.v1.Run
+	(*ListRunsRequest)(nil),        // 29: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),       // 30: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                 // 31: keelson.v1.Policy
+	(*Stripe)(nil),                 // 32: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),    // 33: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),   // 34: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),          // 35: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),          // 36: keelson.v1.OrderResponse
+	(*Job)(nil),                    // 37: keelson.v1.Job
+	(*ListJobsRequest)(nil),        // 38: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 39: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),        // 40: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),           // 41: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),    // 42: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                  // 43: keelson.v1.Order
+	(*ListOrdersRequest)(nil),      // 44: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),     // 45: keelson.v1.ListOrdersResponse
+	nil,                            // 46: keelson.v1.DeleteRequest.TagsEntry
+	nil,                            // 47: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 49: google.protobuf.Timestamp
+	(*Read)(nil),                   // 50: keelson.v1.Read
+	(*File)(nil),                   // 51: keelson.v1.File
+	(*Striping)(nil),               // 52: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	47, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	48, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	47, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	47, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	48, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	48, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	48, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	48, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	45, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	48, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	48, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	49, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	49, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	46, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
 	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
 	14, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	49, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	50, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
 	15, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	48, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	48, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	48, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	48, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	49, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	49, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	49, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	48, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	48, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	50, // 23: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 24: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	42, // 25: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
-	24, // 26: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
-	26, // 27: keelson.v1.UndoResponse.overtaken:type_name -> keelson.v1.OvertakenWrite
-	25, // 28: keelson.v1.UndoneTable.returned:type_name -> keelson.v1.FileTotal
-	25, // 29: keelson.v1.UndoneTable.withdrawn:type_name -> keelson.v1.FileTotal
-	25, // 30: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
-	47, // 31: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
-	25, // 32: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	48, // 33: keelson.v1.OvertakenWrite.time:type_name -> google.protobuf.Timestamp
-	48, // 34: keelson.v1.OvertakenWrite.min_time:type_name -> google.protobuf.Timestamp
-	48, // 35: keelson.v1.OvertakenWrite.max_time:type_name -> google.protobuf.Timestamp
-	48, // 36: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	48, // 37: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	48, // 38: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	51, // 39: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	27, // 40: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	49, // 41: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	47, // 42: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	47, // 43: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	47, // 44: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	47, // 45: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	48, // 46: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	48, // 47: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	47, // 48: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	30, // 49: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	49, // 50: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	31, // 51: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	46, // 52: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	48, // 53: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	48, // 54: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	48, // 55: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	48, // 56: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	47, // 57: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	36, // 58: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	47, // 59: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	47, // 60: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	49, // 61: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	48, // 62: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	48, // 63: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	48, // 64: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	42, // 65: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	49, // 66: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 67: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 68: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 69: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 70: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	10, // 71: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	12, // 72: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	16, // 73: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	18, // 74: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	20, // 75: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	22, // 76: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	19, // 77: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 78: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	28, // 79: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	32, // 80: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	34, // 81: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	34, // 82: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	34, // 83: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	37, // 84: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	39, // 85: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	40, // 86: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	40, // 87: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	41, // 88: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	43, // 89: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 90: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 91: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	35, // 92: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	35, // 93: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	11, // 94: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	13, // 95: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	17, // 96: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	35, // 97: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	21, // 98: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	23, // 99: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	35, // 100: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 101: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	29, // 102: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	33, // 103: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	35, // 104: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	35, // 105: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	35, // 106: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	38, // 107: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	35, // 108: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	35, // 109: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	35, // 110: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	35, // 111: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	44, // 112: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	90, // [90:113] is the sub-list for method output_type
-	67, // [67:90] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	49, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	48, // 23: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
+	51, // 24: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 25: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	43, // 26: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
+	25, // 27: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
+	27, // 28: keelson.v1.UndoResponse.overtaken:type_name -> keelson.v1.OvertakenWrite
+	26, // 29: keelson.v1.UndoneTable.returned:type_name -> keelson.v1.FileTotal
+	26, // 30: keelson.v1.UndoneTable.withdrawn:type_name -> keelson.v1.FileTotal
+	26, // 31: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
+	48, // 32: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
+	26, // 33: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
+	49, // 34: keelson.v1.OvertakenWrite.time:type_name -> google.protobuf.Timestamp
+	49, // 35: keelson.v1.OvertakenWrite.min_time:type_name -> google.protobuf.Timestamp
+	49, // 36: keelson.v1.OvertakenWrite.max_time:type_name -> google.protobuf.Timestamp
+	49, // 37: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	49, // 38: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	49, // 39: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	52, // 40: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	28, // 41: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	50, // 42: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	48, // 43: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	48, // 44: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	48, // 45: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	48, // 46: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	49, // 47: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	49, // 48: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	48, // 49: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	31, // 50: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	50, // 51: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	32, // 52: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	47, // 53: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	49, // 54: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	49, // 55: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	49, // 56: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	49, // 57: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	48, // 58: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	37, // 59: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	48, // 60: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	48, // 61: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	50, // 62: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	49, // 63: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	49, // 64: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	49, // 65: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	43, // 66: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	50, // 67: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 68: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 69: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 70: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 71: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	10, // 72: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	12, // 73: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	16, // 74: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	18, // 75: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	19, // 76: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	21, // 77: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	23, // 78: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	20, // 79: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 80: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	29, // 81: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	33, // 82: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	35, // 83: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 84: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 85: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	38, // 86: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	40, // 87: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	41, // 88: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	41, // 89: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	42, // 90: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	44, // 91: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 92: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 93: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	36, // 94: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	36, // 95: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	11, // 96: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	13, // 97: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	17, // 98: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	36, // 99: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	36, // 100: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	22, // 101: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	24, // 102: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	36, // 103: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 104: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	30, // 105: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	34, // 106: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	36, // 107: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	36, // 108: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	36, // 109: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	39, // 110: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	36, // 111: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	36, // 112: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	36, // 113: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	36, // 114: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	45, // 115: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	92, // [92:116] is the sub-list for method output_type
+	68, // [68:92] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -3847,14 +3916,14 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[10].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[34].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -225,7 +225,7 @@ A file of the first two releases has no checksum of its footer, and the catalog 
 
 A window that an earlier release made has kept its sum of floats in one double, and the rest is lost.
 
-The copy of a rollup that the last release made has the same bytes whether its windows are hours or days, if each has points only in its first hour. So a delete cannot know which windows it cuts, and [is refused](bugs/older-copy-of-a-rollup-is-cut.md). The common divisor of the starts was weighed as a guess, but it is 23 hours for one day in 23.
+The copy of a rollup that the last release made has the same bytes whether its windows are hours or days, if each has points only in its first hour. So an operator [declares the length](bugs/older-copy-of-a-rollup-is-cut.md#the-operator-declares-the-window), and until then queries and deletes are refused. The common divisor of the starts was weighed as a guess, but it is 23 hours for one day in 23.
 
 At level 5, a delete that keeps a window changes nothing but the list of the last orders and erasures. Once those have moved on, the state is that of a history with no such delete. To search those lists in each query would refuse for a while, and then answer wrongly again. That was not built: the raise to level 6 searches them once.
 

@@ -13,8 +13,6 @@ type State interface {
 	Read() Read
 	// Files lists a selection. One with no span is of all time. Whatever can fail does so before it returns.
 	Files(context.Context, Selection) (iter.Seq[File], error)
-	// FirstFile returns the first of a table's listing, if it has any. It fetches little of a paged catalog.
-	FirstFile(ctx context.Context, table string) (_ File, found bool, _ error)
 	// Tables names, in order, the tables that have a file.
 	Tables(context.Context) ([]string, error)
 	// Lineage places a table among its rollups.
@@ -29,7 +27,7 @@ type Lineage struct {
 	// The copy of a rollup has only a Grain.
 	Source string
 	Grain  time.Duration
-	// OldCopy is set, from level 6, for the copy of a rollup that an earlier release made, which has no Grain.
+	// OldCopy is set for the copy of a rollup that an earlier release made, until an operator has declared its Grain.
 	OldCopy bool
 	// Cleared is set if that rollup makes no more windows.
 	Cleared bool
@@ -40,6 +38,12 @@ type Lineage struct {
 	Origin       string
 	// Schema is that of the raw table at the foot of the chain. It is nil if there is none, or if this table may have other names.
 	Schema *Schema
+}
+
+// RefuseOldCopy is the answer to whatever depends on the windows of a table that is an OldCopy.
+func RefuseOldCopy(table string) error {
+	return Refuse(Precondition, "table %q is the copy of a rollup that an earlier release made, and does not say how long its windows are: "+
+		"declare that with `keelson policy window TABLE LENGTH`", table)
 }
 
 // Coverage describes a span of a table. Its lists are in order, and those of a rollup hold whole windows.

@@ -160,12 +160,12 @@ func (s *selection) addTables(ctx context.Context, l *level, m *influxql.Measure
 // namesOf looks only at the level's time range if that is enough. A wildcard stands for all of a table's names, whenever they have
 // points. And a condition takes an unknown name for an empty tag, so it must know of a field that has points only at other times.
 func (s *selection) namesOf(ctx context.Context, l *level, table string) (names.Schema, error) {
+	if err := s.snapshot.CheckWindowsKnown(ctx, table); err != nil { // A window of unknown length may reach a range that has no names.
+		return nil, err
+	}
 	if !l.hasWildcard {
 		declared, err := s.names.Schema(ctx, s.snapshot, table, l.reach)
 		looksFurther := slices.ContainsFunc(l.tested, func(name string) bool { return declared[name] == 0 })
-		if err == nil && !looksFurther && len(declared) == 0 { // A window of such a copy may reach the range from before it.
-			looksFurther, err = s.snapshot.IsOldCopy(ctx, table)
-		}
 		if err != nil || !looksFurther {
 			return declared, err
 		}

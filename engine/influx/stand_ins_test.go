@@ -161,47 +161,6 @@ func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
 	}
 }
 
-// withOlderCopy adds the table copy, as the last release made it from wind_1d.
-func withOlderCopy(t *testing.T) cluster {
-	c := rolledUpByDay(t)
-	_, err := c.Recovery.CopyFiles(t.Context(), connect.NewRequest(&api.CopyFilesRequest{
-		Id: model.NewID().String(), Into: "copy", First: true, Files: api.FilesOf(c.list(t.Context(), "wind_1d", model.AllTime()).Files),
-	}))
-	check(t, err)
-	return c
-}
-
-func TestAnOlderCopyOfARollupCountsNoWindowThatIsCut(t *testing.T) {
-	c := withOlderCopy(t)
-	for _, rest := range []string{"time < 6h", "time >= 6h", "time >= 0 AND time < 2d GROUP BY time(6h)"} {
-		c.refuses("SELECT count(kw) FROM copy WHERE "+rest, "cuts the window")
-	}
-	c.answers("SELECT count(kw) FROM copy WHERE time >= 1d AND time < 2d GROUP BY time(1d)", "copy [86400000 24]")
-	c.answers("SELECT max(kw) FROM copy", "copy [0 1]")
-}
-
-func TestADeleteFromAnOlderCopyOfARollupTakesNoWindowThatItCuts(t *testing.T) {
-	c := withOlderCopy(t)
-	erase := func(from, to int64, cut string) error {
-		_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
-			Id: model.NewID().String(), Table: "copy", MinTime: api.TimeOf(from), MaxTime: api.TimeOf(to), CutWindows: cut,
-		}))
-		return err
-	}
-	morning, end := hour(6).UnixNano(), model.AllTime().Max
-	for _, err := range []error{
-		erase(0, morning, ""), erase(0, morning, "keep"), erase(morning, end, ""), erase(morning, end, "widen"),
-	} {
-		if api.RefusalIn(err) == nil || !strings.Contains(err.Error(), "all earlier rows") || !strings.Contains(err.Error(), "2262-04-11T23:47:16.854775807Z") {
-			t.Fatalf("a delete that may cut a window gives %v", err)
-		}
-	}
-	check(t, erase(morning, end, "keep"))
-	c.answers("SELECT count(kw) FROM copy", "copy [0 24]")
-	check(t, erase(0, morning, "widen"))
-	c.answers("SELECT count(kw) FROM copy", "")
-}
-
 func TestShowNamesNoSeriesFromOutsideARangeThatCutsAWindow(t *testing.T) {
 	c := rolledUpByDay(t)
 	c.write("wind,turbine=early kw=1 0", fmt.Sprint("wind,site=late rpm=1 ", hour(47).UnixMilli()))
@@ -248,16 +207,4 @@ func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
 	c.rollUp("wind", "wind_1d", day)
 	c.expire("wind", hour(72), hour(48))
 	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
-}
-
-func TestAQueryOfAnOlderCopyOfARollupMissesNoWindowThatItCuts(t *testing.T) {
-	c := withOlderCopy(t)
-	_, err := c.Query.Query(t.Context(), connect.NewRequest(&api.QueryRequest{Table: "copy", Field: "kw", MinTime: api.TimeOf(hour(30).UnixNano())}))
-	if api.RefusalIn(err) == nil || !strings.Contains(err.Error(), "cuts the window") {
-		t.Errorf("a range that begins within the last window gives %v", err)
-	}
-	for _, what := range []string{"count(kw)", "last(kw)", "kw"} {
-		c.refuses("SELECT "+what+" FROM copy WHERE time >= 30h", "cuts the window")
-		c.answers("SELECT "+what+" FROM copy WHERE time >= 2d", "")
-	}
 }

@@ -23,6 +23,7 @@ type policyCommand struct {
 	TrustCompactors policyTrust     `cmd:"" help:"Let merges of a table land though no writer can check them."`
 	Reopen          policyReopen    `cmd:"" help:"Let a span whose rollups are frozen be loaded again, and replace them there."`
 	Vouch           policyVouch     `cmd:"" help:"Say that a table's rollups lack no point in a span, where the cluster cannot tell."`
+	Window          policyWindow    `cmd:"" help:"Say how long the windows are in the copy of a rollup that an earlier release made."`
 	Pause           policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
 	Resume          policyResume    `cmd:"" help:"Resume a paused policy."`
 	Clear           policyClear     `cmd:"" help:"Remove a policy. The data stays."`

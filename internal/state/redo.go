@@ -234,6 +234,9 @@ func (r *Redo) noteCopy(table string, part CopyPart) {
 }
 
 func describeChange(change model.Change) string {
+	if len(change.Add)+len(change.Remove) == 0 {
+		return fmt.Sprintf("the declaration of the windows of %q", slices.Collect(maps.Keys(change.Origins)))
+	}
 	return fmt.Sprintf("a change of the files of %q", slices.Concat(change.Add, change.Remove)[0].Table)
 }
 

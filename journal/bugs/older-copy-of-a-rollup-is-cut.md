@@ -57,3 +57,15 @@ From level 6, a leg that reads a rollup of a marked table is checked against the
 **Left.** The order is still accepted, since nothing records how long the copy's windows are. Once the copy's rows have gone, nothing shows the cut, and `TestARollupOfAnOlderCopyThatHasExpiredHidesNoWindowThatIsCut` is expected to fail. Below level 6 no table is marked.
 
 **Tests.** `TestARollupOfAnOlderCopyHidesNoWindowThatIsCut`, `TestARollupOfWholeWindowsOfAnOlderCopyAnswers`.
+
+## The operator declares the window
+
+Each fix above guessed from the files, and each left a case. Now `keelson policy window` gives such a table the origin that a new copy has. Until then, whatever depends on the length is refused.
+The check of last values in each query, the look at a table's first file in each write, and the rules for deletes by a window's start are gone. Most of the tests that are named above went with them.
+
+**Options.** An order would show in the history, and could be corrected. But it needs level 7, so the table would have been refused for the whole of a roll, with no cure. An origin is a change that level 6 takes.
+
+**Cost.** A query that cut no window was answered before, and now waits for the declaration. Nothing shows that a declared length is too short, and it cannot be changed.
+A copy that has taken a write which named a bucket already has an origin, and must be copied again first.
+
+**Tests.** `TestAnOlderCopyIsRefusedUntilItsWindowIsDeclared`, `TestAnOlderCopyWithADeclaredWindowCutsNone`, `TestAWindowIsDeclaredOnlyWhereItCanBeTrue`.

@@ -48,15 +48,6 @@ func (s *state) Files(_ context.Context, selection model.Selection) (iter.Seq[mo
 	}, nil
 }
 
-func (s *state) FirstFile(_ context.Context, table string) (first model.File, found bool, _ error) {
-	for _, file := range s.files {
-		if file.Table == table && (!found || file.Span.Min < first.Span.Min) {
-			first, found = file, true
-		}
-	}
-	return first, found, nil
-}
-
 func (s *state) Tables(context.Context) (tables []string, _ error) {
 	for _, file := range s.files {
 		tables = append(tables, file.Table)

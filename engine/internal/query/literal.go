@@ -20,13 +20,6 @@ func (s literalState) Files(ctx context.Context, selection model.Selection) (ite
 	return func(func(model.File) bool) {}, nil
 }
 
-func (s literalState) FirstFile(ctx context.Context, table string) (model.File, bool, error) {
-	if model.ValidateTable(table) != nil {
-		return model.File{}, false, nil
-	}
-	return s.State.FirstFile(ctx, table)
-}
-
 func (s literalState) Coverage(table string, span model.Span) model.Coverage {
 	return s.State.Coverage(table, literal(span))
 }

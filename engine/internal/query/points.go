@@ -37,20 +37,17 @@ func (s *Snapshot) Points(ctx context.Context, selector Selector) ([]SeriesPoint
 		return nil, err
 	}
 	var found []SeriesPoints
-	var files []*model.File
 	err = s.readTable(ctx, selector.Table, selector.within(selector.Span), func(ctx context.Context, l listed) (err error) {
 		if hasWindows(l.files) {
 			return model.Refuse(Expired, "table %q holds the windows of a rollup, %s", selector.Table, noPoints)
 		}
-		files = l.files
 		found, err = collectPoints(ctx, l, s.Grow, nil)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	e := execution{Snapshot: s, Selector: selector}
-	return found, e.checkOldCopy(ctx, Leg{Table: selector.Table, Grain: s.tier(selector.Table).Grain, Span: selector.Span}, files)
+	return found, s.CheckWindowsKnown(ctx, selector.Table)
 }
 
 // pointCopy is one write of a point. The copy with the highest version is the point.

@@ -48,7 +48,7 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 		return nil, err
 	}
 	e.releases = append(e.releases, release)
-	if err := e.checkOldCopy(ctx, leg, files); err != nil {
+	if err := e.CheckWindowsKnown(ctx, leg.Table); err != nil {
 		return nil, err
 	}
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {

@@ -33,14 +33,6 @@ func (h heldState) Files(ctx context.Context, selection model.Selection) (iter.S
 	return h.service.Files(ctx, h.View, selection.OrAllTime())
 }
 
-func (h heldState) FirstFile(ctx context.Context, table string) (model.File, bool, error) {
-	view, failure := h.service.Fetching(ctx, h.View, 1)
-	for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-		return file, true, failure()
-	}
-	return model.File{}, false, failure()
-}
-
 func (h heldState) Coverage(table string, span model.Span) model.Coverage {
 	return h.View.Coverage(table, model.Selection{Span: span}.OrAllTime().Span)
 }

@@ -61,8 +61,10 @@ func (s Maintenance) fitToCopy(ctx context.Context, order *logpb.Order) error {
 	}
 	listed, failure := s.node.Fetching(ctx, view, 1)
 	if !view.Jobs().Table(order.Table).IsCopyOfRollup() {
-		err := listed.Jobs().CheckDeleteFromOldCopy(order.Table, d, listed)
-		return cmp.Or(err, failure())
+		if spans.Of(d) == model.AllTime() || d.Shard != nil && *d.Shard != model.RollupShard { // It cuts no window.
+			return nil
+		}
+		return cmp.Or(listed.Jobs().CheckWindowsKnown(order.Table, listed), failure())
 	}
 	span, err := listed.Jobs().SpanInCopy(order.Table, d, listed)
 	d.MinTime, d.MaxTime = span.Min, span.Max

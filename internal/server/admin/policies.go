@@ -77,7 +77,7 @@ func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *
 		return err
 	}
 	listed, failure := s.node.Fetching(ctx, view, 1)
-	if err := cmp.Or(listed.Jobs().CheckResumable(order.Table, policy, listed), failure()); err != nil {
+	if err := cmp.Or(listed.Jobs().CheckWindowsKnown(order.Table, listed), listed.Jobs().CheckResumable(order.Table, policy, listed), failure()); err != nil {
 		return err
 	}
 	return s.checkReadable(ctx, view, order.Table, policy.From)

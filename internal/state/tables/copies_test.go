@@ -53,16 +53,6 @@ func TestTheRaiseFindsAnOlderCopyBehindAnEarlierRawPoint(t *testing.T) {
 	p.equal("with no window left, it takes writes", p.doorTakes("copy"), true)
 }
 
-func TestAnOlderCopyWithAnEarlierRawPointTakesNoWriteAtLevel5(t *testing.T) {
-	p := plannerAt(t, level.Five)
-	p.withEarlierPointInOlderCopy()
-	var wrong error
-	if p.doorTakes("copy") {
-		wrong = errors.New("it takes a point that its window may count already")
-	}
-	known.Bug(t, wrong)
-}
-
 func TestTheRaiseFindsAnOlderCopyBehindMoreRawFilesThanItsShare(t *testing.T) {
 	p := plannerAt(t, level.Five)
 	p.withEarlierPointInOlderCopy()

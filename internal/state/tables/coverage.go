@@ -15,7 +15,7 @@ import (
 func (v *View) Lineage(table string) model.Lineage {
 	t := v.Table(table)
 	lineage := model.Lineage{Grain: cmp.Or(t.Grain, copiedWindow(t.Origin)), Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
-	lineage.OldCopy = t.oldCopy
+	lineage.OldCopy = t.oldCopy && !t.IsCopyOfRollup()
 	if t.Rollup != nil {
 		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
 	}

@@ -175,13 +175,6 @@ func TestAMixedTableIsNotTakenForAnOlderCopyOfARollup(t *testing.T) {
 		p.add("minutes", model.Span{Min: hour.Min + int64(rawAt)*int64(time.Minute), Max: hour.Max})
 		p.raise()
 		p.equal("mixed", p.jobs().IsMixed("minutes"), true)
-		for _, d := range []*logpb.RowDelete{
-			{MinTime: hour.Max - 1, MaxTime: hour.Max},
-			{MinTime: 0, MaxTime: p.Now.UnixNano(), Shard: new(model.RollupShard)},
-		} {
-			if err := p.jobs().CheckDeleteFromOldCopy("minutes", d, p.State.View()); err != nil {
-				t.Errorf("with raw rows from minute %d: %v", rawAt, err)
-			}
-		}
+		p.must(p.jobs().CheckWindowsKnown("minutes", p.State.View()))
 	}
 }
