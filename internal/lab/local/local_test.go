@@ -58,7 +58,7 @@ func TestANodeThatEndsIsReportedWithItsLog(t *testing.T) {
 }
 
 func TestCloseEndsAFrozenNodeForGood(t *testing.T) {
-	c, n := scripted(t, "exec sleep 600")
+	c, n := scripted(t, "while :; do :; done") // The PATH may have no sleep.
 	if err := n.Start(); err != nil {
 		t.Fatal(err)
 	}
