@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
@@ -52,6 +53,10 @@ type Config struct {
 
 	// ExpectWriters is how many writers must vote before a new cluster takes changes. The default is 3.
 	ExpectWriters int
+	// MinSilence is the least time for which a leader must be silent before this writer stands for election. The default
+	// is 40 ms, and the most is 1 s. Raise it on all writers where machines are shared, so that their pauses cost no
+	// election. A leader that freezes or loses power is then replaced that much later. A crash is still seen at once.
+	MinSilence time.Duration
 	// Convert lets a writer convert a cluster that is below level 4, once every node has been stopped. That cannot be
 	// undone. Without it, Run leaves such a directory as it is and returns an error. It has no effect on a newer cluster.
 	Convert bool
@@ -111,6 +116,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("a node needs at least %d MiB of memory, and is given %d bytes", budget.LeastMemory>>20, c.Memory)
 	case c.DeleteGrace < 0 || c.IDHorizon < 0:
 		return errors.New("the delete grace and the id horizon cannot be negative")
+	case c.MinSilence != 0 && (c.MinSilence < timers.MinSilence || c.MinSilence > timers.RaisedSilence):
+		return fmt.Errorf("the least silence before an election must be from %v to %v, and is %v", timers.MinSilence, timers.RaisedSilence, c.MinSilence)
 	}
 	if c.Advertise != "" {
 		if host, port, err := net.SplitHostPort(c.Advertise); err != nil || isWildcard(host) || port == "0" {
@@ -137,7 +144,7 @@ func (c Config) newBudget() (*budget.Budget, error) {
 // member describes the node on a real machine. Its address and network are known only once it listens.
 func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica.Replica) node.Config {
 	return node.Config{
-		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, ExpectWriters: c.ExpectWriters, Convert: c.Convert,
+		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, ExpectWriters: c.ExpectWriters, MinSilence: c.MinSilence, Convert: c.Convert,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,

@@ -3,6 +3,9 @@ package keelson
 import (
 	"os"
 	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestTheAdvertisedAddress(t *testing.T) {
@@ -19,6 +22,16 @@ func TestTheAdvertisedAddress(t *testing.T) {
 	} {
 		if got, err := (Config{Listen: c.listen, Advertise: c.advertise}).address(7401); err != nil || got != c.want {
 			t.Errorf("%+v: got %q, %v", c, got, err)
+		}
+	}
+}
+
+func TestTheLeastSilenceStaysWithinWhatThePromisedTimeAllows(t *testing.T) {
+	const ms = time.Millisecond
+	for silence, valid := range map[time.Duration]bool{0: true, 40 * ms: true, 1000 * ms: true, -ms: false, 500: false, 39 * ms: false, 1001 * ms: false} {
+		c := Config{Name: "writer-1", Role: model.Writer, Listen: "127.0.0.1:7401", Dir: "data", MinSilence: silence}
+		if err := c.validate(); (err == nil) != valid {
+			t.Errorf("%v: got %v", silence, err)
 		}
 	}
 }

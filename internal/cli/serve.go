@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -30,11 +31,12 @@ type serveCommand struct {
 	Zone      string `env:"KEELSON_ZONE" help:"The availability zone, or other group of machines that fail together."`
 	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
 	place
-	Credentials   string   `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
-	ExpectWriters int      `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
-	Cores         int      `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
-	Memory        byteSize `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes, and on a writer up to three eighths of a larger machine."`
-	Convert       bool     `env:"KEELSON_CONVERT" help:"Convert a cluster that is below level 4, for good. Stop every node first. It has no effect on a newer cluster."`
+	Credentials   string        `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
+	ExpectWriters int           `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
+	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms, which is the default, to 1s. Use 500ms on shared machines."`
+	Cores         int           `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
+	Memory        byteSize      `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes, and on a writer up to three eighths of a larger machine."`
+	Convert       bool          `env:"KEELSON_CONVERT" help:"Convert a cluster that is below level 4, for good. Stop every node first. It has no effect on a newer cluster."`
 	lifetimes
 	logging
 }
@@ -49,7 +51,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
-		Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
+		MinSilence: c.MinSilence, Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),
 	})
 	if err != nil {

@@ -34,6 +34,8 @@ type Config struct {
 	Dir     string
 	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int
+	// MinSilence, unless it is zero, is the least that a writer waits for a silent leader.
+	MinSilence time.Duration
 	// Convert lets a writer take part in the conversion of a cluster that is too old to serve.
 	Convert  bool
 	Build    roster.Build

@@ -58,15 +58,12 @@ func (e *Election) Deposed(now, silence time.Duration) {
 // gone reports whether the leader has been silent for longer than it asks for. What has held this writer up
 // may hold the leader a little longer. Where every candidate is starved of CPU, the leader is probably no
 // worse, and gets all the time that there is.
-//
-// It always gets worth, a small part of what an election would cost on these links and disks. Otherwise a
-// pause of a moment would stop the service for seconds.
-func (e *Election) gone(now, worth, asked time.Duration, allStarved func() bool) bool {
+func (e *Election) gone(now, least, asked time.Duration, allStarved func() bool) bool {
 	if e.paused || asked == 0 { // Builds of levels 1 and 2 ask for nothing, and beat less often.
 		asked = max(asked, timers.ShortPause)
 	}
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= max(worth, asked, e.leading.patience(now)) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= max(least, asked, e.leading.patience(now)) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their

@@ -119,6 +119,9 @@ type Action struct {
 
 // Policy is one writer's part in deciding who leads. The zero value is ready for use.
 type Policy struct {
+	// MinSilence is the operator's floor under the wait for a silent leader.
+	MinSilence time.Duration
+
 	Meter
 	Election
 	silences silences
@@ -192,12 +195,16 @@ func (p *Policy) Decide(o *Observation) []Action {
 		return p.lead(o, elapsed)
 	case o.Leader == 0:
 		return p.seekLead(o)
-	case p.gone(o.Now, max(p.trip, p.usualSync)/3, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
+	case p.gone(o.Now, p.leastWait(), time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
 	p.memory.explained = p.memory.explained || p.padding.bad(o.Now)
 	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), p.memory.bar(o.Now, false) == noSaves)
 }
+
+// leastWait is what any leader gets: a small part of what an election would cost on these links and disks, or the
+// operator's floor. Otherwise a pause of a moment would stop the service for seconds.
+func (p *Policy) leastWait() time.Duration { return max(max(p.trip, p.usualSync)/3, p.MinSilence) }
 
 // Urgent reports whether a handover waits for its successor.
 func (p *Policy) Urgent() bool { return p.office != nil && p.office.handover != nil }

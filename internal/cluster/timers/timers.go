@@ -35,6 +35,8 @@ const (
 	// A follower waits between these for a silent leader, by the jitter that the leader has seen.
 	MinSilence = 40 * ms
 	MaxSilence = 1500 * ms
+	// RaisedSilence is how far an operator may raise MinSilence.
+	RaisedSilence = time.Second
 	// LateLeader is the round trip to a leader at which its followers no longer listen to it.
 	LateLeader = 4 * time.Second
 	// A process that runs again within Hiccup has not paused. A busy machine may hold one up for ShortPause.

@@ -45,6 +45,8 @@ func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 		"a stuck leader has tried to save something":                 ConfirmLinks > 2*Clock,
 		"three stuck leaders in a row are all still resting":         Forgiven > 3*(ConfirmLinks+Handover),
 		"a request waits out the election after the longest silence": Answer > MaxSilence+NoLeader,
+		"the chains allow for any wait that an operator sets":        MaxSilence >= RaisedSilence,
+		"a change waits out the failover after such a wait":          NoLeader > RaisedSilence+6*Turn+2*MinBallot,
 		"a change without a majority is refused within 2 s":          NoLeader+Presence <= 2*time.Second,
 		"a change behind a full backlog is answered":                 Answer > Backlog+NoLeader,
 		"a store that takes one write a second is not failing":       BusyLedger > time.Second+2*LedgerGap,

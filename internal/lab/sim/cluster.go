@@ -41,6 +41,8 @@ type Config struct {
 	Settings roster.Settings
 	Tail     voter.Tail
 	Batches  voter.Batches
+	// MinSilence is every writer's.
+	MinSilence time.Duration
 	// Folds has every writer fold every window.
 	Folds bool
 	// ReaderMemory is the Memory of each reader that is added.

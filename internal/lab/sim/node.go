@@ -198,8 +198,8 @@ func (p *process) run() (err error) {
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Zone: n.Zone, Dir: dataDir, ExpectWriters: c.Writers, Place: c.Place, Uptime: c.Uptime,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: p.chargeCPU, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
-		Budget: budget.New(budget.Config{Role: n.Role, Heap: n.Memory}),
-		Tail:   c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
+		Budget: budget.New(budget.Config{Role: n.Role, Heap: n.Memory}), MinSilence: c.MinSilence,
+		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
