@@ -35,7 +35,7 @@ A third model read commits c95242a3 and 0f747dc4, which it had not written. Nobo
 
 One allowed refusal can still fail the check: that of a bare majority whose reads of the ledger stall while no write does. The record holds no reads of the bucket. No run has shown it.
 
-The tests of `e2e/faults` that count elections [play a run again that the machine has spoiled](bugs/machine-pauses-fail-the-tests-that-count-elections.md). That page has their review.
+The tests of `e2e/faults` that count elections [played a run again that the machine had spoiled, and no longer do](bugs/machine-pauses-fail-the-tests-that-count-elections.md). That page has their review.
 
 One share of `AStoreThatRefusesAShareAtAnyRateIsStillUsed` [became an expected failure](bugs/half-refused-store-is-underused.md). A second model read that change, and found it weaker and truly described.
 

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
+
+var minSilence = flag.Duration("min-silence", 500*time.Millisecond, "the writers' wait for a silent leader, in the tests that count elections")
 
 // Each test runs a cluster and its bucket on the one disk of the host. With a cluster for each core, a large host
 // stalls them all, which is a fault that no script asked for. Fewer than three would come close to go test's time limit.
@@ -27,41 +28,33 @@ func TestMain(m *testing.M) {
 	localtest.Main(m)
 }
 
-// One watch of the cores serves all tests.
-var watchMachine = sync.OnceValues(fault.WatchMachine)
-
 // play runs a script against a cluster under load, and then checks every promise.
 func play(t *testing.T, writers int, script func(*chaos.Stage)) {
 	t.Helper()
 	playWith(t, chaos.Config{Writers: writers}, script)
 }
 
-// playOnHealthyDisks is for tests that count elections, which a busy disk would rightly cause.
+// playOnHealthyDisks is for tests in which a busy disk must make no writer sick.
 func playOnHealthyDisks(t *testing.T, script func(*chaos.Stage)) {
 	t.Helper()
 	playWith(t, chaos.Config{Writers: 3, DetachDisks: true}, script)
 }
 
-// maxRuns bounds the runs of a script that the machine's pauses spoil.
-const maxRuns = 3
+// playCountingElections keeps the host from causing any: its disk makes no writer sick, and the writers have the setting
+// for shared machines. That would hide a short silence of the product's own making, so each such test has a twin in the
+// simulator, with the default wait.
+func playCountingElections(t *testing.T, writers int, script func(*chaos.Stage)) {
+	t.Helper()
+	playWith(t, chaos.Config{Writers: writers, DetachDisks: true, Flags: []string{"--min-silence", minSilence.String()}}, script)
+}
 
-// playWith passes only on a whole run that is not spoiled. A failure of any run, spoiled or not, is final.
 func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 	t.Helper()
-	need.Long(t)
-	t.Parallel()
-	for range maxRuns {
-		s, end := start(t, config)
-		script(s)
-		if err := s.Finish().Err(); err != nil {
-			t.Fatal(err)
-		}
-		if !s.Spoiled() {
-			return
-		}
-		end()
+	s := stage(t, config)
+	script(s)
+	if err := s.Finish().Err(); err != nil {
+		t.Fatal(err)
 	}
-	t.Fatalf("each of %d runs had an election, which is too many to blame on the machine", maxRuns)
 }
 
 // stage starts a cluster under load. Its directory is kept if the test fails.
@@ -69,12 +62,6 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	t.Helper()
 	need.Long(t)
 	t.Parallel()
-	s, _ := start(t, config)
-	return s
-}
-
-func start(t *testing.T, config chaos.Config) (s *chaos.Stage, end func()) {
-	t.Helper()
 	dir, err := os.MkdirTemp("", "keelson-chaos-")
 	if err != nil {
 		t.Fatal(err)
@@ -86,18 +73,14 @@ func start(t *testing.T, config chaos.Config) (s *chaos.Stage, end func()) {
 			t.Error(err)
 		}
 	})
-	if config.Machine, err = watchMachine(); err != nil {
-		t.Fatal(err)
-	}
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
 	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
-	s, err = chaos.Start(t.Context(), config)
+	s, err := chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	end = sync.OnceFunc(s.Close)
-	t.Cleanup(end)
-	return s, end
+	t.Cleanup(s.Close)
+	return s
 }
 
 func needDiskFaults(t *testing.T) {

@@ -29,17 +29,16 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 			if strings.HasSuffix(f.Kind, "disk") {
 				needDiskFaults(t)
 			}
-			playOnHealthyDisks(t, func(s *chaos.Stage) {
-				sick, before := s.AwaitLeader(), s.Term()
+			playCountingElections(t, 3, func(s *chaos.Stage) {
+				sick, began := s.AwaitLeader(), time.Now()
 				defer s.Inflict(f, sick)()
 				successor := s.AwaitLeader(sick)
 				term := s.Term()
 				s.AwaitRun(term)
 				s.Sleep(vigil)
-				elections := s.ElectionsAfter(before)
-				if s.Expect(len(elections) > 0, "no term began after %s fell sick", sick.Name); len(elections) > 0 {
-					s.ExpectNone(elections[1:])
-				}
+				leaders := s.LeadersSince(began)
+				s.Expect(len(leaders) == 1, "after %s fell sick, the leaders were %v", sick.Name, leaders)
+				s.Expect(s.Term() == term, "after %s took over, the term went from %d to %d", successor.Name, term, s.Term())
 				awaitStatus(s, successor, "the change of leader has a reason", func(status *api.GetStatusResponse) bool {
 					return slices.ContainsFunc(status.Terms, func(t *api.Term) bool {
 						return t.Term == term && t.Reason != ""
@@ -53,7 +52,7 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 	for _, f := range []chaos.Fault{chaos.BucketDenied, chaos.SlowDisk} {
 		t.Run(f.Kind, func(t *testing.T) {
-			playOnHealthyDisks(t, func(s *chaos.Stage) {
+			playCountingElections(t, 3, func(s *chaos.Stage) {
 				expectNoElection(s, func() { s.AllAlike(f, record.LeadWithin+2*time.Second) })
 			})
 		})
@@ -61,10 +60,12 @@ func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 }
 
 func TestOneBadLinkCausesNoElection(t *testing.T) {
-	playOnHealthyDisks(t, func(s *chaos.Stage) {
-		for _, directions := range [][2]int{{0, 2}, {0, 1}, {1, 2}} { // both, from the leader, and to it
+	playCountingElections(t, 3, func(s *chaos.Stage) {
+		leader := s.AwaitLeader()
+		follower := chaos.Except(s.Core(model.Writer), leader)[0]
+		both := fault.Between(leader.Name, follower.Name)
+		for _, links := range [][]fault.Link{both, both[:1], both[1:]} {
 			expectNoElection(s, func() {
-				links := fault.Between(s.AwaitLeader().Name, followers(s)[0].Name)[directions[0]:directions[1]]
 				defer s.Announce(fmt.Sprint("cut ", links), record.Kept)()
 				defer s.Rig.Network.Cut(links...)()
 				s.Sleep(vigil / 2)
@@ -72,7 +73,7 @@ func TestOneBadLinkCausesNoElection(t *testing.T) {
 		}
 		for _, f := range []chaos.Fault{chaos.Mute, chaos.Deafen} {
 			expectNoElection(s, func() {
-				defer s.Inflict(f, followers(s)[0])()
+				defer s.Inflict(f, follower)()
 				s.Sleep(vigil / 2)
 			})
 		}
@@ -86,7 +87,7 @@ func TestWithAMajorityCutOffTheRestRefuseAndReadersServe(t *testing.T) {
 // A write that was given up on may still land. The node must survive that, and raise the alarm.
 func TestALongHeldSyncRaisesAnAlarmAndCostsOneTerm(t *testing.T) {
 	needDiskFaults(t)
-	playOnHealthyDisks(t, func(s *chaos.Stage) {
+	playCountingElections(t, 3, func(s *chaos.Stage) {
 		stalled, term, began := s.AwaitLeader(), s.Term(), time.Now()
 		release := s.Inflict(chaos.StalledDisk, stalled)
 		awaitStatus(s, s.AwaitLeader(stalled), "the stall is reported", func(status *api.GetStatusResponse) bool {
@@ -95,8 +96,7 @@ func TestALongHeldSyncRaisesAnAlarmAndCostsOneTerm(t *testing.T) {
 		s.Sleep(15*time.Second - time.Since(began))
 		release()
 		s.AwaitReady(stalled)
-		s.Expect(s.Term() > term, "the stall left the cluster in term %d", term)
-		s.ExpectNone(s.ElectionsAfter(term + 1))
+		s.Expect(s.Term() == term+1, "the stall took the cluster from term %d to %d", term, s.Term())
 	})
 }
 
@@ -106,7 +106,7 @@ func expectNoElection(s *chaos.Stage, episode func()) {
 	episode()
 	s.AwaitReady(s.Core(model.Writer)...)
 	s.Sleep(time.Second)
-	s.ExpectNone(s.ElectionsAfter(term))
+	s.Expect(s.Term() == term, "the term went from %d to %d", term, s.Term())
 }
 
 func awaitStatus(s *chaos.Stage, n *local.Node, what string, shows func(*api.GetStatusResponse) bool) {

@@ -71,21 +71,20 @@ func TestARestartedWriterCompletesAMajorityThroughItsPeersBucket(t *testing.T) {
 func TestRestartingAFollowerCostsNoTerm(t *testing.T) {
 	for _, c := range []struct{ writers, down int }{{3, 0}, {5, 1}} {
 		t.Run(fmt.Sprintf("%d of %d down", c.down, c.writers), func(t *testing.T) {
-			playWith(t, chaos.Config{Writers: c.writers, DetachDisks: true}, func(s *chaos.Stage) {
+			playCountingElections(t, c.writers, func(s *chaos.Stage) {
 				f, term := followers(s), s.Term()
 				for _, n := range f[:c.down] {
 					defer s.Inflict(chaos.Kill, n)()
 				}
 				for _, stop := range []chaos.Fault{chaos.Kill, chaos.Terminate, chaos.PowerCut} {
-					for i := c.down; i < len(f); i++ {
-						n := chaos.Except(followers(s), f[:c.down]...)[i-c.down] // a pause of the machine may have moved the lead
+					for _, n := range f[c.down:] {
 						s.Inflict(stop, n)()
 						s.AwaitReady(n)
 						s.AwaitSaves()
 					}
 				}
 				s.Sleep(time.Second)
-				s.ExpectNone(s.ElectionsAfter(term))
+				s.Expect(s.Term() == term, "the term went from %d to %d", term, s.Term())
 			})
 		})
 	}

@@ -74,7 +74,7 @@ func TestALeaderThatCannotMaintainGivesWay(t *testing.T) {
 }
 
 func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
-	playOnHealthyDisks(t, func(s *chaos.Stage) {
+	playCountingElections(t, 3, func(s *chaos.Stage) {
 		expectNoElection(s, func() { s.AllAlike(chaos.BucketFlaky, siege) })
 	})
 }

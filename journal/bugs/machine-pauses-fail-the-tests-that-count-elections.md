@@ -6,8 +6,16 @@
 The writers' logs of that run show eleven more silences of 20 to 80 ms, and the host is a virtual machine that loses cores to its hypervisor. That this one pause was the host's is likely, and was not measured.
 The promises let such a pause cost an election, and [no wait avoids that and keeps the failover](../no-fix.md#a-leaders-first-short-pause-costs-a-term). So the tests blamed their own fault for one that they had not injected.
 
-**Fix.** The product is unchanged, and so are the tests' faults, loads, times and seeds. One thread for each core now records when the kernel let it wait (`fault.Machine`).
-An election fails a test at once, unless that record may explain it:
+**Fix.** Writers have a setting, `--min-silence`, which users on shared machines need anyway. The six tests start their clusters with 500 ms, play once, and have their first assertions back. Their faults, loads, times and seeds are unchanged.
+A longer wait hides short silences of the product's own making, so each has a twin of the same name in the simulator, with the default wait.
+
+The setting was first allowed up to 1.5 s, which every chain of timers permits. The new script refuted that: in one seed of ten a change that waited for the failover got an unknown outcome, since it waits for just 1.5 s. So the most is 1 s.
+It also showed that a pause of 950 ms still moves the lead, by a handover for `sick: cpu`. That is by design, and the manual says so.
+
+## The replay that this replaced
+
+It was in the sixth release, and commits cf145d5f and 54ed26cf have its code. One thread for each core recorded when the kernel let it wait.
+An election failed a test at once, unless that record might explain it:
 
 | The term's reason | What the record must show |
 |---|---|
@@ -15,22 +23,17 @@ An election fails a test at once, unless that record may explain it:
 | `sick: cpu` | They were withheld for 500 ms of the last 3 s. |
 | Any other, or none | Nothing excuses it. |
 
-Such a run is spoiled. It must still keep every promise, and the script is then played again on a new cluster. A test passes only on a run with no extra election, as before, and fails after three spoiled runs.
-Two scripts now pick their follower anew for each step, since the lead may have moved.
+Such a run was spoiled. It still had to keep every promise, and the script was then played again on a new cluster, up to three runs in all.
 
 **The first attempt was weaker.** It let a run pass with an explained election. A reviewer (a model) that had not written it planted six bugs, and 12 of 55 runs let one through.
 The record was wide enough to explain an election in 4 to 75% of all moments, and the nodes' own use of the cores adds to it. The reviewer wrote the replay, under which 8 of 8 runs with a planted election failed. The first author read that patch.
 
-**What it gives up.** This is a rerun, though only after a measured pause. A bug that causes an election only now and then gets another run if that falls into a pause. One that always does is always caught.
-The simulator has no such host, and its scripts allow no election at all: `TestTroubleThatAllShareMovesNothing`, `TestOneBadLinkCausesNoElection`, `TestRestartingAFollowerCostsNoTerm` and `TestABucketThatThrottlesEveryoneMovesNoLead`.
+**Why it went.** It was a rerun. If the record excuses 75% of all moments, a bug that causes an election in half of all runs passes 76% of the time, where it had passed 50%.
 
 **What else was weighed.**
 
-- A longer first wait would remove the cause up to its length, and break the failover of 70 ms that other tests hold.
+- A longer first wait by default would remove the cause up to its length, and break the failover of 70 ms that other tests hold.
 - Pausing the leader beforehand would teach it a long wait. That changes the script, and hides short silences of the product's own making on a quiet host too.
 - The leader's own report of its pauses would let a product that blocks itself excuse itself.
 
 **A wrong guess.** The first rule took `step-down` for the sign of a long pause. But a leader that is deposed in 100 ms and wins again gives that reason too.
-
-**Tests.** `TestOnlyAPauseThatTheMachineWasSeenToMakeExplainsAnElection` bounds the excuse. On real processes, the leader was bound to one core, which a real-time thread then took for 120 to 320 ms.
-The old test failed its one run, and the record explained the election in 3 of 3. With the leader stopped by a signal for as long, so that no core was withheld, the test failed 3 of 3.

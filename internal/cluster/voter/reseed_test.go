@@ -14,5 +14,5 @@ func TestTheScriptsOfTheLeadPassInOtherSeeds(t *testing.T) {
 		"TestOnlyALeadersOwnPausesLengthenTheWaitForIt":    5,
 		"TestPausesThatAllWritersShareSoonCostNoTerm":      8,
 	}
-	sim.Reseed(t, mostMisses, "election_test.go", "handover_test.go", "hardship_test.go", "loops_test.go", "results_test.go", "service_test.go", "transfer_test.go")
+	sim.Reseed(t, mostMisses, "election_test.go", "handover_test.go", "hardship_test.go", "loops_test.go", "results_test.go", "service_test.go", "terms_test.go", "transfer_test.go")
 }

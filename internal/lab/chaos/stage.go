@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,8 +60,6 @@ type Config struct {
 	Patience time.Duration
 	// DetachDisks keeps the machine's own disk from making a writer sick.
 	DetachDisks bool
-	// Machine is needed by [Stage.ExpectNone].
-	Machine *fault.Machine
 	// Slack is added to every promised time, for the delays of a busy machine.
 	Slack time.Duration
 	// Narration, if set, gets a line for each fault and each change of leader.
@@ -90,8 +87,6 @@ type Stage struct {
 
 	// headsRead holds, by ETag, when each version of the head was first read.
 	headsRead sync.Map
-
-	spoiled atomic.Bool
 
 	mu   sync.Mutex
 	seen knowledge
