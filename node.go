@@ -42,6 +42,7 @@ type Node struct {
 	service   *service.Service
 	relay     *relay.Relay // nil on a writer, and without credentials
 	arrivals  *relay.Arrivals
+	deadlines *deadlines
 	toWriter  http.Handler
 	server    *server.Server
 	chores    []func(context.Context)
@@ -105,6 +106,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 		n.relay = relay.New(n.service, credentials)
 	}
 	n.arrivals = &relay.Arrivals{Now: n.service.Now}
+	n.deadlines = &deadlines{now: n.service.Now, wall: n.Wall}
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), SurveyBucket: n.transfers.As(transfer.Query),

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 func TestInfluxDBsClientLosesNoGoodPoint(t *testing.T) {
@@ -144,4 +145,29 @@ func TestOnlyThePointsThatNoRollupCouldCountAreRefused(t *testing.T) {
 		t.Fatalf("%d %s %v", status, answer, err)
 	}
 	c.awaitRollups(c.client(), "wind_1m", slices.Concat(backfill[:len(backfill)/2], expired, backfill[len(backfill)/2:]))
+}
+
+func TestAWritePastItsDeadlineIsNotSavedThroughAnyNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1})
+	for _, node := range []*local.Node{c.leader(), c.Nodes(model.Reader)[0]} {
+		for _, sent := range []struct {
+			header, value, line string
+			status              int
+		}{
+			{txn.DeadlineHeader, time.Now().Add(time.Hour).Format(time.RFC3339), "wind kw=2 1", http.StatusNoContent},
+			{txn.DeadlineHeader, time.Now().Add(-time.Second).Format(time.RFC3339), "wind kw=1 1", http.StatusServiceUnavailable},
+			{txn.DeadlineHeader, "tomorrow", "wind kw=1 1", http.StatusBadRequest},
+			{"X-Request-Start", fmt.Sprint("t=", time.Now().Add(-time.Minute).UnixMicro()), "wind kw=1 1", http.StatusServiceUnavailable},
+		} {
+			request, err := http.NewRequestWithContext(c.ctx(), http.MethodPost, node.URL()+"/write", strings.NewReader(sent.line))
+			c.check(err)
+			request.Header.Set(sent.header, sent.value)
+			response, err := http.DefaultClient.Do(request)
+			c.check(err)
+			if response.Body.Close(); response.StatusCode != sent.status {
+				t.Errorf("%s: %s got %s", sent.header, sent.value, response.Status)
+			}
+		}
+	}
 }

@@ -29,7 +29,7 @@ A refusal would be a lie in the second. Only a change that has not left the lead
 ## A write that is held up before any node sees it lands late
 
 Line protocol carries no id and no time of sending. A request that a proxy has held for a minute has the same bytes as a new one.
-From its first node on, a write is ordered by when it arrived.
+From its first node on, a write is ordered by when it arrived. A sender that adds the time [is now protected](write-deadline.md).
 
 ## S3 carries out an old term's DELETE
 
@@ -142,6 +142,8 @@ the proxy hid that, and C is its correction. The bytes are the same. Only a refu
 | Order by the time of arrival | A frozen machine cannot tell it. Linux can tell it to a process that was merely paused, but a correction on another writer may follow sooner than two clocks agree. |
 
 A second model could not refute this. To refuse only a slow reservation beside which a file has landed would spare idle tables, but not a busy one on slow links, and would leave the shorter gaps.
+
+The argument needs a client that can give up in any gap. Stock clients wait 5 s, so [the second row was built after all](write-deadline.md), and only a hastier client that states no deadline is left.
 
 ## A foreign file in a new table
 

@@ -71,6 +71,7 @@ func (b batch) save(ctx context.Context, members []member) {
 	defer others.Wait()
 	at, err := reserve(ctx, b.log)
 	if err == nil {
+		members = dropUnplaced(members, b.log.Now())
 		var left []member
 		if members, left = recheck(ctx, members); len(left) > 0 {
 			others.Go(func() { b.save(ctx, left) })

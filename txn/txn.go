@@ -4,7 +4,7 @@
 // first attempt may still be on its way. So a write takes its place in the log before it is uploaded: it
 // reserves an index, which is above all that was answered before, and is committed only if its client is still
 // there afterwards. Whatever the client does once it has hung up has a higher index, and wins. A hang-up can be
-// hidden, as by a proxy, so the log also refuses a write that arrived over [Timeout] ago.
+// hidden, as by a proxy, so the index must also be reserved before the client can have given up: see [Patience].
 //
 // A handler gets a [Write] from Node.BeginWrite, and calls [Write.Commit]. A database that puts the rows of
 // several requests into one file calls [CommitAll] in its place.
@@ -86,6 +86,8 @@ type Client struct {
 	Context context.Context
 	// Arrived is the earliest time, by the cluster's clock, at which its request can have reached a node.
 	Arrived time.Time
+	// Deadline is the earliest time, by that clock, at which it may give up. Zero stands for Patience after Arrived.
+	Deadline time.Time
 	// Recheck is set if another node has passed the request on. It returns nil if that node still sees the client.
 	Recheck func(context.Context) error
 	// HeldUp may be nil. It reports whether the node has stood still for so long that the client may have given up unseen.
@@ -94,8 +96,9 @@ type Client struct {
 
 // Write is one request's write. Once it has been refused it may be committed again, with other rows.
 type Write struct {
-	log    Log
-	client Client
+	log      Log
+	client   Client
+	deadline deadline
 	// questions carries the calls of Recheck to Wait, since only the request's own goroutine may make them.
 	questions chan func()
 	outcome   chan error
@@ -103,7 +106,7 @@ type Write struct {
 
 // Begin is Node.BeginWrite for a write that did not come by HTTP, or for a stand-in of a node.
 func Begin(log Log, client Client) *Write {
-	return &Write{log: log, client: client, questions: make(chan func()), outcome: make(chan error, 1)}
+	return &Write{log: log, client: client, deadline: deadlineOf(client, log.Now()), questions: make(chan func()), outcome: make(chan error, 1)}
 }
 
 // Commit saves the write by itself. Call it from the request's handler.

@@ -3,11 +3,9 @@ package txn_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -67,42 +65,6 @@ func (r *register) delete(span model.Span) {
 func setting(value string) txn.Build {
 	return func(_ context.Context, draft txn.Draft) (model.Change, error) {
 		return model.Change{Add: []model.File{{Table: "t", Key: value, Rows: draft.Version}}}, nil
-	}
-}
-
-// A proxy hides the hang-up, so the first write has no answer and is concurrent with the correction. It may win
-// only within its Timeout, wherever it was held up.
-func TestAWriteWhoseHangUpIsHiddenLandsWithinItsTimeoutOrNever(t *testing.T) {
-	for _, heldAt := range []string{"reserve", "commit"} {
-		for _, held := range []time.Duration{time.Second, 14 * time.Second, 15*time.Second + 1, time.Hour} {
-			t.Run(fmt.Sprint(heldAt, " for ", held), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					log := &register{}
-					begin := func() *txn.Write { return txn.Begin(log, txn.Client{Context: t.Context(), Arrived: time.Now()}) }
-					var once sync.Once
-					log.before = func(call string) {
-						hold := false
-						if call == heldAt {
-							once.Do(func() { hold = true })
-						}
-						if hold {
-							time.Sleep(held)
-							if err := begin().Commit(setting("correction")); err != nil {
-								t.Error(err)
-							}
-						}
-					}
-					err := begin().Commit(setting("first"))
-					want := "correction"
-					if heldAt == "reserve" && held <= 15*time.Second {
-						want = "first"
-					}
-					if log.value != want || (err == nil) != (held <= 15*time.Second) || errors.Is(err, txn.ErrInDoubt) {
-						t.Errorf("the value is the %s, and the first write ended with %v", log.value, err)
-					}
-				})
-			})
-		}
 	}
 }
 

@@ -96,6 +96,14 @@ func withSight(r *http.Request) *http.Request {
 	return r.WithContext(context.WithValue(r.Context(), sightKey{}, seen))
 }
 
+// Seen returns when this node first saw a request, by its own clock.
+func Seen(r *http.Request) time.Time {
+	if seen, found := r.Context().Value(sightKey{}).(sight); found {
+		return seen.at
+	}
+	return time.Now()
+}
+
 // awaitFarewell gives a hang-up that follows its request the time to arrive. When a link returns, a kernel still sends
 // the bytes of a connection that was closed long ago, and says that it is closed only once they are acknowledged.
 func awaitFarewell(r *http.Request) {

@@ -66,7 +66,7 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
+		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool), &holdUp{since: began}}
 		attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
 		attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 		holdBack(attempt, body.begun)
@@ -98,10 +98,19 @@ type vouchedBody struct {
 	request *http.Request
 	trailer http.Header
 	begun   *atomic.Bool
+	held    *holdUp
+}
+
+// holdUp is about how long a request has waited for a writer to ask for its body. Its client's patience ran meanwhile.
+type holdUp struct {
+	since  time.Time
+	lasted time.Duration
 }
 
 func (b vouchedBody) Read(p []byte) (int, error) {
-	b.begun.Store(true)
+	if !b.begun.Swap(true) {
+		b.held.lasted = time.Since(b.held.since).Round(minPause)
+	}
 	n, err := b.request.Body.Read(p)
 	if !errors.Is(err, io.EOF) {
 		return n, err
@@ -110,7 +119,7 @@ func (b vouchedBody) Read(p []byte) (int, error) {
 	if policy := b.node.Policy(""); policy.Stale || b.arrivals.Now().Sub(arrived) > maxWait {
 		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is" + policy.StaleNote)
 	}
-	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.UnixNano(), 10))
+	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.Add(-b.held.lasted).UnixNano(), 10))
 	return n, cmp.Or(b.unwanted(), err)
 }
 

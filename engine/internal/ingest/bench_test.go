@@ -71,7 +71,11 @@ func BenchmarkReadCompressed(b *testing.B) {
 			defer recycle(text)
 			defer held.close()
 			defer turn.End()
-			return readBody(r, text, held, turn)
+			zipped, err := readBody(r, text, held)
+			if err != nil {
+				return err
+			}
+			return unzip(b.Context(), zipped, text, held, turn)
 		})
 	})
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -59,30 +60,32 @@ func recycle(text *bytes.Buffer) {
 	}
 }
 
-// readBody reads a request's text, and charges for it as it arrives. It decompresses only once the whole body is there
-// and the turn has begun. So a slow client holds no core, and a write that is refused for want of one has cost little.
-func readBody(r *http.Request, text *bytes.Buffer, held *account, turn *cores.Turn) error {
+// readBody reads a request's body, and charges for it as it arrives. It returns one that is compressed, and puts any
+// other into the text.
+func readBody(r *http.Request, text *bytes.Buffer, held *account) (zipped *bytes.Buffer, err error) {
 	if r.ContentLength > maxBodyBytes {
-		return errTooLarge
+		return nil, errTooLarge
 	}
 	if err := held.charge(requestBytes); err != nil {
-		return err
+		return nil, err
 	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
-		return receive(r, chargedWriter{text, held})
+		return nil, receive(r, chargedWriter{text, held})
 	case "gzip":
+		zipped = new(bytes.Buffer)
+		return zipped, receive(r, chargedWriter{zipped, held})
 	default:
-		return model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
+		return nil, model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
 	}
-	var zipped bytes.Buffer
-	if err := receive(r, chargedWriter{&zipped, held}); err != nil {
+}
+
+// unzip begins the turn. It takes a whole body, so a slow client holds no core, and a write that is refused for want of one has cost little.
+func unzip(client context.Context, zipped, text *bytes.Buffer, held *account, turn *cores.Turn) error {
+	if err := awaitCore(client, turn); err != nil {
 		return err
 	}
-	if err := awaitCore(r.Context(), turn); err != nil {
-		return err
-	}
-	plain, err := gzip.NewReader(&zipped)
+	plain, err := gzip.NewReader(zipped)
 	if err == nil {
 		_, err = io.Copy(chargedWriter{text, held}, plain)
 	}

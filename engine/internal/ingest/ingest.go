@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 const (
@@ -57,6 +58,9 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
 		o, err := d.options(r.URL.RawQuery)
 		if err == nil {
+			_, err = txn.StatedDeadline(r.Header)
+		}
+		if err == nil {
 			err = in.write(r, o)
 		}
 		if err != nil {
@@ -84,11 +88,18 @@ func (in *Service) write(r *http.Request, o options) error {
 	defer held.close()
 	defer turn.End()
 	text := bodyBuffers.Get().(*bytes.Buffer)
-	if err := readBody(r, text, held, turn); err != nil {
+	zipped, err := readBody(r, text, held)
+	if err != nil {
 		return in.unlessHopeless(err, held.used)
 	}
+	begun := in.catalog.BeginWrite(r) // Its deadline runs while it waits for a core.
+	if zipped != nil {
+		if err := unzip(r.Context(), zipped, text, held, turn); err != nil {
+			return in.unlessHopeless(err, held.used)
+		}
+	}
 	defer recycle(text) // Not sooner: a flood of refused writes would fill the pool, which no budget counts.
-	return in.saveLines(r.Context(), newWrite(in.catalog.BeginWrite(r), requestBytes+text.Len()), held, turn, text.Bytes(), o)
+	return in.saveLines(r.Context(), newWrite(begun, requestBytes+text.Len()), held, turn, text.Bytes(), o)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since

@@ -25,7 +25,7 @@ func awaitStamp(ctx context.Context, c host.Catalog, read time.Time) (time.Time,
 		if stamp, known := stampOf(c, read); known {
 			return stamp, nil
 		}
-		if time.Since(read) > txn.Timeout || !pause(ctx, stampPoll) {
+		if time.Since(read) > txn.Patience || !pause(ctx, stampPoll) {
 			return time.Time{}, errNoTime
 		}
 	}
