@@ -61,6 +61,9 @@ type Coverage struct {
 	SurplusOf []map[string]string
 	// Expired holds the times that the table's retention has ever passed.
 	Expired []Span
+	// TextsUnknown says that a window which may answer for the span stems from below level 3, and that nobody has vouched
+	// for it. It may have counted strings as zeros.
+	TextsUnknown bool
 	// WholeUntil is as in a Read.
 	WholeUntil time.Time
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/ingest"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -31,10 +30,14 @@ func (openNode) Demand(*http.Request, model.Right, string) error { return nil }
 // askOld leaves only a rollup of some lines, whose windows of 10 ns are from below level 3 until a time. Its function
 // returns an error unless the answer to a statement holds a text.
 func askOld(t *testing.T, lines string, until int64) func(statement, want string) error {
+	return askOldWith(t, lines, until, model.Coverage{})
+}
+
+func askOldWith(t *testing.T, lines string, until int64, coverage model.Coverage) func(statement, want string) error {
 	n := enginetest.New(ingest.New, query.New, executor.New)
 	n.MustWrite(t, lines)
 	n.MustRollUpOld(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
-	n.Rules.RoundedUntil = until
+	n.Rules.RoundedUntil, n.Coverage["old"] = until, coverage
 	check(t, n.Admit(model.Change{Remove: n.FilesOf("m", model.AllTime())}))
 	node := openNode{n, http.NewServeMux()}
 	influx.On(node)(n.Queries)
@@ -66,11 +69,17 @@ m f=6,g=1,h=6 11`, 20)
 }
 
 func TestAMeanOfAnOldWindowTakesNoStringForZero(t *testing.T) {
-	lacks := askOld(t, "m f=0,g=1,h=1 1\nm f=10,g=2 2\nm f=\"on\" 3\nm f=7,h=\"on\" 21", 10)
-	check(t, lacks("SELECT mean(g) FROM old WHERE time < 10", ",1.5]"))
+	const lines = "m f=0,g=1,h=1 1\nm f=10,g=2 2\nm f=\"on\" 3\nm f=7,h=\"on\" 21"
+	lacks := askOldWith(t, lines, 10, model.Coverage{TextsUnknown: true})
+	for _, mean := range []string{"mean(f) FROM old", "mean(g) FROM old", "2 * mean(f) FROM old", "mean(/^f/) FROM old", "max(m) FROM (SELECT mean(f) AS m FROM old)"} {
+		check(t, lacks("SELECT "+mean+" WHERE time < 10", "keelson policy vouch"))
+	}
 	check(t, lacks("SELECT mean(f) FROM old WHERE time >= 20", ",7]"))
-	check(t, lacks("SELECT mean(h) FROM old", "how many of their points are strings"))
-	known.Bug(t, lacks("SELECT mean(f) FROM old WHERE time < 10", "how many of their points are strings"))
+	check(t, lacks("SELECT count(f) FROM old WHERE time < 10", ",3]"))
+
+	vouched := askOld(t, lines, 10)
+	check(t, vouched("SELECT mean(g) FROM old WHERE time < 10", ",1.5]"))
+	check(t, vouched("SELECT mean(h) FROM old", "how many of their points are strings"))
 }
 
 func TestARangeWithinTheLastWindowOfATableWithNoSchemaIsNotEmpty(t *testing.T) {

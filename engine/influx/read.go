@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -154,7 +155,7 @@ func (s *selection) readAll(ctx context.Context, p *plan, ofRows use) error {
 		return err
 	}
 	for _, r := range p.reads {
-		if err := r.noteKinds(); err != nil {
+		if err := cmp.Or(r.noteKinds(), s.checkOldMeans(r)); err != nil {
 			return err
 		}
 	}

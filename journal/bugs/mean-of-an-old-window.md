@@ -19,4 +19,8 @@ InfluxQL refuses the mean of a row with such a window. That refuses only means w
 **Why no rule does the rest.** A window that passes has the totals of some list of plain numbers, so it has the same bytes as a window that never had a string. 0, 10 and `"on"` are 0, 10 and 0.
 To refuse every window that could also hide one would refuse nearly all: 60 readings can, unless their sum is within one reading of the least or the most that their bounds allow. A mark of the level in new files would spare only the windows that are not old.
 
-**Test.** `TestAMeanIsRefusedIfOneOfItsOldWindowsShowsAString`. `TestAMeanOfAnOldWindowTakesNoStringForZero` is expected to fail. It also demands the mean of a plain field.
+**Second fix.** The operator knows what no file does. The raise to level 7 records, for each table, the windows that it had from before the conversion, and their means are refused until `policy vouch`.
+So the refusal that was undone now has an end, and spares a table that is made and backfilled later. A copy from a backup gets the same record.
+The finish prints the commands. They leave out the windows that are known to count deleted points, since a vouch would pass those too.
+
+**Test.** `TestAMeanIsRefusedIfOneOfItsOldWindowsShowsAString`, `TestAMeanOfAnOldWindowTakesNoStringForZero`, `TestTheStringsOfOldWindowsAreUnknownUntilTheyAreVouchedFor`.

@@ -11,6 +11,8 @@ To mark them in every rollup would have refused queries of windows that only lac
 
 **Cost.** In those rollups, a window that is short for another reason is refused too, until an operator vouches for it.
 
-**Left.** A rollup that was set again is missed once the order that cleared it is forgotten, after 10,000 more. `TestTheRaiseRecallsAMissedWriteThoughTheClearIsForgotten` is expected to fail.
+**Second fix.** A rollup that was set again was missed once the order that cleared it was forgotten, after 10,000 more. So was a kept window, after 100,000 more deletes.
+The raise to level 7 counts the orders that have no stamp of level 6, and so knows whether any can have been forgotten by the raise to 6. If so it marks the frozen windows that are not whole, and if deletes are forgotten too, all frozen ones.
+To mark all of them after only 10,000 orders was weighed. That would refuse the whole history of any cluster with a daily routine of deletes, though those are still remembered.
 
-**Test.** `TestTheRaiseRecallsAWriteThatAClearedRollupMissed`. No tester has tried the fix.
+**Test.** `TestTheRaiseRecallsAWriteThatAClearedRollupMissed`, `TestTheRaiseRecallsAMissedWriteThoughTheClearIsForgotten`, `TestAKeptWindowIsSurplusThoughItsDeleteIsForgotten`. No tester has tried the fix.

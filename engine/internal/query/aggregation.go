@@ -88,6 +88,9 @@ type Row struct {
 // ShowsTexts reports whether one of its windows from below level 3 proves to have counted a string as a number.
 func (r *Row) ShowsTexts() bool { return r.showsTexts }
 
+// MayCountTexts reports whether only an operator's word can say that it has counted no string as a number.
+func (r *Row) MayCountTexts() bool { return r.old && r.MayHideTexts() }
+
 // Inexact refuses a row whose sums are known to be imprecise, since it counts windows from below level 3.
 // If textsMatter is set, it also refuses one that only may have counted strings as numbers.
 func (r *Row) Inexact(textsMatter bool) error {

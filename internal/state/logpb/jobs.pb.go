@@ -2560,6 +2560,8 @@ type JobsState struct {
 	UntracedUntil int64 `protobuf:"varint,56,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
 	// Unless it is zero, a rollup's windows before this time may stem from below level 3.
 	RoundedUntil int64 `protobuf:"varint,61,opt,name=rounded_until,json=roundedUntil,proto3" json:"rounded_until,omitempty"`
+	// From level 7: the same, once the tables record which of those windows nobody has vouched for.
+	TextsUnknownUntil int64 `protobuf:"varint,62,opt,name=texts_unknown_until,json=textsUnknownUntil,proto3" json:"texts_unknown_until,omitempty"`
 	// The tables whose latest merge was refused, since no writer could check it.
 	Unmerged []string `protobuf:"bytes,90,rep,name=unmerged,proto3" json:"unmerged,omitempty"`
 	// With this, the queues of the kept, the condemned and the readopted originals come before those of the holds.
@@ -2741,6 +2743,13 @@ func (x *JobsState) GetRoundedUntil() int64 {
 	return 0
 }
 
+func (x *JobsState) GetTextsUnknownUntil() int64 {
+	if x != nil {
+		return x.TextsUnknownUntil
+	}
+	return 0
+}
+
 func (x *JobsState) GetUnmerged() []string {
 	if x != nil {
 		return x.Unmerged
@@ -2875,7 +2884,9 @@ type TableRecord struct {
 	// From level 6: where, and at which index, clients have removed files that may have held adopted rows.
 	Removals []*Stretch `protobuf:"bytes,441,rep,name=removals,proto3" json:"removals,omitempty"`
 	// From level 6: it has files of windows, and does not say how long those are.
-	OldCopy       bool `protobuf:"varint,470,opt,name=old_copy,json=oldCopy,proto3" json:"old_copy,omitempty"`
+	OldCopy bool `protobuf:"varint,470,opt,name=old_copy,json=oldCopy,proto3" json:"old_copy,omitempty"`
+	// From level 7: its windows that may have counted strings as zeros.
+	TextsUnknown  []*Stretch `protobuf:"bytes,475,rep,name=texts_unknown,json=textsUnknown,proto3" json:"texts_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3069,6 +3080,13 @@ func (x *TableRecord) GetOldCopy() bool {
 		return x.OldCopy
 	}
 	return false
+}
+
+func (x *TableRecord) GetTextsUnknown() []*Stretch {
+	if x != nil {
+		return x.TextsUnknown
+	}
+	return nil
 }
 
 // TableSchema is a model.Schema.
@@ -5508,7 +5526,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xd9\t\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x89\n" +
+	"\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -5529,7 +5548,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12:\n" +
 	"\bstanding\x18A \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12%\n" +
 	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x12#\n" +
-	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x12\x1a\n" +
+	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x12.\n" +
+	"\x13texts_unknown_until\x18> \x01(\x03R\x11textsUnknownUntil\x12\x1a\n" +
 	"\bunmerged\x18Z \x03(\tR\bunmerged\x128\n" +
 	"\tadoptions\x18\x8c\x01 \x01(\v2\x19.keelson.log.v1.AdoptionsR\tadoptions\x120\n" +
 	"\x04undo\x18\x82\x01 \x01(\v2\x1b.keelson.log.v1.PendingUndoR\x04undo\x12=\n" +
@@ -5547,7 +5567,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbd\a\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xfc\a\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -5572,7 +5592,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bswitched\x18\x82\x01 \x01(\x04R\bswitched\x12,\n" +
 	"\x11rewrote_originals\x18\xb8\x03 \x01(\bR\x10rewroteOriginals\x124\n" +
 	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\x12\x1a\n" +
-	"\bold_copy\x18\xd6\x03 \x01(\bR\aoldCopy\"\xd4\x01\n" +
+	"\bold_copy\x18\xd6\x03 \x01(\bR\aoldCopy\x12=\n" +
+	"\rtexts_unknown\x18\xdb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\ftextsUnknown\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +
@@ -5847,51 +5868,52 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	24,  // 66: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
 	22,  // 67: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
 	26,  // 68: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	5,   // 69: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 70: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	26,  // 71: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 72: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	26,  // 73: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 74: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	26,  // 75: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	26,  // 76: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	26,  // 77: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	26,  // 78: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	26,  // 79: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	26,  // 80: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	26,  // 81: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 82: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 83: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 84: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 85: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 86: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 87: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 88: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 89: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	44,  // 90: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	45,  // 91: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	46,  // 92: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	43,  // 93: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 94: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	47,  // 95: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	49,  // 96: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	57,  // 97: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 98: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 99: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 100: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 101: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 102: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 103: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	48,  // 104: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	48,  // 105: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	48,  // 106: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	48,  // 107: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 108: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	26,  // 69: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	5,   // 70: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	8,   // 71: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	26,  // 72: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	7,   // 73: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	26,  // 74: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 75: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	26,  // 76: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	26,  // 77: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	26,  // 78: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	26,  // 79: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	26,  // 80: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	26,  // 81: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	26,  // 82: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	8,   // 83: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 84: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 85: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 86: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 87: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	26,  // 88: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	26,  // 89: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 90: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	44,  // 91: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	45,  // 92: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	46,  // 93: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	43,  // 94: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 95: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	47,  // 96: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	49,  // 97: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	57,  // 98: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	12,  // 99: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	6,   // 100: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	21,  // 101: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 102: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	23,  // 103: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 104: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	48,  // 105: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	48,  // 106: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	48,  // 107: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	48,  // 108: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 109: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

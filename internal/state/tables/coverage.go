@@ -33,6 +33,7 @@ func (v *View) Coverage(table string, span model.Span, wall int64) (coverage mod
 	t := v.Table(table)
 	r := t.Rollup
 	coverage.Expired = slices.Collect(t.expired.Spans(span))
+	coverage.TextsUnknown = v.textsUnknownIn(table, span)
 	if r == nil {
 		if t.dropped { // It has lost no row since.
 			coverage.Whole = []model.Span{span}

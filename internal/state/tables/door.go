@@ -188,6 +188,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 			s.awaitTakeBack(s.Root(name))
 		}
 		s.noteOldCopy(name, files)
+		s.noteOldWindows(name, files)
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
 			s.replaceWindows(r, files, env)
 			continue

@@ -77,6 +77,7 @@ func (v *View) planVouch(table string, span model.Span) (plan, error) {
 			s.edit(table).gone.Cut(held)
 		}
 		s.edit(table).unchecked.Cut(span)
+		s.vouchForTexts(table, span)
 		for _, r := range slices.Collect(s.above(table)) {
 			s.vouch(s.edit(r.Into).Rollup, span, env)
 		}

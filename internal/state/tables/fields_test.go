@@ -131,7 +131,7 @@ func TestEachRecordBesideTheTablesIsSwitchedOrIsKnownToStay(t *testing.T) {
 	const (
 		switched = "tables erasures mixed standing"
 		// No order that can be undone changes these, but for unmerged, which the leader notes again.
-		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil restoring unlimited unmerged undo lastSwitch"
+		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil textsUnknownUntil restoring unlimited unmerged undo lastSwitch"
 	)
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[View]()) {
 		if len(field.Index) == 1 && !slices.Contains(strings.Fields(switched+" "+staying), field.Name) {

@@ -29,7 +29,7 @@ func (t *Table) proto() *logpb.TableRecord {
 		TrustsCompactors: t.TrustsCompactors, ForeignSince: t.ForeignSince, Schema: schemaProto(t.Schema), Switched: t.Switched,
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
-		RewroteOriginals: t.rewroteOriginals, Removals: t.removals, OldCopy: t.oldCopy,
+		RewroteOriginals: t.rewroteOriginals, Removals: t.removals, OldCopy: t.oldCopy, TextsUnknown: t.textsUnknown.Proto(),
 	}
 	for _, id := range t.announced {
 		stored.Announced = append(stored.Announced, id[:])
@@ -97,6 +97,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.dropped, t.awaitsTakeBack, t.Switched = stored.Dropped, stored.AwaitsTakeBack, stored.Switched
 	t.rewroteOriginals, t.removals = stored.RewroteOriginals, stored.Removals
 	t.oldCopy = stored.OldCopy
+	t.textsUnknown.Load(stored.TextsUnknown)
 	copy(t.progress[:], stored.Progress)
 	for i, r := range stored.Reserved {
 		t.reserved = append(t.reserved, reservation{into: r.Into, window: r.Window})

@@ -46,6 +46,8 @@ type View struct {
 	untracedUntil int64
 	// roundedUntil is as in model.Policy.
 	roundedUntil int64
+	// textsUnknownUntil is roundedUntil, once MarkOldDoubts has run.
+	textsUnknownUntil int64
 
 	// restoring is set during Repeat, and unlimited during WithoutLimits. Neither is ever stored.
 	restoring, unlimited bool

@@ -82,21 +82,6 @@ func TestAWindowIsWholeThoughARetentionOnceWentPastIt(t *testing.T) {
 	})
 }
 
-func TestAKeptWindowIsSurplusAtLevel5(t *testing.T) {
-	p := plannerAt(t, level.Five)
-	window := p.minuteAgo(3 * day)
-	p.must(p.rollUp("raw", "minutes", time.Minute))
-	p.add("raw", window)
-	p.land("minutes")
-	p.expire("raw", day)
-	p.must(p.erase("raw", model.Span{Min: window.Min, Max: window.Min + 5}, logpb.RowDelete_CUT_KEEP))
-	var wrong error
-	if len(p.State.View().Coverage("minutes", window).Whole) > 0 {
-		wrong = errors.New("it may stand in for the raw table")
-	}
-	known.Bug(t, wrong)
-}
-
 func TestTheRaiseRecallsADropThoughItsRollupWasSetAgainAndRowsHaveExpired(t *testing.T) {
 	beforeOrAtSix(t, func(p *planner, hour model.Span) {
 		p.clearRollup("raw")
@@ -161,25 +146,6 @@ func TestTheRaiseRecallsAWriteThatAClearedRollupMissed(t *testing.T) {
 		p.raiseToSix()
 		p.equal("minutes", p.coverage("minutes").Surplus, []model.Span{minute(hour, 5)})
 	}
-}
-
-func TestTheRaiseRecallsAMissedWriteThoughTheClearIsForgotten(t *testing.T) {
-	p := plannerAt(t, level.Five)
-	window := p.minuteAgo(3 * day)
-	p.must(p.rollUp("raw", "minutes", time.Minute))
-	p.add("raw", window)
-	p.land("minutes")
-	p.clearRollup("raw")
-	p.add("raw", window)
-	p.expire("raw", day)
-	p.must(p.rollUp("raw", "minutes", time.Minute))
-	p.forgetOrders()
-	p.raiseToSix()
-	var wrong error
-	if len(p.coverage("minutes").Surplus) == 0 {
-		wrong = errors.New("it may stand in for the raw table")
-	}
-	known.Bug(t, wrong)
 }
 
 func TestTheRaiseRecallsADropWhosePointsRemainOnlyInTheUpperRollup(t *testing.T) {

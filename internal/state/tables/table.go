@@ -50,8 +50,10 @@ type Table struct {
 	// rewroteOriginals and removals are for adoptions. See removals.go.
 	rewroteOriginals bool
 	removals         []*logpb.Stretch
-	// oldCopy is set, from level 6, while it has files of a rollup that an earlier release copied. See copies.go.
+	// oldCopy is set, from level 6, while it has files of a rollup that an earlier release copied. See old_copies.go.
 	oldCopy bool
+	// textsUnknown holds its windows that may have counted strings as zeros. See old_doubts.go.
+	textsUnknown spans.Timeline
 }
 
 // blank stands for every table that maintenance knows nothing about.
@@ -87,7 +89,7 @@ func (s *State) edit(name string) *Table {
 		if t = new(*t); t.Name == "" {
 			t.Name = name
 		}
-		share(&t.expired, &t.gone, &t.unchecked, &t.untouched)
+		share(&t.expired, &t.gone, &t.unchecked, &t.untouched, &t.textsUnknown)
 		t.reserved = slices.Clone(t.reserved)
 		for i := range t.reserved {
 			t.reserved[i].windows.Share()
@@ -128,7 +130,7 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if t.Rollup == nil && !unused {
 		return
 	}
-	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals) && hasFiles(env.Catalog, name, model.AllTime()) {
+	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals || t.textsUnknown.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
 		return
 	}
 	if s.unlink(name, env); unused {
