@@ -21,7 +21,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -219,18 +218,6 @@ func TestADeleteThatIsCalledRemovedIsInTheArchive(t *testing.T) {
 			return 0
 		}
 		return last.Cursor.Last.Index
-	})
-}
-
-func TestAtLevelFourADeleteThatIsCalledRemovedIsInACheckpoint(t *testing.T) {
-	t.Parallel()
-	b := fromLevelFour(t)
-	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
-	c.switchTo(b.current, c.Nodes()...)
-	c.checkRemovedDeletes("the newest checkpoint", func() uint64 {
-		manifest, err := checkpoint.Newest(c.ctx(), c.objects(), checkpoint.AnyEpoch)
-		c.check(err)
-		return manifest.Position().Index
 	})
 }
 

@@ -202,7 +202,7 @@ func TestInfluxQLReadsWhatTheFourthReleaseWrote(t *testing.T) {
 		}
 		return nil
 	})
-	writer.Binary = b.current
+	toConvert(b, writer)
 	c.check(errors.Join(writer.Restart(), writer.WaitReady(c.ctx())))
 
 	answers := map[string]string{

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -129,14 +128,14 @@ func TestAnOldClusterIsConvertedThroughCrashes(t *testing.T) {
 			time.Sleep(life)
 			converted = slices.ContainsFunc(writers, func(n *local.Node) bool {
 				status, _ := n.Status(c.ctx())
-				return status.GetLevel() == uint32(level.Newest)
+				return status.GetLevel() == uint32(level.Served)
 			})
 		}
 		c.cutPower(rig)
 		c.check(c.Start(c.ctx()))
-		c.awaitLevel(level.Newest)
+		c.awaitLevel(level.Served)
 		w.awaitRounds()
-		c.awaitCheckpoint(level.Newest)
+		c.awaitCheckpoint(level.Served)
 
 		for _, n := range writers {
 			n.Flags = nil
@@ -177,7 +176,7 @@ func TestAnOldNodeThatRunsOnThroughAConversionDoesNoHarm(t *testing.T) {
 			n.Kill()
 			n.Binary = b.current
 		}
-		c.awaitCheckpoint(level.Newest)
+		c.awaitCheckpoint(level.Served)
 		c.eventually("the claim is raised", func(ctx context.Context) error {
 			claim, err := discovery.ReadClaim(ctx, c.objects())
 			if err == nil && claim.Level.NeedsConversion() {
@@ -186,14 +185,18 @@ func TestAnOldNodeThatRunsOnThroughAConversionDoesNoHarm(t *testing.T) {
 			return err
 		})
 		c.check(c.Start(c.ctx()))
-		c.awaitLevel(level.Newest)
+		c.awaitLevel(level.Served)
 		w.checkDone()
 		c.checkNothingSetAside()
 	})
 }
 
-func TestAConversionWaitsForTheTakeBackOfTheThirdRelease(t *testing.T) {
-	b := buildsFrom(t, localtest.Releases()[level.Three-level.One])
+func TestAConversionWaitsForATakeBack(t *testing.T) {
+	t.Parallel()
+	fromEachRelease(t, func(l level.Level) bool { return l == level.Three || l == level.Four }, convertsOnlyAfterTheTakeBack)
+}
+
+func convertsOnlyAfterTheTakeBack(t *testing.T, b builds) {
 	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer := c.Nodes(model.Writer)[0]
@@ -201,7 +204,7 @@ func TestAConversionWaitsForTheTakeBackOfTheThirdRelease(t *testing.T) {
 		t.Helper()
 		run(t, c.Environ(), append([]string{b.released}, args...)...).expect(t, 0)
 	}
-	c.awaitCheckpoint(level.Three)
+	c.awaitCheckpoint(b.level)
 	points := readings(hoursAgo(1), 5)
 	c.write("wind", points)
 	writer.Kill()
@@ -224,6 +227,6 @@ func TestAConversionWaitsForTheTakeBackOfTheThirdRelease(t *testing.T) {
 	writer.Kill()
 	toConvert(b, writer)
 	c.check(c.Start(c.ctx()))
-	c.awaitLevel(level.Newest)
+	c.awaitLevel(level.Served)
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 }

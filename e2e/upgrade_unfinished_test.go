@@ -103,14 +103,10 @@ func (u *unfinished) awaitRemoved(index uint64) {
 	u.check(holdsExactly(u.ctx(), cl, "wind_1h", time.Hour, all))
 }
 
-// finish raises the level with the work still undone, unless the cluster has been converted, and checks that it all
-// lands under the new rules.
-func (u *unfinished) finish(from level.Level) {
+// finish raises the level with the work still undone, and checks that it all lands under the new rules.
+func (u *unfinished) finish() {
 	u.t.Helper()
-	if from.NeedsConversion() {
-		from = level.Newest
-	}
-	u.awaitLevel(from)
+	u.awaitLevel(level.Served)
 	u.check(holdsExactly(u.ctx(), u.client(), "wind", time.Second, u.raw))
 	u.awaitOpenJobs("rollup", "delete")
 	// The held uploads hold up a new leader's seals, and with them the checkpoint that a first archive begins with.
@@ -163,7 +159,7 @@ func unfinishedMaintenanceSurvivesARoll(t *testing.T, b builds) {
 	t.Parallel()
 	u := leaveUnfinished(t, b)
 	u.switchTo(b.current, u.Nodes()...)
-	u.finish(b.level)
+	u.finish()
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
@@ -175,7 +171,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
 		}
 		toConvert(b, u.Nodes()...)
 		u.check(u.Start(u.ctx()))
-		u.finish(b.level)
+		u.finish()
 	})
 }
 
@@ -185,7 +181,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesBackup(t *testing.T) {
 		u, backup := leaveUnfinished(t, b), filepath.Join(t.TempDir(), "backup")
 		u.releasedCommand(b, "backup", backup)
 		u.restore(b, "--from", backup)
-		u.finish(b.level)
+		u.finish()
 	})
 }
 
@@ -202,6 +198,6 @@ func TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint(t *testing.T) {
 			return err
 		})
 		u.restore(b)
-		u.finish(b.level)
+		u.finish()
 	})
 }

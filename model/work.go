@@ -32,10 +32,6 @@ type Executor interface {
 	Pick(now time.Time, candidates []File) []File
 }
 
-// RefusedSuffix follows an object's key in that of an empty one, which says that the object will never be
-// committed. The fourth release's `take-back` then passes it over. From level 5 nothing reads it.
-const RefusedSuffix = ".refused"
-
 // ErrNoObject says that a key is not in the bucket.
 var ErrNoObject = errors.New("no such object")
 

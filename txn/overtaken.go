@@ -2,13 +2,9 @@ package txn
 
 import (
 	"context"
-	"fmt"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-var errOvertaken = model.Refuse(model.Precondition, "a delete has overtaken the write: send it again")
 
 // saveOvertaken follows a Conflict. It saves the writes without the rows of the deletes that have overtaken them.
 //
@@ -39,36 +35,12 @@ func (b batch) saveOvertaken(ctx context.Context, at place, whole model.Change, 
 
 func (b batch) saveTrimmed(ctx context.Context, at place, whole model.Change, members []member) error {
 	trimmed, err := b.draw(ctx, at, members)
-	switch current := levelOf(b.log); {
-	case err != nil:
+	if err != nil {
 		return err
-	case current >= level.Six:
-		trimmed.Trims = whole.ID
-		if len(trimmed.Add) == 0 { // With no file they would read as a survey of the table.
-			trimmed.Schemas = nil
-		}
-	case current == level.Five && sizeOf(trimmed) != sizeOf(whole): // It has undos, and no way to name the refusal.
-		return fmt.Errorf("%w: %w", ErrRefused, errOvertaken)
-	case len(trimmed.Add) == 0:
-		return nil
+	}
+	trimmed.Trims = whole.ID
+	if len(trimmed.Add) == 0 { // With no file they would read as a survey of the table.
+		trimmed.Schemas = nil
 	}
 	return b.commit(ctx, &trimmed, members, at.took)
-}
-
-// levelOf returns the cluster's level. A stand-in for a node need not have one, and then has no undos.
-func levelOf(log Log) level.Level {
-	node, ok := log.(interface{ Level() int })
-	if !ok {
-		return level.Four
-	}
-	return level.Level(node.Level())
-}
-
-type size struct{ rows, bytes uint64 }
-
-func sizeOf(change model.Change) (total size) {
-	for _, file := range change.Add {
-		total = size{total.rows + file.Rows, total.bytes + file.Bytes}
-	}
-	return total
 }

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -64,9 +63,6 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	view, err := a.Node.ReadWhole(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return err
-	}
-	if view.Level() < level.Five {
-		return model.Refuse(model.Precondition, "adoption needs level 5 and the cluster is at level %d: upgrade every node, and run `keelson upgrade finish`", view.Level())
 	}
 	if isBeingEmptied(view, a.Table) {
 		return model.Refuse(model.Overloaded, "table %q is still being emptied by a drop or a delete: see `keelson job deletes`", a.Table)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -70,7 +69,7 @@ func (c *dropFileCommand) confirmDrop(ctx context.Context, s *session, index uin
 		if err != nil {
 			return err
 		}
-		if level.Level(status.Level) == level.Four || status.GetArchive().GetIndex() >= index {
+		if status.GetArchive().GetIndex() >= index {
 			return s.showf(&api.OrderResponse{Index: index}, "Dropped the file, at index %d.", index)
 		}
 		if time.Now().After(deadline) || !machine.Sleep(ctx, archiveInterval) {

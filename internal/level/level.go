@@ -50,7 +50,7 @@ const (
 	Oldest = One
 	// Served is the lowest level at which it serves. Anything older is converted first, so only package state
 	// knows the rules below it.
-	Served = Four
+	Served = Six
 	// Newest is the highest, and that of a cluster which this build founds.
 	Newest = Seven
 )

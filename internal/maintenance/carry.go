@@ -3,7 +3,6 @@ package maintenance
 import (
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -30,7 +29,7 @@ func (w *worker) carryOver(view *state.View, r *tables.Tier, job *logpb.Job, sou
 	for i := range earlier {
 		filed.Add(earlier[i].Span)
 	}
-	carries := view.Level() >= level.Five && w.Executor != nil && w.Executor.Abilities().Carries
+	carries := w.Executor != nil && w.Executor.Abilities().Carries
 	for _, gap := range current {
 		hasRows := filed.Overlaps(gap)
 		if len(due) == 0 || !r.MayCarry(gap) || hasRows && !carries {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -27,12 +26,8 @@ const checkpointWidth = 4
 
 func checkpointDue(view *state.View) bool {
 	last := view.Jobs().Checkpoint()
-	interval := checkpointInterval
-	if restoreLacksCheckpoint(view) {
-		interval = checkpointSoon
-	}
 	return last == nil || last.Index < view.Roster().Raised ||
-		time.Duration(view.Clock().Wall-last.Wall).Abs() >= interval ||
+		time.Duration(view.Clock().Wall-last.Wall).Abs() >= checkpointInterval ||
 		view.Position().Index >= last.Index+checkpointEntries ||
 		uint64(view.Catalog().Len()) >= last.Files+checkpointFiles
 }
@@ -69,12 +64,9 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 		job.Outputs = append(job.Outputs, pack.Name())
 	}
 	result := &logpb.JobResult{Orphans: l.checkpointer.takeStrays(view), Checkpoint: &logpb.Checkpoint{
-		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: view.Jobs().NextTombstone(),
+		Index: view.Position().Index, Term: view.Position().Term, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: view.Jobs().NextTombstone(),
 		Keys: append([]string{key}, draft.Manifest.Packs()...),
 	}}
-	if view.Level() >= level.Five {
-		result.Checkpoint.Term = view.Position().Term
-	}
 	if l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
 		return effects{result: result, write: func(ctx context.Context, job *logpb.Job) error { return l.uploadCheckpoint(ctx, job, draft) }}
 	}) == nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -200,16 +199,6 @@ func TestTheNewestCheckpointIsFoundInAnyOrder(t *testing.T) {
 			c.check(err)
 			c.equal("the index", manifest.Position().Index, want)
 		}
-	})
-}
-
-func TestNoCheckpointWaitsForAListingAndOneSoonFollowsAnOrder(t *testing.T) {
-	scenarioAt(t, level.Four, func(c *cluster) {
-		c.elect(on("list "+jobs.CheckpointPrefix, hang))
-		c.nextCheckpoint()
-		c.nextCheckpoint()
-		at := c.delete("raw", model.AllTime(), "a")
-		c.until("a checkpoint has the delete", checkpointSoon+time.Second, func() bool { return c.view().Jobs().Checkpoint().Index >= at.Index })
 	})
 }
 

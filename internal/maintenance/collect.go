@@ -109,8 +109,7 @@ func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) 
 	neededSince, passes := min(readingSince(view), view.PromisedSince()), jobs.MaxFiles
 	keepsCheckpoints := view.UndoNeedsOldCheckpoints()
 	for tombstone, held := range view.Jobs().Queued(batch) {
-		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= neededSince ||
-			len(batch.Hold) == 0 && awaitsCheckpoint(view, tombstone) {
+		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= neededSince {
 			break
 		}
 		if keepsCheckpoints && strings.HasPrefix(tombstone.Key, jobs.CheckpointPrefix) {

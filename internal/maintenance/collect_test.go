@@ -11,7 +11,6 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -82,22 +81,6 @@ func TestTheGraceIsWholeWhileTheClockCatchesUpAfterAnOutage(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestARolledUpObjectOutlastsTheLastCheckpointThatListsIt(t *testing.T) {
-	scenarioAt(t, level.Four, func(c *cluster) {
-		c.rollUp("raw", "sums", time.Minute)
-		file := c.write("raw", point(0, "a", 1))
-		leader := c.elect()
-		c.nextCheckpoint()
-		leader.set(on("create "+jobs.CheckpointPrefix, failWith(errors.New("access denied"))))
-		_, err := c.commit(nil, []model.File{file})
-		c.check(err)
-		time.Sleep(3 * settings.Grace)
-		c.equal("the object went while no checkpoint landed", c.size(file.Key) < 0, false)
-		c.elect()
-		c.until("it goes", 5*time.Minute, func() bool { return c.size(file.Key) < 0 })
-	})
 }
 
 // limiter answers 503 beyond a number of batch deletes in each second.

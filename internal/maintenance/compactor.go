@@ -214,7 +214,7 @@ func (c *compactor) claim(ctx context.Context, merge model.Merge, stripeTag stri
 	if c.merger() != nil {
 		task.StripeTag = stripeTag
 	}
-	job, claimed, err := c.claimMerge(ctx, task, c.member, c.pace.leaseDoublings(task.Inputs, c.Replica.View().Level()))
+	job, claimed, err := c.claimMerge(ctx, task, c.member, c.pace.leaseDoublings(task.Inputs))
 	if err != nil {
 		return false
 	}

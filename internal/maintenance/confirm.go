@@ -91,7 +91,7 @@ func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.
 	}
 	// The inputs decide, since the outputs' meta is the compactor's word.
 	foreign := !slices.ContainsFunc(m.inputs, d.owns)
-	if foreign && len(m.inputs) > 0 && !trustsCompactors(d.Replica.View(), m.claim.Table) {
+	if foreign && len(m.inputs) > 0 && !d.Replica.View().Jobs().Table(m.claim.Table).TrustsCompactors {
 		return errForeign
 	}
 	err = machine.Each(d.Runtime, m.outputs, func(_ int, file model.File) error {

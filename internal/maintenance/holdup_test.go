@@ -7,23 +7,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
-	scenarioAt(t, level.Four, func(c *cluster) {
+	scenario(t, func(c *cluster) {
 		leader := c.elect()
 		c.sleep(time.Second)
 		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
 		c.check(err)
-		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+		c.replaceHead([]byte("damaged"))
 		c.sleep(checkpointInterval + lastingHoldup/2)
 		c.equal("the holdup at first", leader.runner.Holdup(), "")
-		c.until("it is named", lastingHoldup, func() bool { return strings.Contains(leader.runner.Holdup(), errHeadMissing.Error()) })
+		c.until("it is named", lastingHoldup, func() bool { return strings.Contains(leader.runner.Holdup(), layout.HeadKey) })
 
-		_, err = c.store.Create(c.ctx, layout.HeadKey, head)
-		c.check(err)
+		c.replaceHead(head)
 		c.until("it has ended", 5*time.Second, func() bool { return leader.runner.Holdup() == "" })
 	})
 }
@@ -53,20 +51,19 @@ func (c *cluster) leadInTurn(writers []*node, terms int, look func(leader *node)
 }
 
 func TestAGateThatFailsThroughShortTermsIsNamedUntilItWorks(t *testing.T) {
-	scenarioAt(t, level.Four, func(c *cluster) {
+	scenario(t, func(c *cluster) {
 		writers := []*node{c.writer("writer-1"), c.writer("writer-2"), c.writer("writer-3")}
 		unnamed := func(leader *node) { c.equal("the holdup", leader.runner.Holdup(), "") }
 		c.leadInTurn(writers, 3, unnamed)
 		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
 		c.check(err)
-		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+		c.replaceHead([]byte("damaged"))
 		c.leadInTurn(writers, 3, unnamed)
 		c.leadInTurn(writers, 3, func(leader *node) {
-			c.equal("it is named", strings.Contains(leader.runner.Holdup(), errHeadMissing.Error()), true)
+			c.equal("it is named", strings.Contains(leader.runner.Holdup(), layout.HeadKey), true)
 		})
 
-		_, err = c.store.Create(c.ctx, layout.HeadKey, head)
-		c.check(err)
+		c.replaceHead(head)
 		c.leadInTurn(writers, 3, unnamed)
 	})
 }
@@ -78,4 +75,10 @@ func TestBriefHoldupsDoNotAddUpAcrossACheckpoint(t *testing.T) {
 			c.equal("the holdup", leader.runner.Holdup(), "")
 		})
 	})
+}
+
+func (c *cluster) replaceHead(body []byte) {
+	c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
+	_, err := c.store.Create(c.ctx, layout.HeadKey, body)
+	c.check(err)
 }

@@ -6,15 +6,12 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // lostHead stands for a head that has been deleted. It is of no epoch, and so shuts no job out: any may have passed it.
 var lostHead = layout.Head{Node: "lost"}
-
-func canReplaceHead(view *state.View) bool { return view.Level() >= level.Five }
 
 // doWithoutHead lets the next swap create a head in place of one that has been deleted.
 //
@@ -24,9 +21,6 @@ func canReplaceHead(view *state.View) bool { return view.Level() >= level.Five }
 // both by its end. If a restore fences it after either proof, only one of the two can create the head.
 func (f *fence) doWithoutHead(ctx context.Context) error {
 	view := f.Replica.View()
-	if !canReplaceHead(view) {
-		return errHeadMissing
-	}
 	id := ulid.MustNew(ulid.Timestamp(view.Clock().Present()), f.Runtime)
 	at, err := f.term.Propose(ctx, state.EncodeMark(id))
 	switch {

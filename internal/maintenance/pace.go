@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -31,8 +30,8 @@ func (p *mergePace) cut(inputs []model.File) []model.File {
 }
 
 // leaseDoublings returns what the claim of some inputs should ask for.
-func (p *mergePace) leaseDoublings(inputs []model.File, at level.Level) uint32 {
-	if at < level.Six || jobs.TotalBytes(inputs) < p.most.Load() {
+func (p *mergePace) leaseDoublings(inputs []model.File) uint32 {
+	if jobs.TotalBytes(inputs) < p.most.Load() {
 		return 0
 	}
 	return p.doublings.Load()

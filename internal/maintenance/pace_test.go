@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -54,13 +53,6 @@ func (c *cluster) unmergedAfter(wait time.Duration) error {
 		return errors.New("the files are still unmerged")
 	}
 	return nil
-}
-
-func TestTwoFilesThatTakeOverALeaseAreMergedAtLevel5(t *testing.T) {
-	scenarioAt(t, level.Five, func(c *cluster) {
-		c.mergeSlowly(jobs.Lease * 5 / 4)
-		known.Bug(c.t, c.unmergedAfter(5*jobs.Lease))
-	})
 }
 
 func TestTwoFilesThatTakeOverTheLongestLeaseAreMerged(t *testing.T) {

@@ -201,8 +201,6 @@ func (r *rehearsal) readGate(ctx context.Context) ([]object, error) {
 	view := r.Replica.View()
 	term, writes := view.Position().Term, []object{{key: layout.HeadKey}}
 	switch head, _, err := layout.ReadHead(ctx, r.Bucket); {
-	case errors.Is(err, bucket.ErrNotFound) && view.Jobs().Gated() && !canReplaceHead(view):
-		return nil, errHeadMissing
 	case errors.Is(err, bucket.ErrNotFound):
 		writes[0].key += bucket.TrialSuffix
 	case err != nil:

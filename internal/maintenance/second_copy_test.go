@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -78,16 +77,6 @@ func TestALateDeleteRemovesNoSealThatALateCopyNeeds(t *testing.T) {
 			stored = errors.New("the old term's upload is stored")
 		}
 		known.Bug(t, stored)
-	})
-}
-
-func TestAnUnansweredUploadLandsBelowLevelSix(t *testing.T) {
-	scenarioAt(t, level.Five, func(c *cluster) {
-		c.dueWindow()
-		c.elect(holdFirstUpload(make(chan func() error, 1)))
-		c.await("sums", 3)
-		c.equal("remembered keys", len(c.view().Jobs().Unanswered([]string{c.files("sums")[0].Key})), 0)
-		c.equal("failures", len(c.setbacks()), 0)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -53,9 +52,6 @@ func inheritsTrim(view *state.View) bool {
 
 // trimArchives leaves those of earlier epochs whole while the sweep is held, since the restore may yet be made again.
 func (l *leader) trimArchives(ctx context.Context, view *state.View) error {
-	if view.Level() < level.Five {
-		return nil
-	}
 	ctx, cancel := l.Runtime.WithTimeout(ctx, trimPatience)
 	defer cancel()
 	current := view.Roster().Epoch

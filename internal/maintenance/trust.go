@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -19,14 +18,9 @@ const sampledClaim = 10_000
 
 var errForeign = errors.New("its executor can read none of the merge's inputs, and the table does not trust its compactors")
 
-// trustsCompactors is true of every table at level 4, which has no order that could say so.
-func trustsCompactors(view *state.View, table string) bool {
-	return view.Level() < level.Five || view.Jobs().Table(table).TrustsCompactors
-}
-
 // checkClaim refuses a claim that holds only files which this node cannot read. It passes nil.
 func (w *Runner) checkClaim(view *state.View, claim *logpb.Job) error {
-	if claim == nil || trustsCompactors(view, claim.Table) {
+	if claim == nil || view.Jobs().Table(claim.Table).TrustsCompactors {
 		return nil
 	}
 	sampled := 0

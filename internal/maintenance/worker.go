@@ -11,7 +11,6 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -226,7 +225,7 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 		return ctx.Err()
 	}
 	end.Id = job.Id
-	if job.Kind != jobs.Checkpoint && w.Replica.View().Roster().Level >= level.Six { // An empty pack would pass for a damaged one.
+	if job.Kind != jobs.Checkpoint { // An empty pack would pass for a damaged one.
 		end.Unanswered = w.unanswered(job.Id)
 	}
 	if failure != nil {

@@ -26,12 +26,10 @@ import (
 )
 
 // newSettledCluster has three writers whose addresses never change, and whose directories know the bucket.
-func newSettledCluster(t *testing.T) *cluster { return newSettledClusterAt(t, level.Newest) }
-
-func newSettledClusterAt(t *testing.T, at level.Level) *cluster {
+func newSettledCluster(t *testing.T) *cluster {
 	t.Parallel()
 	c := newSite(t, bucket.NewMemory(time.Now), 3)
-	c.must(discovery.Replace(t.Context(), c.bucket, discovery.Claim{Cluster: discovery.Cluster{ID: "settled", Epoch: 1}, ExpectWriters: 3, Level: at}, ""))
+	c.must(discovery.Replace(t.Context(), c.bucket, discovery.Claim{Cluster: discovery.Cluster{ID: "settled", Epoch: 1}, ExpectWriters: 3, Level: level.Newest}, ""))
 	c.sockets = map[string]*os.File{}
 	c.startWriters(threeWriters...)
 	c.awaitReady()
@@ -72,23 +70,6 @@ func (c *cluster) awaitRestored() {
 	for name, n := range c.nodes {
 		c.await(name+" is in the restored epoch", func() bool { return n.replica.Roster().Epoch == 2 && n.Status().Waiting == "" })
 	}
-}
-
-func TestWithNoArchiveAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) {
-	c := newSettledClusterAt(t, level.Four)
-	c.restartEnded()
-	for name, n := range c.nodes {
-		if err := c.order(name); !refusedFor(err, model.Unreachable) {
-			t.Errorf("an order through %s got %v", name, err)
-		}
-		if n.ConfirmEpoch(t.Context()) == nil {
-			t.Errorf("%s may upload", name)
-		}
-	}
-	c.bucket.down.Store(false)
-	c.awaitRestored()
-	c.checkSaved()
-	c.await("an order is saved", func() bool { return c.order("w1") == nil })
 }
 
 // checkNoCommit demands that each writer refuse a change, and a read, for want of the bucket. On a busy machine a
@@ -165,12 +146,6 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	})
 }
 
-func TestWithNoArchiveWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
-	need.Long(t)
-	c := newSettledClusterAt(t, level.Four)
-	c.startInMidRestore(c.checkNoCommit)
-}
-
 // startInMidRestore starts the old writers when a restore has done all but its last step, and takes that step after the check.
 func (c *cluster) startInMidRestore(check func()) {
 	backup := c.backUp()
@@ -185,19 +160,6 @@ func (c *cluster) startInMidRestore(check func()) {
 	check()
 	c.put(layout.ClaimKey, restored)
 	c.awaitRestored()
-	c.checkSaved()
-}
-
-// A restore knows of writers at new addresses only by their witnesses.
-func TestWithNoArchiveWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoCommit(t *testing.T) {
-	need.Long(t)
-	c := newSettledClusterAt(t, level.Four)
-	c.stopAll()
-	c.bucket.witnessesDown.Store(true)
-	c.startWriters(threeWriters...)
-	c.checkNoCommit()
-	c.bucket.witnessesDown.Store(false)
-	c.save("w1")
 	c.checkSaved()
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -45,7 +44,7 @@ func (w *writer) serveSnapshot(call peer.Call) {
 			return
 		}
 		view, write := w.cfg.Replica.View(), snapshot.Write
-		if most := call.Purpose().MaxBytes; most > 0 && view.Level() >= level.Five && uint64(view.PageableBytes()) > most {
+		if most := call.Purpose().MaxBytes; most > 0 && uint64(view.PageableBytes()) > most {
 			write = snapshot.WriteWithoutFiles
 		}
 		if write(&paced{ctx: ctx, runtime: runtime, out: conn}, view) == nil {
@@ -86,7 +85,7 @@ func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roste
 	if n.cfg.Role == model.Reader {
 		purpose.MaxBytes = n.pager.MaxBytes()
 	}
-	if view := n.cfg.Replica.View(); n.cfg.Role == model.Reader && view != nil && view.Level() >= level.Five {
+	if view := n.cfg.Replica.View(); n.cfg.Role == model.Reader && view != nil {
 		fetched, err := n.readSnapshot(ctx, self, from, purpose, n.pager.MaxNewBytes())
 		if !errors.Is(err, snapshot.ErrTooDifferent) {
 			return fetched, err

@@ -19,13 +19,17 @@ import (
 var errAwaitsTakeBack = errors.New("a restore has left points that only the old program's `take-back` can bring back. " +
 	"Start the writers on that program, run `take-back`, which is safe to repeat, and then `job release-sweep`. Convert the cluster a minute later")
 
-// checkTakenBack refuses to convert a cluster whose restore at level 3 is unfinished. Nothing shows that its
-// take-back has run, but the step after that, which is the release of the sweep, does show.
+// checkTakenBack refuses to convert a cluster whose restore at level 3 or 4 is unfinished.
 func (n *Node) checkTakenBack(ctx context.Context, at level.Level, epoch uint64) error {
-	if at != level.Three || epoch == 1 {
-		return nil
+	var awaited bool
+	var err error
+	switch {
+	case epoch == 1:
+	case at == level.Three:
+		awaited, err = n.awaitsTakeBackAtLevel3(ctx, epoch)
+	case at == level.Four:
+		awaited, err = n.awaitsTakeBackAtLevel4(ctx, epoch)
 	}
-	awaited, err := n.awaitsTakeBack(ctx, epoch)
 	if err != nil {
 		return fmt.Errorf("cannot tell whether the last restore is finished: %w", err)
 	}
@@ -35,7 +39,21 @@ func (n *Node) checkTakenBack(ctx context.Context, at level.Level, epoch uint64)
 	return nil
 }
 
-func (n *Node) awaitsTakeBack(ctx context.Context, epoch uint64) (bool, error) {
+// awaitsTakeBackAtLevel4 asks the epoch's newest state in the bucket. That may lag, but only a restore begins the wait.
+func (n *Node) awaitsTakeBackAtLevel4(ctx context.Context, epoch uint64) (bool, error) {
+	newest, err := checkpoint.Load(ctx, n.cfg.Runtime, n.cfg.Bucket.As(transfer.Archive), epoch)
+	if errors.Is(err, snapshot.ErrNone) {
+		newest, err = n.loadSeed(ctx)
+	}
+	if err != nil {
+		return false, err
+	}
+	return newest.View().Jobs().AwaitsTakeBack(), nil
+}
+
+// awaitsTakeBackAtLevel3 has nothing that shows whether take-back has run. But the step after that, which is the release
+// of the sweep, does show.
+func (n *Node) awaitsTakeBackAtLevel3(ctx context.Context, epoch uint64) (bool, error) {
 	store := n.cfg.Bucket.As(transfer.Archive)
 	left, err := leftByRestore(ctx, store, epoch)
 	if err != nil || len(left) == 0 {

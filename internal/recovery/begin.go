@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -23,9 +22,7 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		Lossless: r.Lossless, Redone: r.RedoneFrom != 0,
 	}, r.missingIn(s.View()))
 	s.EndOldWork()
-	if r.Level >= level.Four { // No older state has a place for doubts.
-		r.doubt(s)
-	}
+	r.doubt(s)
 	first := repeater{s}
 	if err := first.ease(r.Eased); err != nil {
 		return fmt.Errorf("ease a retention: %w", err)
@@ -36,10 +33,8 @@ func (r *Report) begin(s *state.State, nonce uint64) error {
 		}
 	}
 	first.repeatAll(r.Deletes)
-	if r.Level >= level.Four {
-		for _, rows := range r.Reloaded {
-			s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
-		}
+	for _, rows := range r.Reloaded {
+		s.MarkGone(rows.Table, spanOf(rows.From, rows.To))
 	}
 	s.ExtendFork(r.Start.Index)
 	if r.ConfirmedTime.IsZero() {
@@ -88,9 +83,6 @@ func (r *Report) missingIn(view *state.View) (files []model.File) {
 
 // inheritHolds keeps every backup as good as it was in the old cluster.
 func (r *Restore) inheritHolds() {
-	if r.Level < level.Three { // It has no holds.
-		return
-	}
 	var placed []*logpb.Hold
 	newer := r.past.beyondLatest()
 	for _, order := range newer {
@@ -99,8 +91,7 @@ func (r *Restore) inheritHolds() {
 		}
 	}
 	// The new epoch merges and deletes the files that both histories have. Without them it could not go forward again.
-	// Below level 5 the release of the sweep would not end the hold, and there is no archive to go forward by.
-	if !r.Lossless && r.Level >= level.Five {
+	if !r.Lossless {
 		latest := r.past.latest
 		placed = append(placed, latest.Jobs().HoldForRestore(r.newID(), r.Ended.Index, jobs.Clock(latest.Clock())))
 	}

@@ -1,11 +1,8 @@
 package recovery_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -23,14 +20,4 @@ func TestOnlyOneOfTwoCopiesIntoATableBegins(t *testing.T) {
 	check(t, r.saveCopy(t, state.RestOfCopy))
 	r.drop(t, "copy")
 	check(t, r.saveCopy(t, state.FirstOfCopy))
-}
-
-func TestOnlyOneOfTwoCopiesIntoATableBeginsAtLevel5(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	check(t, r.saveCopy(t, state.NoCopy))
-	var wrong error
-	if r.saveCopy(t, state.NoCopy) == nil {
-		wrong = errors.New("both are saved")
-	}
-	known.Bug(t, wrong)
 }

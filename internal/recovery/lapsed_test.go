@@ -127,7 +127,7 @@ func checkCopyAfterAStandingDeleteHasEnded(t *testing.T, at level.Level, dropped
 	r.expire(t, raw)
 	r.erase(t, "hours", firstHour)
 	r.checkpoint(t)
-	h := r.restore(t, from(backup))
+	h := r.restoreInPlace(t, from(backup))
 	h.drop(t, dropped)
 	if got := must(source.LaterDeletes(h.State.View())); len(got) != 1 || got[0].Span != firstHour {
 		return fmt.Errorf("after a drop of %s it repeats %v", dropped, got)

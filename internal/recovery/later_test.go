@@ -329,7 +329,7 @@ func TestTheReportOfAnEarlierReleaseIsHeeded(t *testing.T) {
 	index := r.erase(t, "wind", firstHour)
 	r.leaveReceipt(t, index)
 	r.checkpoint(t)
-	r = r.restore(t, from(backup))
+	r = r.restoreInPlace(t, from(backup))
 	r.lose(t, layout.ReportKey(2))
 	must(r.store.Create(t.Context(), layout.ReportKey(2), fmt.Appendf(nil, `{"format": 2, "doubted": true, "source": {"epoch": 1}, "start": {"epoch": 2, "index": %d},
 		"deletesKnownUpTo": 3, "deletes": [{"id": %q, "index": %d, "table": "wind", "notApplied": "the operator has undone it", "above": ["hours"]}],

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -266,20 +265,18 @@ func TestListingsThatAreDeniedStopTheGrace(t *testing.T) {
 
 func TestAWriterSharesOnlyALastingFailureOfItsReads(t *testing.T) {
 	for name, c := range map[string]struct {
-		at      level.Level
 		ordered bool
 		listing error
 		after   time.Duration
 		want    bool
 	}{
-		"it lists":          {level.Six, true, nil, time.Minute, false},
-		"it need not try":   {level.Six, false, nil, time.Minute, false},
-		"it is at level 5":  {level.Five, true, bucket.ErrDenied, time.Minute, false},
-		"a short failure":   {level.Six, true, bucket.ErrDenied, 10 * time.Second, false},
-		"a lasting failure": {level.Six, true, bucket.ErrDenied, time.Minute, true},
+		"it lists":          {true, nil, time.Minute, false},
+		"it need not try":   {false, nil, time.Minute, false},
+		"a short failure":   {true, bucket.ErrDenied, 10 * time.Second, false},
+		"a lasting failure": {true, bucket.ErrDenied, time.Minute, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRuinAt(t, c.at)
+			r := newRuin(t)
 			if r.save(t, at(1)); c.ordered {
 				r.erase(t, "wind", firstHour)
 			}
@@ -370,22 +367,6 @@ func TestARestoreCanUndoInTheDayThatAFailedUndoHasGained(t *testing.T) {
 	}
 	r.nearDeadline(-time.Minute)
 	r.restore(t, undoing(mistake)).shows(t, 1, 2, 3)
-}
-
-// There the grace stands still only with all of destructive time, and so with retention.
-func TestFailingListingsDoNotStopRetentionForLongAtLevel5(t *testing.T) {
-	for fault, limit := range map[error]time.Duration{bucket.ErrDenied: 0, bucket.ErrThrottled: time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newRuinAt(t, level.Five)
-			r.save(t, at(1))
-			r.erase(t, "wind", firstHour)
-			unreadable := r.watchListings(t, func(context.Context) error { return fault })
-			time.Sleep(limit + 5*time.Second)
-			if unreadable.Load() {
-				t.Errorf("%v stops time for over %v", fault, limit)
-			}
-		})
-	}
 }
 
 func TestADryRunTellsAFaultFromWrongOrders(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -87,16 +86,6 @@ func TestNoUndoIsOfferedOfADeleteThatARestoreHasRepeated(t *testing.T) {
 	r.refusesUndo(t, "restore --undo", r.report.Deletes[0].RepeatedAt)
 	if offered := r.State.View().OldestUndoable(); offered != 0 {
 		t.Errorf("the history offers to undo index %d", offered)
-	}
-}
-
-func TestTimeStaysStoppedThroughALongOutageAtLevel5(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	file := r.save(t, at(1))
-	r.purge(t, r.erase(t, "wind", firstHour), file)
-	r.Apply(state.Tick{Wall: r.Now.Add(10 * time.Hour)}.Encode(level.Five))
-	if !r.State.View().NeedsTimeStopped() {
-		t.Error("the grace runs on")
 	}
 }
 

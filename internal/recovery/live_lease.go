@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -100,8 +99,6 @@ func (u Undo) keepOpen(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case view.Level() < level.Six: // A lease stops no grace there, and would let it run through an outage of the bucket.
-		return nil
 	case checkUndoable(view, u.Indexes) != nil, view.Jobs().Undo() != nil && !isOpen(view):
 		return nil
 	}
@@ -165,7 +162,7 @@ func (u Undo) earnsExtension(view *state.View, failure error) bool {
 		return false
 	}
 	oldest := view.OldestUndoable()
-	return view.Level() >= level.Six && oldest != 0 && oldest <= slices.Max(u.Indexes)
+	return oldest != 0 && oldest <= slices.Max(u.Indexes)
 }
 
 const extensionNotice = "A real attempt that fails like this gives you another day, and a dry run does not"

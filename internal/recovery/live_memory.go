@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -18,18 +17,11 @@ func (u Undo) reserve(ctx context.Context, view *state.View) (release func(), _ 
 	switch {
 	case model.ReasonOf(err) == model.Overloaded:
 		return nil, model.Refuse(model.Overloaded, "this writer lacks the memory for the undo: %v; "+
-			"restart one writer with a larger --memory, and %s", err, howToKeepTheGrace(view))
+			"restart one writer with a larger --memory, and run it again before the time that `keelson history` shows", err)
 	case err != nil:
 		return nil, unchanged(err)
 	}
 	return held.Release, nil
-}
-
-func howToKeepTheGrace(view *state.View) string {
-	if view.Level() < level.Six {
-		return "keep running `keelson undo --yes` meanwhile, since each attempt puts off all deletion"
-	}
-	return "run it again before the time that `keelson history` shows"
 }
 
 // redoBytes is about the memory that the undo of some orders takes. Its state shares with the node's every block that has not

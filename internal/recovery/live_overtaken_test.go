@@ -2,14 +2,12 @@ package recovery_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -120,13 +118,4 @@ func TestAWriteLeavesOutNoRowForADeleteThatIsUndoneWhileItUploads(t *testing.T) 
 	var mistake uint64
 	check(t, r.writeAcross(t, func() { mistake = r.eraseNothing(t, "wind", at(5)) }, func() { r.undo(t, mistake) }))
 	r.shows(t, 5, 6)
-}
-
-func TestLevel5ConfirmsNoWriteWhoseRowsAnUndoCouldNotBringBack(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	err := r.writeAcross(t, func() { r.eraseNothing(t, "wind", at(5)) })
-	if !errors.Is(err, txn.ErrRefused) {
-		t.Errorf("got %v", err)
-	}
-	r.shows(t)
 }

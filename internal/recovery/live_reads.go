@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -22,8 +21,6 @@ const (
 	lastingFailure = 30 * time.Second
 	// longestReadOutage keeps a store that never lists from stopping all deletion for good.
 	longestReadOutage = 24 * time.Hour
-	// longestStandstill takes its place at level 5, where retention stands still with the grace.
-	longestStandstill = time.Hour
 )
 
 // ReadWatch notices a bucket that takes writes, and fails the reads or listings of an undo. Nothing else on a writer need
@@ -55,24 +52,17 @@ func (w ReadWatch) Run(ctx context.Context) {
 			w.Logger.Warn("an undo could not read the bucket, so the delete grace stands still while this writer leads", "error", err)
 		}
 		failing = err != nil
-		w.Report(failing && w.Runtime.Now().Sub(worked) < w.longestOutage())
+		w.Report(failing && w.Runtime.Now().Sub(worked) < longestReadOutage)
 		if w.Share != nil {
 			w.Share(failing && w.Runtime.Now().Sub(worked) >= lastingFailure)
 		}
 	}
 }
 
-func (w ReadWatch) longestOutage() time.Duration {
-	if view := w.View(); view != nil && view.Level() < level.Six {
-		return longestStandstill
-	}
-	return longestReadOutage
-}
-
-// try gives a listing some patience. At level 5 it takes a denied one for no outage, since that does not end by itself.
+// try gives a listing some patience.
 func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
 	view := w.View()
-	if view == nil || view.OldestUndoable() == 0 && !view.NeedsTimeStopped() {
+	if view == nil || view.OldestUndoable() == 0 {
 		return nil
 	}
 	reading, cancel := w.Runtime.WithTimeout(ctx, timers.ArchiveAnswer)
@@ -84,8 +74,5 @@ func (w ReadWatch) try(ctx context.Context, patience time.Duration) error {
 	listing, cancel := w.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	_, _, err = w.Store.List(listing, layout.HeadKey, "")
-	if errors.Is(err, bucket.ErrDenied) && view.Level() < level.Six {
-		return nil
-	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -110,14 +109,4 @@ func TestADryRunKeepsNoTableFrozenForAnUndoThatHasDied(t *testing.T) {
 			t.Errorf("the undo under way is %v", work.Undo())
 		}
 	})
-}
-
-func TestADryRunTakesNoLeaseAtLevel5(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	r.checkpoint(t)
-	r.save(t, at(1))
-	mistake := r.erase(t, "wind", firstHour)
-	if rehearseWithGraceStopped(t, r.undoOf(t, nil, mistake)); r.State.Position().Index != mistake {
-		t.Error("it has added to the log")
-	}
 }

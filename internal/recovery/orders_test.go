@@ -2,17 +2,11 @@ package recovery_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -85,23 +79,6 @@ func TestADamagedReceiptStopsARestoreThatNeedsIt(t *testing.T) {
 	expectRefusal(t, err, "order is damaged")
 }
 
-func TestABackupFromBeforeAConversionIsRestoredAtItsOwnLevel(t *testing.T) {
-	for _, old := range []level.Level{level.One, level.Two, level.Three} {
-		r := newRuinAt(t, old)
-		r.save(t, model.Span{Min: 1, Max: 2})
-		request := from(r.backUp(t))
-		request.KeepLevel = true
-		r.Apply(state.EncodeRaise(level.Newest))
-		r.Pass(time.Second)
-		r.erase(t, "wind", at(2))
-		r.checkpoint(t)
-		r = r.restore(t, request)
-		if r.shows(t, 1); r.State.Level() != old || must(discovery.ReadClaim(t.Context(), r.store)).Level != old {
-			t.Errorf("level %d is restored at level %d", old, r.State.Level())
-		}
-	}
-}
-
 func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
 	r := newRuin(t)
 	r.save(t, at(1))
@@ -114,30 +91,5 @@ func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
 	r = r.restore(t, from(backup))
 	if r.shows(t, 1); len(r.report.Deletes) != 1 || r.report.Deletes[0].NotApplied == "" {
 		t.Errorf("the report names %+v", r.report.Deletes)
-	}
-}
-
-// The release of level 4 takes a state with a record of adoptions for a damaged one.
-func TestAStateThatIsKeptAtLevel4InheritsNoAdoption(t *testing.T) {
-	for _, handedOver := range []bool{false, true} {
-		r := newRuinAt(t, level.Four)
-		request := from(r.backUp(t))
-		request.KeepLevel = true
-		r.Apply(state.EncodeRaise(level.Newest))
-		r.Pass(time.Second)
-		files := r.adopts(t, model.Alias{Object: "old/f.parquet", ID: r.ID(), ETag: "e", Owned: handedOver})
-		if handedOver {
-			r.Commit(nil, files)
-			r.collects(t, files...)
-		} else {
-			r.erase(t, "wind", firstHour)
-		}
-		r.checkpoint(t)
-		r = r.restore(t, request)
-		var stored logpb.JobsState
-		r.State.View().Jobs().Bin.Store(&stored)
-		if stored.Adoptions != nil || !strings.Contains(fmt.Sprint(r.report.Caveats), "adopted") {
-			t.Errorf("handed over: %v; it stores %v, and says %q", handedOver, stored.Adoptions, r.report.Caveats)
-		}
 	}
 }

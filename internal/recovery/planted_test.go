@@ -10,8 +10,8 @@ import (
 
 // plants are bugs that restores have had.
 var plants = []struct{ name, file, old, replacement string }{
-	{"a backup places no hold", "begin.go", "!r.Lossless && r.Level", "!r.Lossless && !r.ofBackup && r.Level"},
-	{"a broken archive places no hold", "begin.go", "!r.Lossless && r.Level", "!r.Lossless && r.Archived && r.Level"},
+	{"a backup places no hold", "begin.go", "if !r.Lossless {", "if !r.Lossless && !r.ofBackup {"},
+	{"a broken archive places no hold", "begin.go", "if !r.Lossless {", "if !r.Lossless && r.Archived {"},
 	{"a hold goes by the clock", "begin.go", "\tr.coverHeld()\n", ""},
 	{"a copy offers the index before its last merge", "objects.go", "lacking = slices.Concat(gone,", "lacking, _ = nil, slices.Concat(gone,"},
 	{"a damaged last segment passes for the end", "source.go", "unread != nil && last.state", "false && last.state"},

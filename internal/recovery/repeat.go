@@ -32,8 +32,6 @@ func (s repeater) repeatAll(deletes []Delete) {
 
 func (s repeater) repeat(d *Delete) error {
 	switch {
-	case s.Level().NeedsConversion():
-		return s.repeatUnconverted(d)
 	case d.Drop:
 		return s.drop(d)
 	case d.root() != "":

@@ -475,7 +475,8 @@ func TestADeleteOnDisksThatWereRolledBackIsRepeated(t *testing.T) {
 }
 
 func TestABucketWithNoArchiveRestoresToItsCheckpointOnlyIfThatIsNamed(t *testing.T) {
-	for stored, want := range map[level.Level]level.Level{level.Two: level.Six, level.Three: level.Six, level.Four: level.Four} {
+	const want = level.Served
+	for _, stored := range []level.Level{level.Two, level.Three, level.Four} {
 		r := newRuinAt(t, stored)
 		r.save(t, at(1))
 		if r.setRollup(t, "hours"); stored >= level.Three {

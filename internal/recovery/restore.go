@@ -48,7 +48,7 @@ type Request struct {
 	ToTime time.Time
 	// Undo holds the indexes of commands to leave out.
 	Undo []uint64
-	// KeepLevel keeps the restore from raising the source.
+	// KeepLevel refuses a source that would have to be converted.
 	KeepLevel bool
 }
 
@@ -97,7 +97,9 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.chooseLevel(request.KeepLevel)
+	if err := r.chooseLevel(request.KeepLevel); err != nil {
+		return nil, err
+	}
 	if err := r.checkObjects(ctx, request); err != nil {
 		return nil, err
 	}
@@ -117,24 +119,15 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	return r, nil
 }
 
-// chooseLevel raises the source to the level that the cluster had reached. It finishes no upgrade that is under way,
-// since some nodes may be unable to follow.
-func (r *Restore) chooseLevel(keep bool) {
+// chooseLevel converts a source that is too old to serve. Any other keeps its level, even if the cluster had gone
+// further: only the finish of an upgrade checks that a state's files are ready for the next.
+func (r *Restore) chooseLevel(keep bool) error {
 	stored := r.past.source.Level()
-	switch {
-	case keep:
-		r.Level = stored
-	case stored.NeedsConversion():
-		r.Level = level.Six
-	default:
-		r.Level = max(stored, r.watcher.traces.claim.Level, r.EndedLevel)
+	if keep && stored.NeedsConversion() {
+		return fmt.Errorf("this build cannot keep level %d, at which it does not serve: leave out --keep-level, or restore with the program of that level", stored)
 	}
-	if stored < level.Seven && r.Level == level.Seven && (stored < level.Six || len(r.past.source.RaiseObstacles()) > 0) {
-		r.Level = level.Six
-	}
-	if r.Level < level.Five && r.past.latest.Jobs().LastAdoption() != 0 {
-		r.addCaveat("Level %d forgets which originals were adopted. Those that were kept still have the rows of later deletes, and those that were handed over may yet be deleted.", r.Level)
-	}
+	r.Level = max(stored, level.Served)
+	return nil
 }
 
 // checkTables names a contradiction in the source. It refuses nothing, since the old cluster had the same, and may have no other state.

@@ -112,6 +112,15 @@ func (r ruin) restore(t *testing.T, request recovery.Request) ruin {
 	return r.apply(t, restore, recovery.Options{})
 }
 
+// restoreInPlace leaves the level as it is, as the release of that level did.
+func (r ruin) restoreInPlace(t *testing.T, request recovery.Request) ruin {
+	t.Helper()
+	restore, err := r.plan(t, request)
+	check(t, err)
+	restore.Level = r.State.Level()
+	return r.apply(t, restore, recovery.Options{})
+}
+
 func (r ruin) apply(t *testing.T, restore *recovery.Restore, options recovery.Options) ruin {
 	t.Helper()
 	check(t, restore.Apply(t.Context(), options))

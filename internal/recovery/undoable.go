@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -23,11 +22,8 @@ var errForked = model.Refuse(model.Precondition, "a restore has since gone back 
 // checkUndoable refuses what the history of orders alone rules out. That lacks an order which changed nothing, such as a
 // repeat of the mistake, so only the first must be in it.
 func checkUndoable(view *state.View, indexes []uint64) error {
-	switch {
-	case len(indexes) == 0:
+	if len(indexes) == 0 {
 		return model.Refuse(model.Invalid, "name the index of an order to undo; `keelson history` shows them")
-	case view.Level() < level.Five:
-		return model.Refuse(model.Precondition, "an undo needs the archive of level %d, and the cluster is at level %d; %s", level.Five, view.Level(), useBackup)
 	}
 	first := slices.Min(indexes)
 	for order, standing := range view.Standings() {

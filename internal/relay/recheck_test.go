@@ -31,7 +31,7 @@ func TestAWriterAsksTheFirstNodeWhetherTheClientIsThere(t *testing.T) {
 			}
 			last <- Recheck(r)(t.Context())
 			w.WriteHeader(http.StatusNoContent)
-		}, time.Now().Add(time.Hour), level.Four)
+		}, time.Now().Add(time.Hour), level.Newest)
 		reply := httptest.NewRecorder()
 		Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, httptest.NewRequestWithContext(client, http.MethodPost, "/write", strings.NewReader(text)))
 		if err := <-last; (err != nil) != hangsUp || !hangsUp && reply.Code != http.StatusNoContent {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/guard"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -210,23 +209,5 @@ func TestAnErasureThatIsArchivedLeavesAReceiptToo(t *testing.T) {
 	receipts, _, err := store.List(t.Context(), model.OwnPrefix+"orders/", "")
 	if err != nil || len(receipts) != 1 {
 		t.Errorf("it has left the receipts %v: %v", receipts, err)
-	}
-}
-
-func TestAtLevelFourADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
-	for method, fields := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
-		store := &downBucket{Store: bucket.NewMemory(time.Now)}
-		members := roster.Found("test", 1, servertest.Founder, 1)
-		members.Level = level.Four
-		r := startWith(t, members, func(cfg *Config) { cfg.Bucket = store })
-		r.add("t", 1)
-		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.Replica.Position().Index+1
-		store.down.Store(true)
-		r.maintain(method, body, http.StatusServiceUnavailable, "repeat it with the same id")
-		store.down.Store(false)
-		r.maintain(method, body, http.StatusOK, fmt.Sprintf(`"index":"%d"`, index))
-		if receipts, _, err := store.List(t.Context(), model.OwnPrefix+"orders/", ""); err != nil || len(receipts) != 1 {
-			t.Errorf("%s has left the receipts %v: %v", method, receipts, err)
-		}
 	}
 }

@@ -64,28 +64,6 @@ func (s *State) towardGrace(elapsed time.Duration, t *logpb.Tick) time.Duration 
 	return elapsed
 }
 
-// No id is forgotten while time is stopped. So once it is freeStandstill behind, it stays stopped only while the writers
-// remember fewer than standstillIDs. Few changes are made without the bucket.
-const (
-	freeStandstill = time.Hour
-	standstillIDs  = 1_000_000
-)
-
-// NeedsTimeStopped reports whether ticks must show no elapsed time while the bucket is down. Level 5 has no other way
-// to keep the grace of an order from running.
-func (v *View) NeedsTimeStopped() bool {
-	crowded := v.clock.Lag() >= freeStandstill && v.RememberedIDs() >= standstillIDs
-	if v.Level() != level.Five || crowded || v.jobs.Undo() != nil { // An undo holds all deletion, and its lease must end.
-		return false
-	}
-	for order := range v.jobs.Orders() {
-		if IsUndoable(order) {
-			return !(garbage.Tombstone{At: order.At}).Due(jobs.Clock(v.clock))
-		}
-	}
-	return false
-}
-
 // atLeast lengthens the countdowns that have less than some time left.
 func (g graces) atLeast(left time.Duration) graces {
 	g.running = slices.Clone(g.running)

@@ -17,7 +17,7 @@ func EncodeRaise(to level.Level) []byte {
 // up the next index, so no entry of the old log may follow. It leaves any other state as it is.
 func (s *State) Convert() {
 	if s.Level().NeedsConversion() {
-		s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term, Data: EncodeRaise(level.Six)})
+		s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term, Data: EncodeRaise(level.Served)})
 	}
 }
 

@@ -3,7 +3,7 @@ package state
 import "github.com/tidewell-grid/keelson/internal/level"
 
 // RaiseObstacles says what must be done before a state of level 6 may rise to level 7, in one sentence for each thing.
-// "keelson upgrade finish" refuses while there is any, and a restore stays at level 6.
+// "keelson upgrade finish" refuses while there is any.
 func (v *View) RaiseObstacles() (obstacles []string) {
 	return obstacles
 }

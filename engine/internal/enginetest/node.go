@@ -40,9 +40,6 @@ type Executor interface {
 // Node is a catalog and a bucket in memory, with the engine's three services on top. Their types are
 // parameters, so that the tests inside each of the three packages can use it.
 type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
-	// Refused holds the keys that have been marked.
-	Refused sync.Map
-
 	Ingest   I
 	Queries  Q
 	Executor E
@@ -222,10 +219,6 @@ func (n *Node[I, Q, E]) FilesOf(table string, span model.Span) []model.File {
 
 // Upload implements host.Uploader.
 func (n *Node[I, Q, E]) Upload(_ context.Context, key string, body []byte) error {
-	if marked, ok := strings.CutSuffix(key, model.RefusedSuffix); ok {
-		n.Refused.Store(marked, true)
-		return nil
-	}
 	if n.OnUpload != nil {
 		return n.OnUpload(func() { n.put(key, body) })
 	}

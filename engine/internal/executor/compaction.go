@@ -52,8 +52,6 @@ type picker struct {
 	plain bool
 	// mostBytes, if set, is the most that a merge has the memory to read.
 	mostBytes uint64
-	// dense is set if merges of raw points make dense files.
-	dense bool
 }
 
 func (p picker) mergeBytes() uint64 { return min(cmp.Or(p.mostBytes, mergeBytes), mergeBytes) }
@@ -156,7 +154,7 @@ func (p picker) among(b block, files []model.File, width time.Duration) model.Me
 		merge.Inputs = []model.File{largest}
 	}
 	bytes := bytesOf(merge.Inputs)
-	if p.dense && b == allStripes && files[0].Shard != model.RollupShard {
+	if b == allStripes && files[0].Shard != model.RollupShard {
 		bytes = bytes * 100 / flushPercent
 	}
 	if parts := bytes / partBytes; parts > 0 && !p.plain {
@@ -169,7 +167,7 @@ func (p picker) among(b block, files []model.File, width time.Duration) model.Me
 // so parts that have shrunk since count as they did then. Otherwise the next merge would join them at once.
 func (p picker) weight(files ...model.File) (bytes uint64) {
 	for i := range files {
-		if f := &files[i]; p.dense && !f.Striping.All() && f.Shard != model.RollupShard {
+		if f := &files[i]; !f.Striping.All() && f.Shard != model.RollupShard {
 			bytes += denseGain * f.Bytes
 		} else {
 			bytes += f.Bytes

@@ -119,9 +119,6 @@ func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.
 		}
 		return nil
 	})
-	if dense && e.catalog.Level() < parquetfile.DenseLevel {
-		return false, fmt.Errorf("its files are of a format that is allowed only from level %d", parquetfile.DenseLevel)
-	}
 	return !proof.failed, err
 }
 

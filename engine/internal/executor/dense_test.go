@@ -12,33 +12,10 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
-	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-func TestDenseFilesAreMadeAndAcceptedOnlyFromTheirLevel(t *testing.T) {
-	const before, from = parquetfile.DenseLevel - 1, parquetfile.DenseLevel
-	n := newFakeNode()
-	n.MustWrite(t, "m f=1.5 1")
-	for _, level := range []int{before, from} {
-		n.AtLevel = level
-		output, err := n.Executor.Rewrite(t.Context(), n, n.Files)
-		if err != nil {
-			t.Fatal(err)
-		}
-		outputs := n.Stored("m", output)
-		if footer, err := reading.Open(t.Context(), n, &outputs[0]); err != nil || footer.Dense() != (level == from) {
-			t.Errorf("the file of level %d is of the wrong format: %v", level, err)
-		}
-		for _, n.AtLevel = range []int{before, from} {
-			if err := n.Executor.Compare(t.Context(), n, n.Files, outputs); (err == nil) != (n.AtLevel >= level) {
-				t.Errorf("made at level %d, and compared at %d: %v", level, n.AtLevel, err)
-			}
-		}
-	}
-}
 
 func TestSmoothReadingsAreMergedIntoFewBytes(t *testing.T) {
 	const seconds = 30
@@ -68,10 +45,8 @@ func TestPartsThatShrankAreNotJoinedAtOnce(t *testing.T) {
 			})
 		}
 	}
-	for _, n.AtLevel = range []int{parquetfile.DenseLevel - 1, parquetfile.DenseLevel} {
-		if picked := len(n.Executor.PickMerge(offer).Inputs); (picked == 0) != (n.AtLevel == parquetfile.DenseLevel) {
-			t.Errorf("at level %d, %d files are merged", n.AtLevel, picked)
-		}
+	if picked := len(n.Executor.PickMerge(offer).Inputs); picked != 0 {
+		t.Errorf("%d files are merged", picked)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
@@ -78,6 +77,5 @@ func (e *Executor) pick(p picker) model.Merge {
 	}
 	p.cutoff = e.catalog.Policy(p.Files[0].Table).Cutoff
 	p.mostBytes = uint64(e.resources.Memory(model.RewriteMemory).Size() / (2 * storedCopies))
-	p.dense = e.catalog.Level() >= parquetfile.DenseLevel
 	return p.pick()
 }

@@ -13,17 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-// GapLevel is the level from which a file may name its gaps.
-const GapLevel = 5
-
 // EndsLevel is the level from which a rollup keeps first and last values.
 const EndsLevel = 5
-
-// SchemaLevel is the level from which a change may name its columns.
-const SchemaLevel = 5
-
-// PruningLevel is the level from which a schema can lose columns, and can say that a field's kind is not known.
-const PruningLevel = 6
 
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {

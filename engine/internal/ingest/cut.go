@@ -28,9 +28,6 @@ type layout struct {
 	now    time.Time
 	// files is the most that the flush has time to upload for the table.
 	files int
-	// namesGaps is set once the log can be told where a file has no rows. Until then a file makes every window that it
-	// spans due again, so it reaches across empty ones only if the flush would otherwise have too many files.
-	namesGaps bool
 }
 
 // occupied holds, in order, the first and last time of the rows in each window that has some.
@@ -61,18 +58,13 @@ func (l layout) occupiedBy(times []int64) occupied {
 // cuts returns the times at which so many rows go to another file. The catalog refuses a file that reaches across
 // a closed span, so the files end at those too.
 func (l layout) cuts(o occupied, rows int) []int64 {
-	wanted, apart := max(minFilesPerTable, rows/rowsPerFile), l.files
+	wanted, apart := max(minFilesPerTable, rows/rowsPerFile), min(l.files, maxRuns)
 	if rows < rowsPerFile {
 		wanted = l.files
 	}
-	if l.namesGaps || l.policy.Window == 0 {
-		apart = min(apart, maxRuns)
-	}
 	cuts := o.runEdges(l.window())
 	if len(cuts) >= apart {
-		if cuts = nil; !l.namesGaps && l.policy.Window != 0 {
-			wanted = l.files
-		}
+		cuts = nil
 	}
 	most := l.files - len(cuts)
 	cuts = append(cuts, l.slotEdges(o, min(wanted, most), most)...)
@@ -123,7 +115,7 @@ func (o occupied) runEdges(window time.Duration) (edges []int64) {
 
 // gaps returns the parts of a file's span that have no row, and are long enough to hold a rollup's window.
 func (l layout) gaps(o occupied, file model.Span) (gaps []model.Span) {
-	if !l.namesGaps || l.policy.Window == 0 {
+	if l.policy.Window == 0 {
 		return nil
 	}
 	first, _ := slices.BinarySearchFunc(o, file.Min, func(rows model.Span, at int64) int { return cmp.Compare(rows.Max, at) })

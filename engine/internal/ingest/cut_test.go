@@ -9,7 +9,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -29,7 +28,7 @@ func TestABatchOfAnExportTakesFewFiles(t *testing.T) {
 	for _, window := range []time.Duration{0, time.Second, time.Minute, 7 * time.Minute, 24 * time.Hour} {
 		for _, step := range []time.Duration{time.Second, 10 * time.Second, time.Minute, 5 * time.Minute, time.Hour} {
 			n := newFakeNode()
-			n.AtLevel, n.Rules.Window = host.GapLevel, window
+			n.AtLevel, n.Rules.Window = 6, window
 			n.MustWrite(t, oneSeries(lines, step, time.Unix(1.7e9, 0)))
 			if count := n.Total(t, "m", "f").Count; len(n.Files) > 8 || count != lines {
 				t.Errorf("a point every %v under windows of %v: %d files hold %d", step, window, len(n.Files), count)
@@ -40,7 +39,7 @@ func TestABatchOfAnExportTakesFewFiles(t *testing.T) {
 
 func TestASmallBackfillTakesAFileForEachWindow(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel, n.Rules.Window = host.GapLevel, time.Minute
+	n.AtLevel, n.Rules.Window = 6, time.Minute
 	if n.MustWrite(t, oneSeries(60, time.Minute, n.Now())); len(n.Files) != 60 {
 		t.Errorf("%d files", len(n.Files))
 	}
@@ -48,7 +47,7 @@ func TestASmallBackfillTakesAFileForEachWindow(t *testing.T) {
 
 func TestNoFileOfABackfillOutlivesAShortRetention(t *testing.T) {
 	n := newFakeNode()
-	n.AtLevel, n.Rules.Window, n.Rules.Cutoff = host.GapLevel, time.Minute, n.Now().Add(-48*time.Hour).UnixNano()
+	n.AtLevel, n.Rules.Window, n.Rules.Cutoff = 6, time.Minute, n.Now().Add(-48*time.Hour).UnixNano()
 	n.MustWrite(t, oneSeries(1440, time.Minute, n.Now()))
 	if len(n.Files) > 25 || slices.ContainsFunc(n.Files, func(f model.File) bool { return f.Span.Max-f.Span.Min >= int64(time.Hour) }) {
 		t.Errorf("%d files, or one of over an hour", len(n.Files))
@@ -61,7 +60,7 @@ func TestAFlushMakesDueJustTheWindowsThatItHasPointsIn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const size, windows = 10, 3000
 		n := newFakeNode()
-		n.AtLevel, n.Rules.Window = rapid.SampledFrom([]int{host.GapLevel - 1, host.GapLevel}).Draw(t, "level"), size
+		n.AtLevel, n.Rules.Window = 6, size
 		n.Rules.Door = frozen{{Min: 1005, Max: 1024}}
 		var text strings.Builder
 		hasPoint := map[int64]bool{}
@@ -98,7 +97,7 @@ func TestAFlushMakesDueJustTheWindowsThatItHasPointsIn(t *testing.T) {
 func TestAFlushWithTooManyGapsNamesTheLongest(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
-	n.AtLevel, n.Rules.Window = host.GapLevel, time.Second
+	n.AtLevel, n.Rules.Window = 6, time.Second
 	const lines, far = 2 * model.MaxChangeGaps, 100
 	until := time.Unix(1.7e9, 0)
 	n.MustWrite(t, oneSeries(lines, time.Minute, until)+oneSeries(far, 2*time.Minute, until.Add(-lines*time.Minute)))

@@ -47,7 +47,7 @@ type tableObject struct {
 // encode returns files that share no point, as files that will have one log index must. Their rows
 // carry the version, unless it is zero.
 func encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, catalog host.Catalog) (objects []tableObject, err error) {
-	l := layout{now: catalog.Now(), files: filesPerTable(tables, files), namesGaps: catalog.Level() >= host.GapLevel}
+	l := layout{now: catalog.Now(), files: filesPerTable(tables, files)}
 	// A write is charged once for each column, however many files come to have it.
 	l.files = min(l.files, filesWithin(tables, int(catalog.Resources().Memory(model.IngestMemory).Size()/memoryPerFileColumn)))
 	for table, piles := range tables {

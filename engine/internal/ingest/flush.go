@@ -52,7 +52,7 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	if err != nil {
 		return change, fmt.Errorf("nothing was written: %w", err)
 	}
-	f.assign(uploads, writes)
+	assign(uploads, writes)
 	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
 		return change, txn.LeftOut(leftOut)
 	}
@@ -72,19 +72,14 @@ func (f *flusher) encode(ctx context.Context, tables map[string][]*points.Pile, 
 }
 
 // assign tells each write which uploads now hold its points.
-func (u *uploader) assign(byTable map[string]*upload, writes []write) {
-	next := map[*uploads]map[string]*upload{}
+func assign(byTable map[string]*upload, writes []write) {
 	for _, w := range writes {
-		next[w.uploads] = make(map[string]*upload, len(w.tables))
+		w.uploads.current = make(map[string]*upload, len(w.tables))
 	}
 	for table, one := range byTable {
 		for _, w := range one.writes {
-			next[w.uploads][table] = one
+			w.uploads.current[table] = one
 		}
-	}
-	for own, current := range next {
-		own.replace(current)
-		own.by = u
 	}
 }
 

@@ -147,11 +147,6 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.Objects))
 			}
 		}
-		for key := range n.Objects {
-			if _, marked := n.Refused.Load(key); marked != strings.Contains(want, "nothing was written") {
-				t.Errorf("%v: the object's mark as refused is %v", answer, marked)
-			}
-		}
 	}
 }
 
@@ -168,11 +163,6 @@ func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
 		status := n.Post("m f=1 1").Code
 		if count := n.Total(t, "m", "f").Count; status != want || (count == 1) != (status == http.StatusNoContent) {
 			t.Errorf("status %d, want %d; count %d", status, want, count)
-		}
-		for key := range n.Objects {
-			if _, marked := n.Refused.Load(key); marked != (status != http.StatusNoContent) {
-				t.Errorf("after status %d, the mark of %s as refused is %v", status, key, marked)
-			}
 		}
 	}
 }

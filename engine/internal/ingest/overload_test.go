@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // fewConnections allows 128 uploads at once.
@@ -33,13 +32,12 @@ type store struct {
 
 func (s *store) Create(ctx context.Context, key string, body []byte) (string, error) {
 	s.requests.Add(1)
-	isMark := strings.HasSuffix(key, model.RefusedSuffix)
 	switch {
 	case !s.limit.Allow():
 		return "", bucket.ErrThrottled
-	case strings.Contains(key, "/denied/") && !isMark:
+	case strings.Contains(key, "/denied/"):
 		return "", bucket.ErrDenied
-	case strings.Contains(key, "/hung/") && !isMark:
+	case strings.Contains(key, "/hung/"):
 		<-ctx.Done()
 	}
 	if !pause(ctx, s.takes) {
@@ -128,14 +126,8 @@ func TestATableWhoseUploadsFailOrHangCostsOnlyItsOwnWrites(t *testing.T) {
 			if err := lost.wait(); err == nil || n.Total(t, "shared", "f").Sum != 2 || n.Total(t, "own", "f").Sum != 2 {
 				t.Errorf("the write to a table that is %s got %v, or a sum is wrong", faulty, err)
 			}
-			listed, uploads := map[string]bool{}, map[string]int{}
-			for _, file := range n.Files {
-				listed[file.Key] = true
-			}
+			uploads := map[string]int{}
 			for key := range n.Objects {
-				if _, marked := n.Refused.Load(key); marked == listed[key] {
-					t.Errorf("%s is listed: %v; and marked as refused: %v", key, listed[key], marked)
-				}
 				uploads[strings.Split(key, "/")[2]]++
 			}
 			if uploads["own"] != 1 || uploads["other"] != 1 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -137,12 +136,6 @@ func TestAWriteThatADropHasTakenGivesItsTableNoBucket(t *testing.T) {
 	reply := n.PostTo("/api/v2/write?bucket=test", "m f=1 1\nother f=1 1")
 	if reply.Code != http.StatusNoContent || n.Origins["m"] != "" || n.Origins["other"] != "bucket=test" {
 		t.Errorf("%d %s, with the origins %v", reply.Code, reply.Body, n.Origins)
-	}
-	for key := range n.Objects {
-		live := slices.ContainsFunc(n.Files, func(f model.File) bool { return f.Key == key })
-		if _, marked := n.Refused.Load(key); marked == live {
-			t.Errorf("%s is live: %v, and marked as refused: %v", key, live, marked)
-		}
 	}
 }
 

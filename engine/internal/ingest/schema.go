@@ -8,9 +8,6 @@ import (
 
 // describeColumns names the tags and fields of a flush to the cluster, as far as they fit in one change.
 func describeColumns(catalog host.Catalog, tables map[string][]*points.Pile) map[string]model.SchemaChange {
-	if catalog.Level() < host.SchemaLevel {
-		return nil
-	}
 	changes, room := make(map[string]model.SchemaChange, len(tables)), model.MaxSchemaBytes
 	for table, piles := range tables {
 		if change, ok := catalog.Policy(table).Schema.Describe(columnNames(piles)); ok && len(change.Added) <= room {

@@ -3,7 +3,6 @@ package ingest
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,10 +32,6 @@ type upload struct {
 	left int
 	// failure is set if some never will be.
 	failure error
-
-	marking sync.Once
-	// unmarked is why its files could not be marked as refused.
-	unmarked error
 }
 
 // uploadContent tells the uploads of one table apart. With one version, writes and rows only ever drop out.
@@ -49,19 +44,7 @@ type uploadContent struct {
 // uploads holds those with the points of one write.
 type uploads struct {
 	// current holds by table those of its last change, which alone can have been committed.
-	current  map[string]*upload
-	outdated []*upload
-	by       *uploader
-}
-
-// replace takes the uploads of a new change.
-func (own *uploads) replace(next map[string]*upload) {
-	for table, old := range own.current {
-		if next[table] != old {
-			own.outdated = append(own.outdated, old)
-		}
-	}
-	own.current = next
+	current map[string]*upload
 }
 
 // uploader sends files to the bucket. The node's queue paces them and repeats them.

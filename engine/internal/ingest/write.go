@@ -3,7 +3,6 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/txn"
@@ -27,11 +26,7 @@ func newWrite(begun *txn.Write, bytes int) write {
 // memory until then.
 func (w write) wait() error {
 	err := w.Wait()
-	mayBeSaved := err == nil || errors.Is(err, txn.ErrInDoubt)
-	if !w.uploads.markRefused(mayBeSaved) && !mayBeSaved {
-		// An object with no mark looks like a saved write's to a restore, so its points are not called refused.
-		err = fmt.Errorf("%w: %s", txn.ErrInDoubt, strings.TrimPrefix(err.Error(), txn.ErrRefused.Error()+": "))
-	}
+	*w.uploads = uploads{}
 	if errors.Is(err, txn.ErrInDoubt) {
 		return fmt.Errorf("%w; writing its points again is safe", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -20,9 +19,6 @@ const (
 
 // pruneSome takes the tables in turn, and has the cluster forget the names whose points have all gone.
 func (s *Surveyor) pruneSome(ctx context.Context, state model.State, tables []string) error {
-	if s.cluster.Level() < host.PruningLevel {
-		return nil
-	}
 	now := s.cluster.Now()
 	maps.DeleteFunc(s.unpruned, func(_ string, at time.Time) bool { return now.Sub(at) >= digestPeriod })
 	for checks, searches := 0, 0; checks < min(len(tables), checksPerCall) && searches < searchesPerCall; checks++ {

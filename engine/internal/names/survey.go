@@ -58,9 +58,6 @@ func NewSurveyor(cluster Cluster, planner *query.Service) *Surveyor {
 
 // Survey does the work that is due.
 func (s *Surveyor) Survey(ctx context.Context) error {
-	if s.cluster.Level() < host.SchemaLevel {
-		return nil
-	}
 	state, err := s.cluster.State(ctx, model.Freshness{})
 	if err != nil {
 		return err
@@ -166,9 +163,6 @@ func (s *Surveyor) report(ctx context.Context, snapshot *query.Snapshot, table s
 	schema, err := s.index.told(ctx, snapshot, table, model.AllTime())
 	if err != nil || len(schema) == 0 {
 		return err
-	}
-	if s.cluster.Level() < host.PruningLevel { // The release before reads only the kinds of line protocol.
-		schema.guess()
 	}
 	change, fits := snapshot.State().Lineage(table).Schema.Describe(schema.columns())
 	if !fits {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -132,7 +131,7 @@ func (bs *batches) keep(b *batch) {
 
 func (bs *batches) make(b *batch, views []*state.View) (err error) {
 	var content peerpb.Batch
-	if newest := views[len(views)-1]; b.from.form == peerpb.Subscribe_FORM_EFFECTS && newest.Level() >= level.Five {
+	if newest := views[len(views)-1]; b.from.form == peerpb.Subscribe_FORM_EFFECTS {
 		err = bs.addEffects(&content, b.from, b.watermark, views)
 	} else {
 		content.Entries, err = bs.source.Following(b.from.after, newest.Position().Index)

@@ -3,7 +3,6 @@ package voter_test
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,14 +10,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -247,25 +243,6 @@ func TestTheArchiveAdvancesThoughEachCheckpointOutlastsTheLog(t *testing.T) {
 	}
 	for _, write := range writes {
 		write.Succeeds(timers.ArchiveAnswer)
-	}
-}
-
-func TestTheArchiveBeginsAtACheckpointOnceTheUpgradeIsFinished(t *testing.T) {
-	s, leader, followers := start(t, sim.Config{Writers: 5, Level: level.Four})
-	denyArchive(true, s.Nodes...)
-	s.Send(followers[0], s.NewWrite()).Succeeds(promptly)
-	denyArchive(false, s.Nodes...)
-	s.Hold("level 4 has no archive", 5*time.Second, func() bool { return s.Archived().Number == 0 })
-
-	// This follower hears of the new level only from the answer to its write.
-	s.Drop(raftpb.MsgApp, nil, followers[0])
-	raised := s.Ask(leader, &peerpb.Op{Command: state.EncodeRaise(level.Five)}).Succeeds(promptly)
-	at := s.Send(followers[0], s.NewWrite()).Succeeds(time.Second)
-	if first, err := s.Chain().Read(t.Context(), 1); err != nil || first.Resume.Position.Index < raised.Index {
-		t.Fatalf("the archive begins with %+v, %v", first, err)
-	}
-	if reached := replay(t, s, math.MaxUint64); reached < at.Index {
-		t.Errorf("a replay reaches index %d, and not %d", reached, at.Index)
 	}
 }
 

@@ -19,12 +19,12 @@ import (
 
 // With the bucket down, the writers in these tests see just what they would if a restore had ended their cluster.
 
-// atEachLevel plays a test with the evidence of each level.
+// atEachLevel plays a test at each level that is served.
 func atEachLevel(t *testing.T, play func(t *testing.T, writers func(int) sim.Config)) {
 	t.Parallel()
-	for _, at := range []level.Level{level.Four, level.Five} {
+	for _, at := range []level.Level{level.Served, level.Newest} {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
-			if at == level.Four {
+			if at == level.Served {
 				need.Long(t)
 			}
 			play(t, func(n int) sim.Config { return sim.Config{Writers: n, Level: at} })
@@ -130,7 +130,7 @@ func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *test
 }
 
 func TestWritersThatRestartWithoutTheBucketBlameItAtOnce(t *testing.T) {
-	for _, at := range []level.Level{level.Four, level.Newest} {
+	for _, at := range []level.Level{level.Served, level.Newest} {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
 			sim.InSeeds(t, 3, func(t *testing.T, seed uint64) {
 				s := sim.Start(t, sim.Config{Writers: 3, Seed: seed, Level: at})

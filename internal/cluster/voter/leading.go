@@ -164,7 +164,7 @@ func (c *Core) keepTime() {
 	if !t.opened {
 		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: t.record.Proto()}}))
 		if c.Convert && c.roster.Level.NeedsConversion() {
-			entries = slices.Insert(entries, 0, &raftpb.Entry{Data: state.EncodeRaise(level.Six)})
+			entries = slices.Insert(entries, 0, &raftpb.Entry{Data: state.EncodeRaise(level.Served)})
 		}
 	}
 	if c.propose(entries...) {

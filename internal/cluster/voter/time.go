@@ -13,9 +13,6 @@ func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
 	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown() || c.Unreadable}
-	if view := c.Replica.View(); tick.BucketDown && view != nil && view.NeedsTimeStopped() {
-		tick.Elapsed, tick.Vouched = 0, time.Time{}
-	}
 	return tick.Encode(c.roster.Level)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
@@ -18,8 +17,8 @@ func makeMistake(s *sim.Script, leader *sim.Node) uint64 {
 	return mistake
 }
 
-func TestTheGraceStandsStillAtLevel5(t *testing.T) {
-	s, leader, _ := start(t, sim.Config{Writers: 3, Level: level.Five, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: 20 * time.Second}})
+func TestTheGraceStandsStillThroughAnOutage(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: 20 * time.Second}})
 	mistake := makeMistake(s, leader)
 	denyArchive(true, s.Nodes...)
 	s.Run(30 * time.Second)
@@ -29,8 +28,8 @@ func TestTheGraceStandsStillAtLevel5(t *testing.T) {
 	s.Await("the clock catches up", time.Minute, func() bool { return s.View().Clock().Lag() < 2*time.Second })
 }
 
-func TestASecondOutageDoesNotUseUpTheGraceAtLevel5(t *testing.T) {
-	s, leader, _ := start(t, sim.Config{Writers: 3, Level: level.Five, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Minute}})
+func TestASecondOutageDoesNotUseUpTheGrace(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Minute}})
 	mistake := makeMistake(s, leader)
 	for _, calm := range []time.Duration{33 * time.Second, 5 * time.Second} {
 		denyArchive(true, s.Nodes...)

@@ -45,8 +45,8 @@ func DrawThird(seed uint64) History {
 	return append(Draw(seed).atLevel3(), "raise", "settle")
 }
 
-// DrawRolled returns the history of a seed on a cluster at level 4. If that has a raise, it finishes the upgrade there.
-func DrawRolled(seed uint64) History { return Draw(seed).atLevel4() }
+// DrawRolled returns the history of a seed on a cluster at level 6. If that has a raise, it finishes the upgrade there.
+func DrawRolled(seed uint64) History { return Draw(seed).atLevel6() }
 
 // DrawVouched returns a history in which an operator vouches for what restores and a raise have left in doubt, and
 // then sets rollups that go by the result.

@@ -41,12 +41,12 @@ func (h History) level() level.Level {
 	return level.Newest
 }
 
-// atLevel4 returns the history on a cluster that is founded at level 4.
-func (h History) atLevel4() History {
+// atLevel6 returns the history on a cluster that is founded at level 6.
+func (h History) atLevel6() History {
 	if strings.HasPrefix(h[0], "level ") {
 		h = h[1:]
 	}
-	return append(History{"level 4"}, h...)
+	return append(History{"level 6"}, h...)
 }
 
 // atLevel3 returns the history with level 3 as the newest.

@@ -39,7 +39,7 @@ var rare = []string{
 	"a restore repeats a delete", "a delete is erased", "barrage", "raise", "a conversion", "a rollup shows its first and last values",
 }
 
-// Those that would begin at an old level, and so need the release, are played at level 4.
+// Those that would begin at an old level, and so need the release, are played at level 6.
 func TestAFewHistories(t *testing.T) {
 	search(t, func(seed uint64) History {
 		if Draw(seed).level().NeedsConversion() {
@@ -49,7 +49,7 @@ func TestAFewHistories(t *testing.T) {
 	}, 1, max(4, need.Seeds(quickSeeds)))
 }
 
-func TestHistoriesAtLevel4(t *testing.T) {
+func TestHistoriesAtLevel6(t *testing.T) {
 	need.Long(t)
 	search(t, DrawRolled, *first, *seeds/2)
 }

@@ -32,14 +32,14 @@ func TestKnownHistories(t *testing.T) {
 	}
 }
 
-func TestKnownHistoriesAtLevel4(t *testing.T) {
+func TestKnownHistoriesAtLevel6(t *testing.T) {
 	need.Long(t)
 	for _, pattern := range []string{"testdata/*.txt", "testdata/level?/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
 			if h.level().NeedsConversion() {
 				return
 			}
-			if result := Play(t, append(h.atLevel4(), "raise", "settle"), Options{}); result.Fault != nil {
+			if result := Play(t, append(h.atLevel6(), "raise", "settle"), Options{}); result.Fault != nil {
 				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))
 			}
 		})

@@ -82,7 +82,7 @@ const longGrace = time.Hour
 
 func drawConditions(r *rand.Rand) conditions {
 	return conditions{
-		level:    oneOf(r, level.Newest, level.Newest, level.Newest, level.Newest, level.Newest, level.Four),
+		level:    oneOf(r, level.Newest, level.Newest, level.Newest, level.Newest, level.Newest, level.Served),
 		grace:    oneOf(r, longGrace, longGrace, 10*time.Second, time.Second),
 		compacts: r.IntN(4) > 0, rollsUp: r.IntN(2) > 0, faults: r.IntN(2) > 0,
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -87,7 +86,7 @@ func (c *Cluster) checkResume(from *Node, s *archive.Segment) {
 // waits reports whether a change that was sent at some time may be confirmed only once it is archived.
 func (c *Cluster) waits(change *Change, sent time.Duration) bool {
 	switch {
-	case c.View().Level() < level.Five || change.Applied.Index <= c.View().Roster().ArchivedAfter():
+	case change.Applied.Index <= c.View().Roster().ArchivedAfter():
 		return false
 	case !state.IsChange(change.Command) || c.Settings.ArchiveCommits:
 		return true

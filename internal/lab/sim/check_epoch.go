@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,7 +32,7 @@ func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
 	return func(what string) {
 		h := &c.history
 		switch {
-		case h.forked() || c.View().Level() < level.Five || stopped < c.View().Roster().ArchivedAfter():
+		case h.forked() || stopped < c.View().Roster().ArchivedAfter():
 		case fenceMet:
 			c.violate(Restored, "%s confirmed a %s after it had met the fence", n.Name, what)
 		case stopped > 0 && max(h.archived.Last.Index, h.marked) <= stopped:

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -59,12 +58,7 @@ type scenario struct {
 
 // Explore runs the scenario of one seed.
 func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
-	return explore(newScenario(seed, 0, trace, traceMessages))
-}
-
-// ExploreLevelFour is Explore for a cluster that has no archive.
-func ExploreLevelFour(seed uint64, trace io.Writer, traceMessages bool) Result {
-	return explore(newScenario(seed, level.Four, trace, traceMessages))
+	return explore(newScenario(seed, trace, traceMessages))
 }
 
 func explore(s *scenario) Result {
@@ -103,7 +97,7 @@ var flows = []voter.Batches{
 	{MessageBytes: 512 << 10, InFlight: 2}, {MessageBytes: 512 << 10, InFlight: 512},
 }
 
-func newScenario(seed uint64, at level.Level, trace io.Writer, traceMessages bool) *scenario {
+func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 	dice := rand.New(rand.NewPCG(seed, 0))
 	oneOf := func(choices ...int) int { return choices[dice.IntN(len(choices))] }
 	flow := flows[dice.IntN(len(flows))]
@@ -111,7 +105,7 @@ func newScenario(seed uint64, at level.Level, trace io.Writer, traceMessages boo
 		flow = cramped
 	}
 	cfg := Config{
-		Seed: seed, Level: at, Trace: trace, TraceMessages: traceMessages, Folds: at != level.Four,
+		Seed: seed, Trace: trace, TraceMessages: traceMessages, Folds: true,
 		Writers: oneOf(1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 5, oneOf(6, 7, 7)),
 		Readers: oneOf(1, 1, 2), Compactors: oneOf(0, 1, 1, 2),
 		Settings: roster.Settings{Horizon: time.Duration(oneOf(2, 5, 60)) * time.Second, Grace: time.Duration(oneOf(200, 1000)) * time.Millisecond},

@@ -83,11 +83,10 @@ func (s *sweep) add(r Result) (failed int) {
 }
 
 // ranges are the kinds of run, by the name that TestReplay knows them under.
-var ranges = map[string]func(uint64, io.Writer, bool) Result{"seeds": Explore, "level4": ExploreLevelFour, "restores": ExploreRestore}
+var ranges = map[string]func(uint64, io.Writer, bool) Result{"seeds": Explore, "restores": ExploreRestore}
 
-func TestSeeds(t *testing.T)     { runSeeds(t, "seeds", rarePaths) }
-func TestLevelFour(t *testing.T) { runSeeds(t, "level4", nil) }
-func TestRestores(t *testing.T)  { runSeeds(t, "restores", rareInRestores) }
+func TestSeeds(t *testing.T)    { runSeeds(t, "seeds", rarePaths) }
+func TestRestores(t *testing.T) { runSeeds(t, "restores", rareInRestores) }
 
 // runSeeds runs a range of seeds on every core.
 func runSeeds(t *testing.T, name string, rare []string) {

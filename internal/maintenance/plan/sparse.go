@@ -4,7 +4,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -115,7 +114,7 @@ func (r *rollupTurn) carriable(free model.Span, due run) (model.Span, []model.Fi
 		}
 		gap := between(due[next-1], due[next])
 		needless := gap.Covers(file.Span) && (file.Bytes > smallBytes || windowsIn(gap, r.rollup.Window) > nearWindows)
-		if bytes += bytesWithin(&file, free); needless || bytes > jobBytes || len(carried) == maxSparse || !r.owns(file) || r.view.Level() < level.Five {
+		if bytes += bytesWithin(&file, free); needless || bytes > jobBytes || len(carried) == maxSparse || !r.owns(file) {
 			free.Max = min(free.Max, gap.Min-1)
 			break
 		}

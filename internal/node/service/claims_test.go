@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
@@ -30,29 +29,22 @@ func (c current) ReadIndex(context.Context) (uint64, error) { return c.replica.P
 
 func TestTheIngestRightCannotHideAFileBehindFalseStripes(t *testing.T) {
 	log, objects := current{solo{replica: replica.New()}}, sizes{}
-	log.replica.Restore(statetest.GenesisAt(level.Five))
+	log.replica.Restore(statetest.Genesis())
 	s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: objects})
 	s.SetExecutor(guard.Executor(describing{}, slog.New(slog.DiscardHandler)))
-	commands := map[level.Level][]byte{level.Five: statetest.Tick(level.Five, time.Now(), 0), level.Six: state.EncodeRaise(level.Six)}
-	saved := map[model.Position]model.Change{}
-	for _, l := range []level.Level{level.Five, level.Six} {
-		if _, err := s.Propose(t.Context(), commands[l]); err != nil {
-			t.Fatal(err)
-		}
-		id := model.NewID()
-		file := model.File{ID: id, Key: id.String() + ".own", Table: id.String(), Bytes: 1, Striping: model.Striping{Tag: "turbine", Stripes: model.StripeOf("t1")}}
-		objects[file.Key] = 1
-		change := model.Change{ID: model.NewID(), Add: []model.File{file}}
-		at, err := ingestOne(t.Context(), s, change)
-		listed := slices.Collect(log.replica.View().Files(model.Selection{Table: file.Table, Span: model.AllTime()}))
-		if err != nil || len(listed) != 1 || listed[0].Striping.All() != (l == level.Six) {
-			t.Fatalf("at level %d it is listed as %v (%v)", l, listed, err)
-		}
-		saved[at] = change
+	if _, err := s.Propose(t.Context(), statetest.Tick(level.Newest, time.Now(), 0)); err != nil {
+		t.Fatal(err)
 	}
-	for first, change := range saved {
-		if at, err := ingestOne(t.Context(), s, change); at != first || err != nil {
-			t.Errorf("the retry of the change at %v gets %v (%v)", first, at, err)
-		}
+	id := model.NewID()
+	file := model.File{ID: id, Key: id.String() + ".own", Table: id.String(), Bytes: 1, Striping: model.Striping{Tag: "turbine", Stripes: model.StripeOf("t1")}}
+	objects[file.Key] = 1
+	change := model.Change{ID: model.NewID(), Add: []model.File{file}}
+	first, err := ingestOne(t.Context(), s, change)
+	listed := slices.Collect(log.replica.View().Files(model.Selection{Table: file.Table, Span: model.AllTime()}))
+	if err != nil || len(listed) != 1 || !listed[0].Striping.All() {
+		t.Fatalf("it is listed as %v (%v)", listed, err)
+	}
+	if at, err := ingestOne(t.Context(), s, change); at != first || err != nil {
+		t.Errorf("the retry of the change at %v gets %v (%v)", first, at, err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -102,13 +101,10 @@ func (s *Service) vet(ctx context.Context, change model.Change) (begun []string,
 	return begun, s.inspectAll(ctx, owned)
 }
 
-// screenNow is screen for the node's present state. Below level 5 no table is announced.
+// screenNow is screen for the node's present state.
 func (s *Service) screenNow(ctx context.Context, change model.Change) (owned []model.File, begun []string, _ error) {
 	view, failure := s.Fetching(ctx, s.replica.View(), sampledFiles)
 	owned, begun, err := screen(view, s.executor, change)
-	if view.Level() < level.Five {
-		begun = nil
-	}
 	return owned, begun, cmp.Or(failure(), err)
 }
 

@@ -180,10 +180,10 @@ func (c *inTurn) ProposeChanges(ctx context.Context, changes []requests.Change) 
 func TestATableThatManyForeignChangesBeginAtOnceTakesThemAllAndNoPoint(t *testing.T) {
 	for _, variant := range []string{"plain", "with schemas", "with asOf"} {
 		log := &inTurn{solo: solo{replica: replica.New()}}
-		log.replica.Restore(statetest.GenesisAt(level.Five))
+		log.replica.Restore(statetest.GenesisAt(level.Newest))
 		s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: sizes{}})
 		s.SetExecutor(guard.Executor(bySuffix{}, slog.New(slog.DiscardHandler)))
-		arrived, err := s.Propose(t.Context(), statetest.Tick(level.Five, time.Now(), 0))
+		arrived, err := s.Propose(t.Context(), statetest.Tick(level.Newest, time.Now(), 0))
 		if err != nil {
 			t.Fatal(err)
 		}

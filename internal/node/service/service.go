@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -171,7 +170,7 @@ func (s *Service) Waits(change model.Change) bool {
 		owns = s.executor.Owns
 	}
 	view := s.replica.View()
-	return view != nil && view.Level() >= level.Five && view.Waits(change, owns)
+	return view != nil && view.Waits(change, owns)
 }
 
 // AwaitArchived is Consensus.AwaitArchived. An answer that rests on an entry, and has no commit of its own, must wait for it.

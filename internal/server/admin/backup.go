@@ -147,11 +147,7 @@ func (s *operator) hold(ctx context.Context, id string, hold *logpb.Hold) (*api.
 	if placed == nil {
 		return &api.BackupHold{Caveat: "its hold has ended already"}, nil
 	}
-	backup := backupOf(placed, 0, view)
-	if err := s.leaveReceipt(ctx, index); err != nil && backup.Caveat == "" {
-		backup.Caveat = jobs.Brief(fmt.Sprintf("it is held, but a restore before the next checkpoint would end its hold: %v", err))
-	}
-	return backup, nil
+	return backupOf(placed, 0, view), nil
 }
 
 // ListBackups implements api.RecoveryServiceHandler.

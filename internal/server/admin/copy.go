@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -56,11 +55,8 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copier.PartBytes = uint64(r.node.Budget().Memory(model.RewriteMemory).Size() / partsPerRewrite)
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
-	if err == nil && req.Msg.First && view.Level() < level.Six { // The log does not check it there.
-		err = r.checkNew(ctx, req.Msg.Into)
-	}
 	if err == nil && len(copies) > 0 {
-		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(view.Level(), req.Msg.First))
+		err = r.saveCopies(ctx, model.Change{ID: id, Add: copies, Origins: originsOfCopy(req.Msg)}, partOfCopy(req.Msg.First))
 	}
 	res.Files = uint64(len(copies))
 	for _, file := range copies {
@@ -87,11 +83,8 @@ func (r Recovery) saveCopies(ctx context.Context, change model.Change, part stat
 }
 
 // partOfCopy lets an undo name a copy that only its mistake allowed.
-func partOfCopy(at level.Level, first bool) state.CopyPart {
-	switch {
-	case at < level.Six:
-		return state.NoCopy
-	case first:
+func partOfCopy(first bool) state.CopyPart {
+	if first {
 		return state.FirstOfCopy
 	}
 	return state.RestOfCopy

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -24,7 +23,7 @@ func (s *operator) awaitFirstCheckpoint(ctx context.Context) error {
 	if !s.awaitView(ctx, formingPatience, s.isUnderWay) { // In the log's queue, the order would be saved as the cluster forms.
 		return model.Refuse(model.NoMajority, "the cluster has not formed or has no leader, or this node has yet to load its state; `keelson status` says what it waits for")
 	}
-	if view := s.node.Replica().View(); view == nil || !needsCheckpoint(view) {
+	if view := s.node.Replica().View(); view == nil || hasCheckpoint(view) {
 		return nil
 	}
 	if s.node.Status().Self.Role != model.Writer {
@@ -39,11 +38,7 @@ func (s *operator) awaitFirstCheckpoint(ctx context.Context) error {
 
 // isUnderWay reports whether the cluster has formed, and has a leader to make any checkpoint that it needs.
 func (s *operator) isUnderWay(view *state.View) bool {
-	return view.Started() && (!needsCheckpoint(view) || s.node.Status().Leader != "")
-}
-
-func needsCheckpoint(view *state.View) bool {
-	return view.Level() >= level.Five && !hasCheckpoint(view)
+	return view.Started() && (hasCheckpoint(view) || s.node.Status().Leader != "")
 }
 
 // hasCheckpoint passes over one from below level 5, which has no term, and which no archive follows.

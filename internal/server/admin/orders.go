@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -66,11 +65,6 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 		}
 	}
 	at, err := s.node.Propose(ctx, command)
-	if err == nil && wantsReceipt(order) {
-		if unknown := s.leaveReceipt(ctx, at.Index); unknown != nil && needsReceipt(order) {
-			return 0, fmt.Errorf("it is saved at index %d, but the bucket does not have it yet, so a restore could undo it; repeat it with the same id: %v", at.Index, unknown) //nolint:errorlint // it must not read as a refusal
-		}
-	}
 	if err == nil {
 		s.leaveSpareReceipt(ctx, at.Index)
 	}

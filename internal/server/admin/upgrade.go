@@ -35,9 +35,6 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		if err := s.awaitSupport(ctx); err != nil {
 			return nil, err
 		}
-		if awaited := health.AwaitedTakeBack(s.node.Replica().View()); awaited != "" {
-			return nil, model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet. %s", level.Newest, awaited)
-		}
 		if err := s.checkData(ctx); err != nil {
 			return nil, err
 		}

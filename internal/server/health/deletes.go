@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -117,11 +116,6 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	if erasure.Finished == 0 {
 		table := work.WaitsFor(erasure)
 		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
-		return out
-	}
-	// Level 4 has no archive, so there a restore learns of a delete only from a checkpoint.
-	if view.Level() < level.Five && work.Checkpoint().GetIndex() < d.Index {
-		out.State, out.WaitsFor = "pending", "a checkpoint, without which a restore would bring its rows back"
 		return out
 	}
 	out.State, out.Finished = "erased", api.TimeOf(erasure.FinishedAt)

@@ -106,7 +106,6 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 			// Until it has formed, the cluster waits for its writers, and not for the bucket.
 			status.Problems = slices.DeleteFunc(status.Problems, func(p *api.Problem) bool { return p.Kind == noLedger })
 		}
-		(*problems)(&status.Problems).awaitTakeBack(view)
 		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
 		status.Problems = append(status.Problems, tableProblems(view.Jobs())...)
 	}

@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
@@ -76,25 +74,6 @@ func (p *problems) inUpgrade(status *api.GetStatusResponse) {
 	}
 	p.add(unfinished, "The cluster is at level %d, and every voter supports level %d. Run `keelson upgrade finish`, or roll back.%s",
 		status.Level, status.NewestLevel, first)
-}
-
-// AwaitedTakeBack says what to do first if the finish would end the only way to some points, and otherwise nothing. The view may be nil.
-func AwaitedTakeBack(view *state.View) string {
-	if view == nil || view.Level() != level.Four || !view.Jobs().AwaitsTakeBack() {
-		return ""
-	}
-	return "A restore by release 79c5c2f may have left confirmed points that only its `take-back` can bring back, and not after the upgrade is finished. " +
-		"Start the writers on that release and run it, or give those points up with `keelson job release-sweep`."
-}
-
-// awaitTakeBack asks for that in place of the finish.
-func (p *problems) awaitTakeBack(view *state.View) {
-	awaited := AwaitedTakeBack(view)
-	if awaited == "" {
-		return
-	}
-	*p = slices.DeleteFunc(*p, func(problem *api.Problem) bool { return problem.Kind == unfinished })
-	p.add(unfinished, "%s", advice(awaited))
 }
 
 // mixedProblems names the tables that an older level let hold two kinds of rows.

@@ -110,11 +110,11 @@ func NewSolo(t testing.TB, members roster.Roster) *Solo {
 // NewestBuild is what a member that runs this program reports.
 var NewestBuild = roster.Build{Version: "test", Level: uint32(level.Newest)}
 
-// Rolled returns a fleet at level 4 whose members all run this build. Its writers have the ids 1 to
+// Rolled returns a fleet at level 6 whose members all run this build. Its writers have the ids 1 to
 // 3, and its readers 4 and 5.
 func Rolled() (roster.Roster, map[uint64]roster.Report) {
 	members, reports := Fleet(3, 2)
-	members.Level = level.Four
+	members.Level = level.Served
 	for id := range reports {
 		reports[id] = roster.Report{Live: true, Build: NewestBuild}
 	}

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -17,9 +16,7 @@ type Draft struct {
 // Plan lays out a checkpoint of view under fresh keys. It shares the packs of base, which is nil or came from ReadBase or Plan.
 func Plan(view *state.View, base *snapshot.Manifest, newID func() model.ID) Draft {
 	manifest, packs := snapshot.Plan(view, base)
-	if view.Level() >= level.Five {
-		packs = append(packs, manifest.AddIndex(view, base)...)
-	}
+	packs = append(packs, manifest.AddIndex(view, base)...)
 	for _, pack := range packs {
 		pack.Rename(PackKey(newID()))
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
@@ -69,7 +68,7 @@ func (p *Pager) Run(ctx context.Context) error {
 	p.awaitCatchUp(ctx)
 	for failing := false; p.Runtime.Sleep(ctx, upkeepInterval) == nil; {
 		view := p.Replica.View()
-		if view == nil || view.Level() < level.Five { // Below that a reader runs the rules, which need every file.
+		if view == nil {
 			continue
 		}
 		err := k.upkeep(ctx, view)
