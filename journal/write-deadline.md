@@ -19,6 +19,7 @@ The only bound was 15 s, chosen for client libraries that wait 20. Telegraf wait
 - The cluster's clock stands still while there is no leader, which is just when a reservation stalls. The deadline is kept by both clocks.
 - A compressed write noted its arrival only after waiting for a core, up to 0.7 s late. It now does so first.
 - A reader may try several writers before one asks for the body. That time now counts.
+- A reader dates a request by its own copy of the cluster's clock. On links of 1.2 s that lagged by 3.6 s, and five of six writes were refused. The reader now tells its lag, which counts for the deadline and not for the 15 s.
 - The headers carry wall time, and the cluster's time is ahead of that after clocks are set back. Compared directly, every write through such a proxy would have been refused.
 
 **The cost.** A stall of over 4 s ends in 503 and a retry. A writer that starts on disks so slow refuses writes until it has seen two reservations.

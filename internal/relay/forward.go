@@ -66,7 +66,8 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool), &holdUp{since: began}}
+		body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool), &holdUp{since: began}, lagOf(f.node)}
+		attempt.Header.Set(lagHeader, body.lag.String())
 		attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
 		attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 		holdBack(attempt, body.begun)
@@ -99,6 +100,8 @@ type vouchedBody struct {
 	trailer http.Header
 	begun   *atomic.Bool
 	held    *holdUp
+	// lag is what the writer was told of this node's clock.
+	lag time.Duration
 }
 
 // holdUp is about how long a request has waited for a writer to ask for its body. Its client's patience ran meanwhile.
@@ -119,7 +122,8 @@ func (b vouchedBody) Read(p []byte) (int, error) {
 	if policy := b.node.Policy(""); policy.Stale || b.arrivals.Now().Sub(arrived) > maxWait {
 		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is" + policy.StaleNote)
 	}
-	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.Add(-b.held.lasted).UnixNano(), 10))
+	caughtUp := max(0, b.lag-lagOf(b.node))
+	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.Add(-b.held.lasted-caughtUp).UnixNano(), 10))
 	return n, cmp.Or(b.unwanted(), err)
 }
 

@@ -72,6 +72,16 @@ func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
 	}
 }
 
+func TestAReaderTellsHowFarItsClockIsBehind(t *testing.T) {
+	const stale = 4 * time.Second
+	var lag time.Duration
+	reader := readerOf(t, func(_ http.ResponseWriter, r *http.Request) { lag = Lag(r) }, time.Now().Add(-stale), level.Newest)
+	request := httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1"))
+	if Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(httptest.NewRecorder(), request); lag < stale-usualStaleness {
+		t.Errorf("the lag is %v", lag)
+	}
+}
+
 func TestAnOfferOfAnotherProtocolIsDeclined(t *testing.T) {
 	reader := readerOf(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }, time.Now(), level.Newest)
 	request, reply := httptest.NewRequest(http.MethodPost, "/write", nil), httptest.NewRecorder()
