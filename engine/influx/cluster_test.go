@@ -30,6 +30,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/influx"
 	"github.com/tidewell-grid/keelson/internal/cli"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/s3server"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -175,6 +176,8 @@ type cluster struct {
 	gets  *atomic.Int64
 	onGet *atomic.Pointer[func(*http.Request)]
 	s3    http.Handler
+	// newDir returns a directory that lasts as long as the test.
+	newDir func() string
 	// stops holds a function for each node, which returns once that has stopped.
 	stops []func()
 }
@@ -184,14 +187,31 @@ func startCluster(t testing.TB) cluster {
 }
 
 func startClusterWith(t testing.TB, reader keelson.Config) cluster {
+	return startClusterIn(t, t.TempDir, reader)
+}
+
+// startClusterInMemory keeps the host's disk from stalling the sole writer or its bucket, either of which costs it its majority.
+func startClusterInMemory(t testing.TB) cluster {
+	newDir := func() string {
+		dir, err := os.MkdirTemp("/dev/shm", "keelson-")
+		if err != nil {
+			need.Missing(t, fmt.Sprintf("a file system in memory (%v)", err))
+		}
+		t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+		return dir
+	}
+	return startClusterIn(t, newDir, keelson.Config{Role: model.Reader})
+}
+
+func startClusterIn(t testing.TB, newDir func() string, reader keelson.Config) cluster {
 	t.Helper()
 	s3, err := s3server.Open(s3server.Config{
-		Dir: t.TempDir(), Buckets: []string{testStore.Name},
+		Dir: newDir(), Buckets: []string{testStore.Name},
 		Credentials: bucket.Credentials{AccessKeyID: testStore.AccessKey, SecretAccessKey: testStore.SecretKey},
 	})
 	check(t, err)
 	t.Cleanup(func() { s3.Close() })
-	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)]), s3: s3}
+	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)]), s3: s3, newDir: newDir}
 	c.start(t, reader)
 	return c
 }
@@ -237,7 +257,7 @@ func (c *cluster) startNode(t testing.TB, config keelson.Config, s3 http.Handler
 	t.Helper()
 	endpoint := httptest.NewServer(s3)
 	t.Cleanup(endpoint.Close)
-	config.Name, config.Listen, config.Dir = string(config.Role), "127.0.0.1:0", t.TempDir()
+	config.Name, config.Listen, config.Dir = string(config.Role), "127.0.0.1:0", c.newDir()
 	config.Bucket, config.S3Endpoint = testBucket, endpoint.URL
 	node, err := keelson.Open(t.Context(), config)
 	check(t, err)

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -262,15 +263,15 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 	for seed := range need.Seeds(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			influxDB, c, d := startInfluxDB(t), startCluster(t), newDraws(seed)
+			influxDB, c, d := startInfluxDB(t), startClusterInMemory(t), newDraws(seed)
 			playHistory(d, c, influxDB)
-			// After this the reader holds the whole history. So the queries need no majority, which a slow disk would cost the sole writer.
-			c.ask("SELECT count(power) FROM masts")
 			const queries = 400
 			answered := 0
-			for range queries {
+			for i := range queries {
 				statement := d.statement()
-				got, want := c.askWith(statement), askAroundFaults(influxDB, statement)
+				// After the first, the reader holds the whole history.
+				got := c.askWith(statement, api.LinearizableHeader, fmt.Sprint(i%10 == 0))
+				want := askAroundFaults(influxDB, statement)
 				if strings.Contains(statement, "integral") { // InfluxDB gives its series in another order each time.
 					slices.SortFunc(want.Series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
 				}

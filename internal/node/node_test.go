@@ -105,6 +105,18 @@ func TestTransferMovesTheLeadOnlyToAWriter(t *testing.T) {
 	}
 }
 
+// One call gives up after 3 s, which a busy machine can use up. The test of the same name in package voter times it.
+func TestResignHandsOver(t *testing.T) {
+	c := newCluster(t, 3)
+	leader := c.leader()
+	c.await("the followers are known", func() bool { return c.nodes[leader].Status().Tolerance == 1 })
+	c.await("it has resigned", func() bool { return c.nodes[leader].Resign(t.Context()) == nil })
+	c.save(leader)
+	if c.leader() == leader {
+		t.Fatal("the writer that resigned still leads")
+	}
+}
+
 func TestRemoveKeepsAMajority(t *testing.T) {
 	c := newCluster(t, 3)
 	dead := c.follower()
