@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -31,7 +32,14 @@ func startCapped(t *testing.T, limit uint64) (cluster, *local.Node) {
 	if raceDetector() {
 		t.Skip("the race detector's own memory is far over the cap")
 	}
-	c := start(t, local.Config{Writers: 1})
+	prlimit := need.Program(t, "prlimit")
+	// The cap counts what is mapped. A test program links C, which gives each thread a stack of 8 MiB that it hardly touches,
+	// and on 32 cores that would be 400 MiB. The released program has no such stacks.
+	withSmallStacks := func(_ *local.Process, cmd *exec.Cmd) error {
+		cmd.Path, cmd.Args = prlimit, append([]string{"prlimit", "--stack=1048576", cmd.Path}, cmd.Args[1:]...)
+		return cmd.Start()
+	}
+	c := start(t, local.Config{Writers: 1, Launch: withSmallStacks})
 	node := c.leader()
 	c.check(unix.Prlimit(node.PID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 	return c, node
