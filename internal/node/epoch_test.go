@@ -73,7 +73,7 @@ func (c *cluster) awaitRestored() {
 }
 
 // checkNoCommit demands that each writer refuse a change, and a read, for want of the bucket. On a busy machine a
-// majority may also be silent for a moment. TestWritersThatRestartWithoutTheBucketBlameItAtOnce has a steady clock.
+// majority may also be silent for a moment. The tests of refusals in package voter have a steady clock.
 func (c *cluster) checkNoCommit() {
 	c.Helper()
 	for name, n := range c.nodes {

@@ -136,6 +136,9 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 
 func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
 	err = b.do(ctx, "GET "+key, func(m *bucket.Memory) (err error) {
+		if prefix := b.p.node.unreadable; prefix != "" && strings.HasPrefix(key, prefix) {
+			return bucket.ErrThrottled
+		}
 		body, etag, err = m.Get(context.Background(), key)
 		if n := b.p.node; err == nil && n.Role != model.Writer && strings.HasPrefix(key, jobs.CheckpointPrefix+"packs/") {
 			n.c.note(n.Name, "a learner loads a checkpoint")

@@ -38,6 +38,9 @@ func (n *Node) SuspectBucket() { n.learner.core.SuspectBucket() }
 // Deny has the bucket refuse the node's writes of the keys that contain one of some parts, and no others.
 func (n *Node) Deny(parts ...string) { n.denied = parts }
 
+// FailReads has the bucket throttle the node's reads of the whole objects under a prefix. An empty one ends that.
+func (n *Node) FailReads(prefix string) { n.unreadable = prefix }
+
 // LogLength returns how many applied entries a running writer holds.
 func (n *Node) LogLength() uint64 {
 	return n.replica.Position().Index + 1 - n.writer.core.Log().First()

@@ -73,6 +73,8 @@ type Node struct {
 	dropsData bool
 	// denied holds parts of the keys that it may not write.
 	denied []string
+	// unreadable, unless it is empty, begins the keys that it cannot read.
+	unreadable string
 	// mishapAt is when it last made a request to the bucket that failed, or took seconds.
 	mishapAt time.Duration
 	// readingAt is when it was last a learner whose test of the bucket had passed.

@@ -30,6 +30,9 @@ func unheard(context.Context, string) (string, error) { return "", errUnheard }
 
 // Restoration is a restore that an operator has begun.
 type Restoration struct {
+	// Machine is the operator's.
+	Machine *Node
+
 	Done bool
 	Err  error
 	// Index is where the restored state ends.
@@ -42,7 +45,7 @@ func (c *Cluster) Restore(patience time.Duration) *Restoration {
 	c.note("operator", "a restore begins")
 	operator := &Node{Name: "operator", c: c, BucketLatency: 10 * time.Millisecond, operates: true}
 	operator.logger = slog.New(recorder{operator})
-	p, result := &process{c: c, node: operator}, &Restoration{}
+	p, result := &process{c: c, node: operator}, &Restoration{Machine: operator}
 	operator.process, c.processes = p, append(c.processes, p)
 	cfg := recovery.Config{
 		Runtime: p, Store: transfer.New(p, p.bucket(), bucketConnections).As(transfer.Archive),
