@@ -46,7 +46,7 @@ func (e *evaluation) argument(c *influxql.Call, inputs []*input, stepsBack int) 
 
 // resultType returns the type of a call's values for the group in hand.
 func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.DataType {
-	t := inputs[e.group.members[0].read.position].valueType
+	t := inputs[e.group.members[0].read.position].fillType
 	if inner, ok := c.Args[0].(*influxql.Call); ok {
 		t = e.resultType(inner, inputs)
 	}

@@ -104,7 +104,7 @@ func TestABooleanAmongNumbersIsZeroOrOneInArithmetic(t *testing.T) {
 	c := startCluster(t)
 	c.write("m running=1i,ok=1 0", "m running=0i,ok=1 30000", "m running=false,up=true,ok=1 60000", "m running=true,up=false,ok=1 120000")
 	c.answers("SELECT running, running * 100, abs(running), running + running, running & 1 FROM m",
-		"m [0 1 100 1 2 1] [30000 0 0 0 0 0] [60000 false 0 0 0 0] [120000 true 100 1 2 1]")
+		"m [0 1 100 1 2 1] [30000 0 0 0 0 0] [60000 0 0 0 0 0] [120000 1 100 1 2 1]")
 	c.answers("SELECT mean(v) FROM (SELECT running * 100 AS v FROM m)", "m [0 50]")
 	c.answers("SELECT running * 100 FROM m WHERE time >= 1m", "m [60000 0] [120000 100]")
 	c.answers("SELECT abs(running) FROM m WHERE time >= 1m", "m [60000 0] [120000 1]")

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/influxdata/influxql"
@@ -104,7 +105,29 @@ func (h *handler) answer(r *http.Request, req request, out *response, header htt
 	}
 	label, err := s.snapshot.Label()
 	api.SetReadHeaders(header, label)
+	tellGrafana(header, out.warned)
 	return err
+}
+
+// tellGrafana repeats the label and the warnings in the only headers that Grafana keeps. It reads no messages in the body.
+func tellGrafana(header http.Header, warnings []string) {
+	const prefix, mostWarned = "X-Grafana-Meta-Add-", 1000 // A proxy may have only 4 KiB for all headers.
+	header.Set(prefix+"Staleness", header.Get(api.StalenessHeader))
+	header.Set(prefix+"Index", header.Get(api.IndexHeader))
+	if len(warnings) > 0 {
+		header.Set(prefix+"Warning", printable(strings.Join(warnings, "; "), mostWarned))
+	}
+}
+
+// printable returns the start of a text in the characters that any header may have.
+func printable(text string, most int) string {
+	text = strings.Map(func(c rune) rune {
+		if c < ' ' || c > '~' {
+			return '?'
+		}
+		return c
+	}, text)
+	return text[:min(len(text), most)]
 }
 
 var errNotExecuted = errors.New("not executed")

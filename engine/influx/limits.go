@@ -37,6 +37,8 @@ const (
 	heldPointBytes = 160
 	pointBytes     = 40
 	valueBytes     = 32
+	// rowBytes is that of one step's summary in a map.
+	rowBytes = 320
 	// turnLength is how many values are handled before other work may have the core.
 	turnLength = 16384
 )

@@ -48,7 +48,7 @@ type input struct {
 	aux []influxql.VarRef
 	// aggregated is set if the planner computes the function, and so may read rollups. Otherwise it reads raw points.
 	aggregated bool
-	// takes is what the call accepts of the field. skipsTexts is set if the planner must therefore pick a first or last value that is no string.
+	// takes is what the call accepts of the field. skipsTexts is set if it therefore passes over the field's strings.
 	takes      takes
 	skipsTexts bool
 	// timed is set if the time of a minimum or a maximum matters.
@@ -59,6 +59,8 @@ type input struct {
 	read *read
 	// valueType is the one type that the field's points are given, once they are read.
 	valueType influxql.DataType
+	// fillType differs from that only among strings. A step is filled as one of the other values, if there are any.
+	fillType influxql.DataType
 }
 
 // needsOf has the functions that the planner computes, and what it must read for each.
@@ -92,7 +94,7 @@ func (s *selection) planOf(l *level, asked scope) (*plan, error) {
 		p.inputs = append(p.inputs, inputs)
 	}
 	s.demand.add(p, 1, math.MaxInt64)
-	return p, nil
+	return p, p.checkDeclaredTypes()
 }
 
 // spanOf returns the span of the values that a rate some steps further out is given.
@@ -158,7 +160,7 @@ func (p *plan) inputFrom(from *source, in input) *input {
 		in.aux = append(in.aux, influxql.VarRef{Val: everyRow, Type: influxql.AnyField})
 	}
 	in.aggregated = p.canAggregate(&in)
-	if in.aggregated && in.takes != anyValue && (in.function == "first" || in.function == "last") {
+	if in.field != nil && in.takes != anyValue {
 		kinds := in.declared[in.field.Val]
 		in.skipsTexts = kinds.Has(points.Text) && widest(kinds) != influxql.String
 	}
@@ -173,14 +175,18 @@ func (p *plan) selected(ref influxql.VarRef, in *input) influxql.VarRef {
 	return p.resolve(ref, in.source)
 }
 
+// picksNoText reports whether the planner must pick a first or last value that is no string.
+func (in *input) picksNoText() bool {
+	return in.aggregated && in.skipsTexts && (in.function == "first" || in.function == "last")
+}
+
 // canAggregate goes by the declared types, since it decides before the read.
 func (p *plan) canAggregate(in *input) bool {
 	_, computed := needsOf[in.function]
 	if !computed || in.inner != nil || len(in.filter.fields) > 0 || slices.ContainsFunc(in.aux, func(ref influxql.VarRef) bool { return isField(&ref) }) {
 		return false
 	}
-	kinds := in.declared[in.field.Val]
-	if losesPoints(in.field.Type, kinds) || !accepts(functions[in.function].takes, widest(kinds)) {
+	if losesPoints(in.field.Type, in.declared[in.field.Val]) {
 		return false
 	}
 	switch in.function {
@@ -233,7 +239,7 @@ func (s *selection) assignRead(p *plan, in *input, position int, shared map[read
 	if err := s.meter.hold(inputBytes + (len(in.aux)+len(in.tags))*nameBytes); err != nil {
 		return err
 	}
-	key := readKey{source: position, span: in.span, aggregated: in.aggregated, skipsTexts: in.skipsTexts}
+	key := readKey{source: position, span: in.span, aggregated: in.aggregated, skipsTexts: in.picksNoText()}
 	if len(in.tags) > len(p.own.tags) {
 		key.rankedBy = fmt.Sprintf("%q", in.tags)
 	}

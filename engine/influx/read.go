@@ -30,7 +30,7 @@ type read struct {
 	members []*member
 	// sure holds the times at which its points are known to be just those of the range.
 	sure model.Span
-	// found has the kinds of the values that the inputs are given.
+	// found has the kinds of the values that the inputs use.
 	found names.Schema
 }
 
@@ -53,6 +53,14 @@ func (r *read) tagsOf(series points.Series) eval.Tags {
 		tags[name] = series.Tag(name)
 	}
 	return eval.NewTags(tags)
+}
+
+// groupOf returns the tags by which the read's scope keeps a member apart.
+func (r *read) groupOf(m *member) eval.Tags {
+	if r.subquery != nil {
+		return m.tags.Subset(r.tags)
+	}
+	return r.tagsOf(m.series)
 }
 
 func (r *read) addMember(series points.Series) *member {
@@ -100,49 +108,6 @@ func (m *member) firstTime() int64 {
 	return first
 }
 
-// noteKinds records the kinds of the values that the inputs will be given, and refuses any that is known to be imprecise.
-func (r *read) noteKinds() error {
-	r.found = names.Schema{}
-	for _, m := range r.members {
-		for field, some := range m.points {
-			kinds := r.found[field]
-			for i := range some {
-				if some[i].Kind != 0 {
-					kinds = kinds.With(some[i].Kind)
-				}
-			}
-			r.found[field] = kinds
-		}
-	}
-	if r.subquery != nil {
-		r.keepIntegerTypes()
-	}
-	for _, in := range r.inputs {
-		if !in.aggregated || in.function == "count" || !isField(in.field) {
-			continue
-		}
-		field := in.field.Val
-		kinds, all := r.found[field], r.declared[field]
-		for _, m := range r.members {
-			rows := m.rows.Of(field)
-			for i := range rows {
-				if err := rows[i].Inexact(in.function == "mean" && (all.Has(points.Text) || rows[i].ShowsTexts())); err != nil && needsOf[in.function]&query.Sums != 0 {
-					return err
-				}
-				switch p := valueOf(rows[i], in.function, all); {
-				case p.Kind == 0 || in.function == "mean": // That is a float for any field.
-				case p.Kind == points.Unsigned && mayOutgrow(in.function), digitsOf(p) != "": // One long value must not round the others.
-					kinds = kinds.With(integerKind(rows[i], all, in.function))
-				default:
-					kinds = kinds.With(p.Kind)
-				}
-			}
-		}
-		r.found[field] = kinds
-	}
-	return nil
-}
-
 // readAll reads a plan's sources. It holds a core only in between, and when it returns.
 func (s *selection) readAll(ctx context.Context, p *plan, ofRows use) error {
 	for _, r := range p.reads {
@@ -155,7 +120,7 @@ func (s *selection) readAll(ctx context.Context, p *plan, ofRows use) error {
 		return err
 	}
 	for _, r := range p.reads {
-		if err := cmp.Or(r.noteKinds(), s.checkOldMeans(r)); err != nil {
+		if err := cmp.Or(s.noteKinds(r), s.checkOldMeans(r)); err != nil {
 			return err
 		}
 	}
@@ -201,7 +166,7 @@ func (s *selection) readPoints(ctx context.Context, r *read, selector query.Sele
 func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selector) error {
 	aggregation := query.Aggregation{GroupBy: slices.DeleteFunc(r.inputs[0].groupBy(), func(name string) bool { return !points.MayNameTag(name) })}
 	aggregation.Step, aggregation.OptionalIn = r.step, map[string]query.Needs{}
-	aggregation.SkipsTexts = r.inputs[0].skipsTexts
+	aggregation.SkipsTexts = r.inputs[0].picksNoText()
 	for _, field := range selector.Fields {
 		aggregation.OptionalIn[field] = query.First | query.Last
 	}

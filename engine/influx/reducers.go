@@ -23,8 +23,10 @@ func newReducer(name string, c *influxql.Call) reducer {
 	switch name {
 	case "count", "sum", "mean", "spread":
 		return &totals{function: name}
-	case "min", "max", "first", "last":
+	case "min", "max":
 		return &picker{order: orders[name]}
+	case "first", "last":
+		return &endPicker{keep: keepers[name]}
 	case "top", "bottom":
 		return &ranker{order: orders[extremeOf[name]], count: countOf(c)}
 	case "sample":
@@ -45,18 +47,14 @@ func newReducer(name string, c *influxql.Call) reducer {
 // order is negative if it prefers the first of two samples.
 type order func(a, b sample) int
 
-// Of equal values the earlier is preferred, and of points of one instant the greater. But first prefers false to true.
+// Of equal values the earlier is preferred.
 var orders = map[string]order{
-	"min":  func(a, b sample) int { return cmp.Or(compare(a.Point, b.Point), cmp.Compare(a.Time, b.Time)) },
-	"max":  func(a, b sample) int { return cmp.Or(compare(b.Point, a.Point), cmp.Compare(a.Time, b.Time)) },
-	"last": func(a, b sample) int { return cmp.Or(cmp.Compare(b.Time, a.Time), compare(b.Point, a.Point)) },
-	"first": func(a, b sample) int {
-		if a.Kind == points.Boolean {
-			return cmp.Or(cmp.Compare(a.Time, b.Time), compare(a.Point, b.Point))
-		}
-		return cmp.Or(cmp.Compare(a.Time, b.Time), compare(b.Point, a.Point))
-	},
+	"min": func(a, b sample) int { return cmp.Or(compare(a.Point, b.Point), cmp.Compare(a.Time, b.Time)) },
+	"max": func(a, b sample) int { return cmp.Or(compare(b.Point, a.Point), cmp.Compare(a.Time, b.Time)) },
 }
+
+// keepers are the planner's own, since a rollup has stored their choice among the points of one instant.
+var keepers = map[string]func(kept *points.Point, other points.Point){"first": (*points.Point).KeepFirst, "last": (*points.Point).KeepLast}
 
 func only(p points.Point, at int64) []sample {
 	p.Time = at
@@ -113,6 +111,23 @@ func (p *picker) add(s sample) int {
 }
 
 func (p *picker) values() []sample { return p.best[:] }
+
+// endPicker is given its samples in their own types, and converts only the one that it picks.
+type endPicker struct {
+	keep func(kept *points.Point, other points.Point)
+	best sample
+}
+
+func (p *endPicker) add(s sample) int {
+	kept := p.best.Point
+	p.keep(&kept, s.Point)
+	if kept != p.best.Point {
+		p.best = s
+	}
+	return 0
+}
+
+func (p *endPicker) values() []sample { return []sample{p.best.converted()} }
 
 // ranker keeps up to twice as many samples as it is to give, so that it seldom sorts.
 type ranker struct {

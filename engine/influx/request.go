@@ -133,6 +133,9 @@ func parseFormat(r *http.Request) (f format, err error) {
 // parseStatements binds the parameters, which are a JSON object or empty.
 func parseStatements(text, parameters string, a allowance) (_ influxql.Statements, err error) {
 	defer refusePanic(&err)
+	if at := strings.IndexByte(text, 0); at >= 0 { // The parser would take it for the end, and ignore the rest.
+		return nil, model.Refuse(model.Invalid, "error parsing query: it has a zero byte after %q: remove that, or pass the value in params", text[max(0, at-40):at])
+	}
 	var values map[string]any
 	if parameters != "" {
 		decoder := json.NewDecoder(strings.NewReader(parameters))

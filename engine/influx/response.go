@@ -42,6 +42,8 @@ type response struct {
 	held    model.Reservation
 	charged int
 	body    []byte
+	// warned has the warnings of all results so far.
+	warned []string
 
 	// The statement in hand has this id, and its result begins at this offset in the body.
 	id, start int
@@ -55,7 +57,7 @@ type response struct {
 func newResponse(f format, held model.Reservation) *response { return &response{format: f, held: held} }
 
 // restart takes back all results.
-func (r *response) restart() { r.body = r.body[:0] }
+func (r *response) restart() { r.body, r.warned = r.body[:0], nil }
 
 func (r *response) write(text string) { r.body = append(r.body, text...) }
 
@@ -134,6 +136,7 @@ func (r *response) endStatement(failure error) {
 	}
 	if failure == nil && len(r.warnings) > 0 {
 		r.writeWarnings()
+		r.warned = append(r.warned, r.warnings...)
 	}
 	if r.write(`}`); r.chunkRows > 0 {
 		r.write("]}\n")
@@ -254,17 +257,20 @@ func (r *response) writeTime(at time.Time) {
 	}
 }
 
-// writeFloat uses an exponent where package json does.
 func (r *response) writeFloat(v float64) error {
-	switch size := math.Abs(v); {
-	case math.IsInf(v, 0):
+	if math.IsInf(v, 0) {
 		return model.Refuse(model.Invalid, "a value of the answer is infinite, which JSON cannot hold")
-	case size != 0 && (size < 1e-6 || size >= 1e21):
-		r.body = strconv.AppendFloat(r.body, v, 'e', -1, 64)
-	default:
-		r.body = strconv.AppendFloat(r.body, v, 'f', -1, 64)
 	}
+	r.body = appendFloat(r.body, v)
 	return nil
+}
+
+// appendFloat uses an exponent where package json does.
+func appendFloat(text []byte, v float64) []byte {
+	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
+		return strconv.AppendFloat(text, v, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(text, v, 'f', -1, 64)
 }
 
 func (r *response) send(w http.ResponseWriter) {

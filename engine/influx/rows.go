@@ -150,10 +150,7 @@ func (c *rowCursor) Value(position string) (any, bool) {
 func (c *rowCursor) sample() sample {
 	s := sample{aux: make([]any, len(c.in.aux))}
 	if c.in.field != nil {
-		s.Point = c.columns[0].value
-		if !isInteger(s.Point) || !isIntegerType(c.in.valueType) { // An integer that has outgrown its column must not wrap around.
-			s.Point = convert(s.Point, c.in.valueType)
-		}
+		s = c.in.sampleOf(c.columns[0].value, s.aux, c.in.valueType)
 	}
 	s.Time = c.time
 	for i, col := range c.columns[c.selected-len(s.aux) : c.selected] {

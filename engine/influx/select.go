@@ -49,10 +49,11 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 		return err
 	}
 	out := answerSink{out: s.out, columns: append([]string{p.timeColumn}, p.columnNames...), zone: cmp.Or(statement.Location, time.UTC)}
-	if statement.Location == nil && sel.cut == nil && p.isPlain() {
+	mixed := p.mixedColumns()
+	if statement.Location == nil && sel.cut == nil && len(mixed) == 0 && p.isPlain() {
 		return sel.writePlain(p, out.columns)
 	}
-	if _, err := sel.evaluate(p, &out); err != nil || sel.cut == nil {
+	if err := sel.evaluateUniformly(p, mixed, &out); err != nil || sel.cut == nil {
 		return err
 	}
 	if out.row == nil {

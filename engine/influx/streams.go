@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"iter"
 
+	"github.com/influxdata/influxql"
+
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
@@ -11,6 +13,25 @@ import (
 type sample struct {
 	points.Point
 	aux []any
+	// column is the type of its input's values.
+	column influxql.DataType
+}
+
+// converted returns the sample in the type of its column. An integer that has outgrown that must not wrap around.
+func (s sample) converted() sample {
+	if !isInteger(s.Point) || !isIntegerType(s.column) {
+		s.Point = convert(s.Point, s.column)
+	}
+	return s
+}
+
+// sampleOf leaves it to first and last to convert a point, since its own type may break a tie.
+func (in *input) sampleOf(p points.Point, aux []any, column influxql.DataType) sample {
+	s := sample{p, aux, column}
+	if in.function == "first" || in.function == "last" {
+		return s
+	}
+	return s.converted()
 }
 
 // stream gives the samples of one series in the order of the answer.
@@ -77,7 +98,7 @@ func aggregateSamples(m *member, in *input) samples {
 	values.begin(m)
 	return func() (sample, bool) {
 		found := values.advance()
-		return sample{convert(values.value, values.typeOfValue()), aux}, found
+		return in.sampleOf(values.value, aux, values.typeOfValue()), found
 	}
 }
 

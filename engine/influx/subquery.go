@@ -10,7 +10,7 @@ import (
 )
 
 // everyRow names a field that each row of a subquery has, so that one whose values are all null is passed on too.
-// No column can have this name, since the parser ends its text at that byte.
+// No column can have this name, since no statement may have that byte.
 const everyRow = "\x00"
 
 const longList = 4096

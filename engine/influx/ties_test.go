@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // All turbines report at the same instants, and few values.
@@ -81,11 +79,9 @@ func TestATieInAFieldOfSeveralTypesIsBrokenAlikeUnderACondition(t *testing.T) {
 		if len(plain.Series) != 1 || len(filtered.Series) != 1 {
 			t.Fatalf("%s: %q and %q", form, spell(plain), spell(filtered))
 		}
-		var wrong error
 		if spell(plain) != spell(filtered) {
-			wrong = fmt.Errorf("%s gives %s, and %s under a condition that every row passes", form, spell(plain), spell(filtered))
+			t.Errorf("%s gives %s, and %s under a condition that every row passes", form, spell(plain), spell(filtered))
 		}
-		known.Bug(t, wrong)
 	}
 }
 

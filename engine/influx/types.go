@@ -113,6 +113,25 @@ func accepts(accepted takes, t influxql.DataType) bool {
 	return (t != influxql.String || accepted < noStrings) && (t != influxql.Boolean || accepted < onlyNumbers)
 }
 
+func (in *input) checkType(c call, t influxql.DataType) error {
+	if !accepts(in.takes, t) {
+		return model.Refuse(model.Invalid, "unsupported type for %s: %.255q is a %s", c.Name, in.field.Val, t)
+	}
+	return nil
+}
+
+// checkDeclaredTypes refuses a call that no value of its field could suit. A read might fail first, and give the wrong reason.
+func (p *plan) checkDeclaredTypes() error {
+	for i, c := range p.calls {
+		for _, in := range p.inputs[i] {
+			if err := in.checkType(c, widest(p.names[in.field.Val])); err != nil && isField(in.field) && !isCast(in.field.Type) && !p.nested {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // settleTypes gives each input of a plan the type of the values that its read has found, or else of those that it might have.
 func (p *plan) settleTypes() error {
 	err := p.settleFoundTypes()
@@ -156,8 +175,12 @@ func (p *plan) settleFoundTypes() error {
 	for i, c := range p.calls {
 		for _, in := range p.inputs[i] {
 			in.valueType = in.typeFor(pooled[in.field.Val])
-			if !accepts(in.takes, in.valueType) {
-				return model.Refuse(model.Invalid, "unsupported type for %s: %.255q is a %s", c.Name, in.field.Val, in.valueType)
+			in.fillType = in.valueType
+			if in.valueType == influxql.String && !isCast(in.field.Type) {
+				in.fillType = cmp.Or(widest(in.read.found[in.field.Val]), in.valueType)
+			}
+			if err := in.checkType(c, in.valueType); err != nil {
+				return err
 			}
 		}
 	}
@@ -180,21 +203,6 @@ func (p *plan) operandTypes() []operandType {
 		add(&p.refs[i])
 	}
 	return types
-}
-
-// keepIntegerTypes gives a subquery's column of integers its own type, though some values may have outgrown it, as a negative one
-// among unsigned ones has. To widen the column to a float would round the others, and refuse their bits.
-func (r *read) keepIntegerTypes() {
-	integers := kindsOf(influxql.Integer) | kindsOf(influxql.Unsigned)
-	for name, kinds := range r.found {
-		column := slices.Index(r.subquery.columnNames, name)
-		if column < 0 || kinds&integers == 0 {
-			continue
-		}
-		if t, _ := typeOf(r.subquery.written[column], r.subquery.settled); isIntegerType(t) {
-			r.found[name] = kinds&^integers | kindsOf(t)
-		}
-	}
 }
 
 // typeFor goes by the input's own source. If a function can use none of its values, the kinds of all sources decide,
@@ -253,13 +261,7 @@ func native(p points.Point) any {
 
 // convertible reports whether a type can take a point. A boolean is the number 0 or 1, and anything can be among strings.
 func convertible(p points.Point, t influxql.DataType) bool {
-	switch t {
-	case influxql.String:
-		return p.Kind != 0
-	case influxql.Boolean:
-		return p.Kind == points.Boolean
-	}
-	return p.Kind != 0 && p.Kind != points.Text
+	return p.Kind != 0 && (p.Kind != points.Text || t == influxql.String)
 }
 
 func asNumber[N float64 | int64 | uint64](p points.Point) N {
@@ -282,6 +284,10 @@ func convert(p points.Point, t influxql.DataType) points.Point {
 		p.Kind, p.Bits = points.Integer, uint64(asNumber[int64](p))
 	case influxql.Unsigned:
 		p.Kind, p.Bits = points.Unsigned, asNumber[uint64](p)
+	case influxql.Boolean: // A summary does not tell 0 and 1 from the booleans around them.
+		if p.Kind != points.Float && p.Bits <= 1 {
+			p.Kind = points.Boolean
+		}
 	}
 	return p
 }

@@ -44,7 +44,7 @@ func (q Query) refuseUnfit(windows spanSet, t Tier) error {
 	advice := "use a step that is a multiple of " + t.Grain.String() + ", with an offset and a time zone that cut no window"
 	switch {
 	case q.Points:
-		advice = "use count, sum, mean, min, max, first or last, in steps that are a multiple of " + t.Grain.String() + " and with no condition on a field"
+		advice = "use count, sum, mean, min, max, first or last, in steps that are a multiple of " + t.Grain.String() + " and with no cast, no condition on a field and no field beside them"
 	case len(windows.intersect(t.Endless)) > 0:
 		advice = noEnds
 	}
