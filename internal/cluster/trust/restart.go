@@ -23,6 +23,8 @@ type Answer struct {
 	// Trusted is the peer's own Restart.Trusted.
 	Trusted bool
 	Doubt   Doubt
+	// Spoiled is its own Restart.Spoiled.
+	Spoiled bool
 }
 
 // Records is what the bucket held at some time after this process started.
@@ -91,7 +93,7 @@ type Restart struct {
 	// voters are the newest that anybody has named.
 	voters Configuration
 
-	cleared, trusted bool
+	cleared, trusted, spoiled bool
 	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
 	heard, clearedAt time.Duration
 	floor            model.Position
@@ -232,17 +234,19 @@ func (r *Restart) evidence(s Situation, self uint64) string {
 	if r.vouched(voters.Configuration, false) {
 		return "peers"
 	}
-	if !voters.Quorum(answered) {
+	everyone := voters.Each(func(half []uint64) bool { return count(half, answered) == len(half) })
+	counts := func(id uint64) bool { return answered(id) && (everyone || !r.discounts(id)) }
+	if !voters.Quorum(counts) {
 		return ""
 	}
 	r.heard = cmp.Or(r.heard, s.Now)
 	waited := s.Now - r.heard
-	switch everyone := voters.Each(func(half []uint64) bool { return count(half, answered) == len(half) }); {
+	switch {
 	case r.records != nil && (everyone || waited >= timers.LastAnswer):
 		return "the bucket"
 	// Writers that restart together could all be old, and only the bucket could tell. If that is down,
 	// a strong quorum goes on without it, since it is safe with one old disk.
-	case voters.Strong(answered) && (r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket):
+	case voters.Strong(counts) && (r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket):
 		return "peers alone"
 	}
 	return ""
@@ -272,7 +276,11 @@ func (r *Restart) floorOf(s Situation, self uint64) (floor model.Position) {
 			return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 		})
 		// A saved entry is in at least this many of the logs, if all the other voters had it too.
-		if sure := holders(len(half)) - (len(half) - len(logs)); sure > 0 && sure <= len(logs) {
+		sure := holders(len(half)) - (len(half) - len(logs))
+		if r.spoiled { // It may be in just one, and then every voter has answered.
+			sure = max(1, sure-count(half, r.discounts))
+		}
+		if sure > 0 && sure <= len(logs) {
 			floor = Newest(floor, r.obtainable(logs[sure-1], half, self))
 		}
 	}

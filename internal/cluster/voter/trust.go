@@ -74,7 +74,7 @@ func (c *Core) hear(p *peer) {
 	if pulse := p.answer(c.Boot); pulse != nil && !pulse.GetVotersPending() && !c.restart.Trusted() {
 		c.restart.Hear(p.ID, trust.Answer{
 			Term: pulse.GetTerm(), Last: pulse.GetLast().Model(), Applied: appliedBy(p), Writing: pulse.GetWriting(), Trusted: pulse.GetTrusted(),
-			Doubt:  trust.Doubt(pulse.GetDoubt()),
+			Doubt: trust.Doubt(pulse.GetDoubt()), Spoiled: pulse.GetSpoiled(),
 			Voters: trust.Configuration{Voters: roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, Index: pulse.GetReconfigured()},
 		})
 	}

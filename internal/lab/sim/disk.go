@@ -141,6 +141,25 @@ func (n *Node) FlipBit() {
 	n.disk.files, n.disk.lacking, n.disk.struck, n.disk.damaged = files, true, true, true
 }
 
+// SpoilLastBatch cuts a writer's power, which loses the mark of its log's last batch, and then overwrites a byte of that batch.
+func (n *Node) SpoilLastBatch() {
+	const page = 4096
+	n.disk.files = n.disk.files.AfterPowerCut(disk.KeepNothing{})
+	n.halt("power loss", true)
+	files := n.disk.files.Clone()
+	for _, name := range slices.Backward(slices.Sorted(slices.Values(filesUnder(files, path.Join(dataDir, "log"))))) {
+		content := must(disk.ReadFile(files, name))
+		if written := len(bytes.TrimRight(content, "\x00")); written > page {
+			content[written-page+1+n.c.dice.IntN(disk.SectorSize-2)] ^= 0xFF
+			must(0, disk.WriteFile(files, name, bytes.NewReader(content)))
+			break
+		}
+	}
+	n.c.note(n.Name, "the last batch is spoiled")
+	n.c.notePromises(n.storedID())
+	n.disk.files, n.disk.lacking, n.disk.struck = files.Clone(), true, true
+}
+
 // filesUnder returns the paths of the files below a directory that are not empty.
 func filesUnder(files disk.FS, dir string) (paths []string) {
 	names, _ := files.List(dir) // A new directory has neither a log nor a snapshot.

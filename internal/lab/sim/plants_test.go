@@ -196,6 +196,15 @@ var releasedBugs = []plant{
 
 // missingRules each take out one of the rules that keep an old disk harmless, or the voters agreed.
 var missingRules = []plant{
+	{"a spoiled batch passes for a torn one", "", []string{"WritersWithSpoiledBatchesWaitForTheOneThatMayHoldThem", "NoSpoiledBatchesLoseAChangeThatOneLogStillHolds"}, []edit{
+		{"storage/log/segment/dir.go", "n.spoiledFrom(segment, p.end)", "false"},
+	}},
+	{"a restart forgets that a batch was spoiled", "", []string{"WritersWithSpoiledBatchesWaitForTheOneThatMayHoldThem"}, []edit{
+		{"storage/log/segment/dir.go", "l.dir.noteSpoiled()", "error(nil)"},
+	}},
+	{"spoiled logs count toward the floor", "", []string{"TheOnlySoundCopyOfASpoiledBatchWinsThoughItFallsSilent"}, []edit{
+		{"cluster/trust/restart.go", "if r.spoiled {", "if false {"},
+	}},
 	{"no evidence for acknowledgements", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange", "ABareMajorityWithNoBucketRefusesAndRecovers"}, []edit{
 		{"cluster/trust/evidence.go", "	if r.awaited <= r.proven {\n", "if r.kind == raftpb.MsgAppResp { r.proven = max(r.proven, s.Quorums.majorityMark(r.mark)) }\nif r.awaited <= r.proven {\n"},
 	}},

@@ -71,6 +71,9 @@ func (h *history) reopen() (opened bool) {
 	if h.failed(err) {
 		return false
 	}
+	if store.Spoiled() {
+		h.t.Fatal("a torn write is taken for a spoiled one")
+	}
 	if with := slices.Concat(h.saved, h.inDoubt); holds(got, sum(with...), h.trimmed) {
 		h.saved = with
 	}

@@ -105,6 +105,12 @@ func (s *Store) Append(records ...Record) error {
 	return s.unlessFailed(func() error { return s.segments.Append(records...) })
 }
 
+// Spoiled reports whether the log has dropped an unreadable last batch that may have been synced. That outlasts restarts, until Settle.
+func (s *Store) Spoiled() bool { return s.segments.Spoiled() }
+
+// Settle says that the log again holds whatever was saved of such a batch. It is called by the goroutine that appends.
+func (s *Store) Settle() error { return s.unlessFailed(s.segments.Settle) }
+
 // Trim drops some of the oldest records that hold no entry after index. The newest always stays,
 // for its hard state.
 func (s *Store) Trim(index uint64) error {

@@ -1,5 +1,6 @@
 // Package segment keeps a log in numbered files of batches, with one sync for each batch. It tells
 // a torn last write, which it drops, from damage to what was synced, which is [record.ErrDamaged].
+// What may be either is dropped too, and reported by [Log.Spoiled].
 //
 // It starts no goroutine, reads no clock and holds no lock across a call of the file system, so the
 // simulator runs it.
@@ -35,8 +36,10 @@ type Dir struct {
 }
 
 // Exists says whether a log was published here.
-func (d Dir) Exists() (bool, error) {
-	_, err := d.FS.Stat(d.firstPath())
+func (d Dir) Exists() (bool, error) { return d.has(d.firstPath()) }
+
+func (d Dir) has(path string) (bool, error) {
+	_, err := d.FS.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -66,6 +69,9 @@ func (d Dir) Open(play func(record.Record) error) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{dir: d, first: first}
+	if l.spoiled, err = d.has(d.spoiledPath()); err != nil {
+		return nil, err
+	}
 	for n := first; l.tail == nil; n++ {
 		if err := l.replay(n, play); err != nil {
 			return nil, fmt.Errorf("%s: %w", d.segmentPath(n), missingIsDamage(err))
@@ -107,6 +113,12 @@ func (l *Log) replay(n number, play func(record.Record) error) error {
 			return record.Damaged("it has lost its seal")
 		}
 		return nil
+	}
+	if !p.sealed() && n.spoiledFrom(segment, p.end) {
+		l.spoiled = true
+		if err := l.dir.noteSpoiled(); err != nil {
+			return err
+		}
 	}
 	t, err := l.dir.reopenTail(n, segment, p)
 	if err == nil && p.sealed() {

@@ -19,6 +19,7 @@ type Log struct {
 	batch   []byte
 	highest uint64 // of all the entries so far
 	term    uint64 // of the last one
+	spoiled bool
 
 	mu sync.Mutex
 	// first is the oldest segment, and newest the last one that holds a record.
