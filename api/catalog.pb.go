@@ -464,8 +464,11 @@ type Read struct {
 	Linearizable bool                 `protobuf:"varint,4,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// Set when no bound is known.
 	StalenessUnknown bool `protobuf:"varint,5,opt,name=staleness_unknown,json=stalenessUnknown,proto3" json:"staleness_unknown,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The answer holds every change saved before this time of the cluster's. It rests on no clock of the node that answers.
+	// Absent when no bound is known.
+	FreshAt       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=fresh_at,json=freshAt,proto3" json:"fresh_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -531,6 +534,13 @@ func (x *Read) GetStalenessUnknown() bool {
 		return x.StalenessUnknown
 	}
 	return false
+}
+
+func (x *Read) GetFreshAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FreshAt
+	}
+	return nil
 }
 
 // Refused is an error detail: this attempt was certainly not applied.
@@ -1613,13 +1623,14 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x06_shard\"6\n" +
 	"\bStriping\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
-	"\astripes\x18\x02 \x01(\x06R\astripes\"\xba\x01\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\xf1\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x127\n" +
 	"\tstaleness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12\"\n" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12+\n" +
-	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\"!\n" +
+	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\x125\n" +
+	"\bfresh_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\afreshAt\"!\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xa0\x04\n" +
 	"\rCommitRequest\x12\x0e\n" +
@@ -1780,45 +1791,46 @@ var file_keelson_v1_catalog_proto_depIdxs = []int32{
 	20, // 10: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
 	4,  // 11: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
 	24, // 12: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	1,  // 13: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	1,  // 14: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	23, // 15: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
-	21, // 16: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
-	0,  // 17: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
-	22, // 18: keelson.v1.CommitRequest.schemas:type_name -> keelson.v1.CommitRequest.SchemasEntry
-	7,  // 19: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	12, // 20: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	6,  // 21: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	23, // 22: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	23, // 23: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	24, // 24: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	1,  // 25: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	5,  // 26: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	23, // 27: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	15, // 28: keelson.v1.ListFilesResponse.packed:type_name -> keelson.v1.PackedFiles
-	1,  // 29: keelson.v1.PackedFiles.templates:type_name -> keelson.v1.File
-	24, // 30: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
-	5,  // 31: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	1,  // 32: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	1,  // 33: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	3,  // 34: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	2,  // 35: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	8,  // 36: keelson.v1.CommitRequest.SchemasEntry.value:type_name -> keelson.v1.SchemaChange
-	7,  // 37: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	10, // 38: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	13, // 39: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	16, // 40: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	18, // 41: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	9,  // 42: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	11, // 43: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	14, // 44: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	17, // 45: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	19, // 46: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 13: keelson.v1.Read.fresh_at:type_name -> google.protobuf.Timestamp
+	1,  // 14: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	1,  // 15: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	23, // 16: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	21, // 17: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	0,  // 18: keelson.v1.CommitRequest.durability:type_name -> keelson.v1.Durability
+	22, // 19: keelson.v1.CommitRequest.schemas:type_name -> keelson.v1.CommitRequest.SchemasEntry
+	7,  // 20: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	12, // 21: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	6,  // 22: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	23, // 23: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	23, // 24: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	24, // 25: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	1,  // 26: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	5,  // 27: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	23, // 28: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	15, // 29: keelson.v1.ListFilesResponse.packed:type_name -> keelson.v1.PackedFiles
+	1,  // 30: keelson.v1.PackedFiles.templates:type_name -> keelson.v1.File
+	24, // 31: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 32: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	1,  // 33: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	1,  // 34: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	3,  // 35: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	2,  // 36: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	8,  // 37: keelson.v1.CommitRequest.SchemasEntry.value:type_name -> keelson.v1.SchemaChange
+	7,  // 38: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	10, // 39: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	13, // 40: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	16, // 41: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	18, // 42: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	9,  // 43: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	11, // 44: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	14, // 45: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	17, // 46: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	19, // 47: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }

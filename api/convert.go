@@ -114,6 +114,7 @@ func ReadOf(r model.Read) *Read {
 	return &Read{
 		Index: r.Index, Term: r.Term, Linearizable: r.Linearizable,
 		Staleness: StalenessOf(r.Staleness), StalenessUnknown: r.Staleness == model.UnknownStaleness,
+		FreshAt: OptionalTimeOf(r.FreshAt),
 	}
 }
 
@@ -126,6 +127,9 @@ func (r *Read) Model() model.Read {
 	}
 	if r.GetStaleness() != nil {
 		read.Staleness = r.Staleness.AsDuration()
+	}
+	if r.GetFreshAt() != nil {
+		read.FreshAt = r.FreshAt.AsTime()
 	}
 	return read
 }

@@ -19,9 +19,16 @@ const (
 	IndexHeader     = "Keelson-Index"
 	TermHeader      = "Keelson-Term"
 	StalenessHeader = "Keelson-Staleness"
+	FreshAtHeader   = "Keelson-Fresh-At"
 	// RefusedHeader holds the model.Reason of an error.
 	RefusedHeader = "Keelson-Refused"
 )
+
+// KnowsHeader lists the features of a listing that its caller honours, with commas between them. A page that needs another is refused.
+const KnowsHeader = "Keelson-Knows"
+
+// StripingFeature is the striping of a pending delete.
+const StripingFeature = "striping"
 
 // SetFreshnessHeaders puts a read's demands on its request.
 func SetFreshnessHeaders(header http.Header, fresh model.Freshness) {
@@ -66,6 +73,9 @@ func SetReadHeaders(header http.Header, read model.Read) {
 	} else {
 		header.Set(StalenessHeader, inSeconds(read.Staleness))
 	}
+	if !read.FreshAt.IsZero() {
+		header.Set(FreshAtHeader, read.FreshAt.Format(time.RFC3339Nano))
+	}
 }
 
 // ParseReadHeaders is the inverse of SetReadHeaders. What it cannot parse claims nothing.
@@ -73,6 +83,7 @@ func ParseReadHeaders(header http.Header) (read model.Read) {
 	read.Index, _ = strconv.ParseUint(header.Get(IndexHeader), 10, 64)
 	read.Term, _ = strconv.ParseUint(header.Get(TermHeader), 10, 64)
 	read.Linearizable, _ = strconv.ParseBool(header.Get(LinearizableHeader))
+	read.FreshAt, _ = time.Parse(time.RFC3339Nano, header.Get(FreshAtHeader))
 	read.Staleness = model.UnknownStaleness
 	if staleness, err := time.ParseDuration(header.Get(StalenessHeader)); err == nil {
 		read.Staleness = staleness

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -48,16 +49,22 @@ func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Fr
 		}
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		api.SetFreshnessHeaders(request.Header, fresh)
+		asked := time.Now()
 		response, err := c.routed.Do(request)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		read = api.ParseReadHeaders(response.Header)
-		results, err = parseInfluxResponse(response)
-		return err
+		if results, err = parseInfluxResponse(response); err != nil {
+			return err
+		}
+		return c.checkFresh(ctx, read, fresh.MaxStaleness, asked)
 	})
-	return results, read, err
+	if err != nil {
+		return nil, model.Read{}, err
+	}
+	return results, read, nil
 }
 
 func parseInfluxResponse(response *http.Response) ([]InfluxResult, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -38,9 +39,13 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 	var shared model.DeleteLists
 	var linearizable bool // Only the first page says so, and it holds of the listing as a whole.
 	for request.PageSize = pageSize; ; {
-		asked := connect.NewRequest(request)
+		asked, sent := connect.NewRequest(request), time.Now()
 		asked.Header().Set(api.PackedHeader, "1")
+		asked.Header().Set(api.KnowsHeader, api.StripingFeature)
 		res, err := c.catalog.ListFiles(ctx, asked)
+		if err == nil && request.PageToken == "" {
+			err = c.checkReply(ctx, request, res.Msg, sent)
+		}
 		if err != nil {
 			return model.Listing{}, err
 		}
@@ -71,13 +76,18 @@ func (c *Client) ListTables(ctx context.Context, fresh model.Freshness) (tables 
 	options := api.ListFilesRequestOf(model.Selection{}, fresh)
 	request := &api.ListTablesRequest{Linearizable: options.Linearizable, MinIndex: options.MinIndex, MaxStaleness: options.MaxStaleness}
 	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) error {
+		asked := time.Now()
 		res, err := c.catalog.ListTables(ctx, connect.NewRequest(request))
-		if err == nil {
-			tables, read = res.Msg.Tables, res.Msg.Read.Model()
+		if err != nil {
+			return err
 		}
-		return err
+		tables, read = res.Msg.Tables, res.Msg.Read.Model()
+		return c.checkFresh(ctx, read, fresh.MaxStaleness, asked)
 	})
-	return tables, read, err
+	if err != nil {
+		return nil, model.Read{}, err
+	}
+	return tables, read, nil
 }
 
 // Watch yields every change to a table after the given index, in order, and resumes on another node

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -47,8 +48,11 @@ func (t *turns) try(ctx context.Context, repeatable bool, minIndex uint64, attem
 func (c *Client) retrying(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
 		err = c.beginTurns(rpc.Changes(req.Spec().Procedure)).try(ctx, rpc.Repeatable(req.Any()), minIndexOf(req.Any()), func(ctx context.Context) (err error) {
-			res, err = next(ctx, req)
-			return err
+			asked := time.Now()
+			if res, err = next(ctx, req); err != nil {
+				return err
+			}
+			return c.checkReply(ctx, req.Any(), res.Any(), asked)
 		})
 		if err != nil {
 			return nil, api.ErrorOf(err)

@@ -16,6 +16,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Joining the right cluster](joining.md): What stops a node on a copy of the bucket from joining the original?
 - [One old disk in a bare majority](old-disks.md): Why does a bare majority write a ledger to the bucket?
 - [Worse damage halts, and the only copy stays](only-copy.md): What happens when several disks are rolled back?
+- [The cluster's time in each label](fresh-at.md): How does a caller notice a suspension that a node's clocks have missed?
 - [The log store](log-store.md): Why does the log have a format of its own?
 - [The archive](archive.md): Why is the log copied to the bucket, and what does waiting for that cost?
 - [Trust in the epoch as a lease](epoch.md): How does a writer know that no restore has ended its cluster?

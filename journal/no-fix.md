@@ -124,11 +124,6 @@ The finish must take the first one's windows, and would lose the others' only re
 A second model could not refute this for frozen windows, nor for a rollup while it stays cleared. Refusing such a delete on this build would fail requests during the roll, and reach none that a release has saved.
 It did refute it for a rollup that is set again, if the delete came before the clear: the remembered orders tell that user from the third, and every release empties those windows then. [That is fixed](bugs/old-delete-misses-frozen-windows.md#a-rollup-that-was-cleared-just-after-the-delete).
 
-## The second release's client and a revision by stripes
-
-The Go clients of the second and third releases send the same listing request. The third knows more fields and checks the old ones alike, so every answer that it takes, the second takes too.
-An answer with a revision by stripes is thus misread by the second, or refused to both. Holding the answer back until no such revision is pending [can take any time](bugs/old-client-and-a-striped-revision.md).
-
 ## A hang-up that a proxy hides
 
 A writer wakes from a pause, and finds a write W in a socket and a write C of the same point in the log. In one history C was answered and then W was sent, so W must win. In the other W was sent and given up,
@@ -242,3 +237,5 @@ The check makes a bounded number of requests. A sound store, and one that lets a
 
 A reader is cut off, and its machine is stopped and resumed with both clocks where they were. All that the process can see is as if no time had passed, and then it must give a small staleness.
 `CLOCK_BOOTTIME` would help where Linux itself suspends the machine and the wall clock is set back meanwhile. That was not built, and it misses a virtual machine that is paused. Linearizable reads use no clock.
+
+That holds only for the node. Its caller has another clock, so each answer now carries [the cluster's time](fresh-at.md).

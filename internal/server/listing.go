@@ -50,6 +50,9 @@ func (c catalogService) listPage(ctx context.Context, req *connect.Request[api.L
 	if err != nil {
 		return nil, err
 	}
+	if req.Msg.PageToken == "" {
+		l.knowsStriping = knowsStriping(req)
+	}
 	size := defaultPageSize
 	if req.Msg.PageSize != 0 {
 		size = int(min(req.Msg.PageSize, maxPageSize))
@@ -61,6 +64,9 @@ func (c catalogService) listPage(ctx context.Context, req *connect.Request[api.L
 		return nil, model.Refuse(model.OutOfRange, "the listing cannot go on; start it again without pageToken: %v", err)
 	} else if err != nil {
 		return nil, err
+	}
+	if files.needsStriping && !l.knowsStriping {
+		return nil, errNeedsStriping
 	}
 	if more && files.count == 0 {
 		return nil, admit.ErrNoRoomToReply

@@ -20,6 +20,8 @@ type pageOfFiles struct {
 	plain  []model.File
 	count  int
 	last   catalog.Cursor
+	// needsStriping is set if a pending delete in the page has that.
+	needsStriping bool
 	// bytes is the size of the page, of which the budget has yet to hear of some.
 	bytes, uncounted int
 }
@@ -57,6 +59,7 @@ func (p *pageOfFiles) fill(rows iter.Seq2[*catalog.Row, *model.File], size int, 
 		if p.count == size || !p.makeRoom(like.bytes+len(file.Meta), out) {
 			return true
 		}
+		p.needsStriping = p.needsStriping || annotated != nil && needsStriping(annotated)
 		switch p.count, p.last = p.count+1, row.Cursor(); {
 		case known:
 			p.packer.AddLike(like.position, &file)

@@ -33,6 +33,8 @@ type listing struct {
 	base      uint64    // the index of a paged catalog's base, or zero
 	// maxStaleness is what the first page was asked for, or nil.
 	maxStaleness *time.Duration
+	// knowsStriping is of the first page's caller, since a node may pass on the request for a later one.
+	knowsStriping bool
 }
 
 // listings holds the listings that have further pages. When it is full, a finished one goes first,

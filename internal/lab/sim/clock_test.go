@@ -34,7 +34,8 @@ func TestStalenessCountsASuspension(t *testing.T) {
 	}
 }
 
-func TestStalenessCountsASuspensionThatNoClockShows(t *testing.T) {
+// The node understates its staleness, and a caller sees that from the cluster's time in the label.
+func TestFreshAtShowsASuspensionThatNoClockCounts(t *testing.T) {
 	s := Start(t, Config{Writers: 3, Readers: 1})
 	s.ExceedPromises()
 	leader, _ := s.Writers()
@@ -47,9 +48,13 @@ func TestStalenessCountsASuspensionThatNoClockShows(t *testing.T) {
 	reader.Resume()
 	s.Run(time.Millisecond)
 	var wrong error
-	if _, label := reader.Read(); label.Staleness < time.Minute {
+	_, label := reader.Read()
+	if label.Staleness < time.Minute {
 		wrong = fmt.Errorf("it calls itself %v stale", label.Staleness)
 	}
-	known.Bug(t, wrong)
+	known.Needs(t, known.AClockCountsASuspension, wrong)
+	if age := s.trueTime().Sub(label.FreshAt); age < time.Minute || age > time.Minute+time.Second {
+		t.Errorf("its label shows a time %v ago", age)
+	}
 	reader.Crash()
 }

@@ -74,7 +74,7 @@ func (s *Service) labeled() (*state.View, model.Read) {
 		return nil, model.Read{Staleness: model.UnknownStaleness}
 	}
 	if isHalted(view) {
-		read.Staleness = model.UnknownStaleness
+		read.Staleness, read.FreshAt = model.UnknownStaleness, time.Time{}
 	}
 	return view, read
 }

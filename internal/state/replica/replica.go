@@ -203,5 +203,8 @@ func (r *Replica) Read(now time.Time) (*state.View, model.Read) {
 	if s.view != nil {
 		label.Position = s.view.Position()
 	}
+	if s.view != nil && s.view.Started() && label.Staleness != model.UnknownStaleness {
+		label.FreshAt = time.Unix(0, s.view.Clock().Wall).UTC()
+	}
 	return s.view, label
 }
