@@ -111,6 +111,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
 - [When a rollup may stand in](stand-ins.md): Why does an answer not depend on the table that it is read from?
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
+- [A field of several types](mixed-types.md): Which type does a column get, and why did that depend on how it was read?
 - [Evaluating InfluxQL](influxql-levels.md): Why did InfluxDB's builder have to go, and what is left of its evaluator?
 - [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?
 - [Finding the series of years of files](series-digest.md): How is `SHOW TAG VALUES` answered without reading every file?
