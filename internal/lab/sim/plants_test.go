@@ -127,7 +127,7 @@ var releasedBugs = []plant{
 	}},
 	{"a majority's word is enough", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange"}, []edit{
 		{"cluster/trust/quorum.go", "if q.Alone {", "if true {"},
-		{"cluster/trust/restart.go", "case voters.Strong(answered) &&", "case false &&"},
+		{"cluster/trust/restart.go", "case voters.Strong(counts) &&", "case false &&"},
 	}},
 	{"writers that restart together vouch for each other", Saved, []string{"WritersRolledBackTogetherAcceptNoChange"}, []edit{
 		{"cluster/trust/restart.go", "(r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket)", "true"},
