@@ -11,12 +11,11 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // shows compares the JSON of a statement's values, without their times.
-func (s server) shows(statement, want string) client.InfluxResult {
+func (s server) shows(statement, want string) {
 	s.t.Helper()
 	result, values := s.ask(statement), []any{}
 	for _, series := range result.Series {
@@ -27,7 +26,6 @@ func (s server) shows(statement, want string) client.InfluxResult {
 	if got, _ := json.Marshal(values); string(got) != want {
 		s.t.Errorf("%s\n got %s %s\nwant %s", statement, got, result.Error, want)
 	}
-	return result
 }
 
 func TestEachColumnHasOneJSONType(t *testing.T) {
