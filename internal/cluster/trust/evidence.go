@@ -170,6 +170,8 @@ func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, 
 		return nil, 0 // A strong quorum has been keeping up, and is quicker.
 	case leading && e.Wait(s.Now) < timers.Straggler && s.Quorums.majorityMark(r.mark) == r.first:
 		return nil, 0 // That entry is empty, and the changes behind it would have to wait for a second write.
+	case leading && e.Wait(s.Now) < timers.Straggler && s.Quorums.majorityMark(r.mark) < s.Last.Index && e.pace.slow():
+		return nil, 0 // The changes that were held back during the last write are just behind.
 	case !leading && Newer(e.ledger.Saved, s.Last):
 		return nil, 0
 	// A leader may find its own term there, taken by a candidate that then lost to a strong quorum.

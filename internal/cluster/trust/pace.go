@@ -73,4 +73,7 @@ func (p *pace) ended(now time.Duration, err error) {
 	}
 }
 
+// slow reports whether the last write took so long that a leader held changes back meanwhile.
+func (p *pace) slow() bool { return p.last-p.start > timers.SlowBucket }
+
 func (p *pace) failing() bool { return p.failed && p.last >= p.failingAt }

@@ -72,6 +72,23 @@ func TestASlowBucketVouchesForARestartedWriter(t *testing.T) {
 	atMost(t, "time with no change saved", outage(s, 100*ms, 120*time.Second, leader, f[2], f[3]), promised)
 }
 
+// The leader holds a change back once a write of the ledger has taken a second. That must not cost it a third write.
+func TestAChangeWaitsForTwoWritesOfASlowLedgerAtMost(t *testing.T) {
+	const call = 1500 * ms
+	sim.InSeeds(t, 8, func(t *testing.T, seed uint64) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, f := s.Writers()
+		f[0].Crash()
+		s.Manners.Even = true
+		all(s, func(n *sim.Node) { n.BucketLatency = call })
+		s.Run(5 * time.Second)
+		for late := time.Duration(0); late < call; late += 200 * ms {
+			s.Run(late)
+			s.Commit(leader).Succeeds(2*call + promptly)
+		}
+	})
+}
+
 // The runbook's replacement: add a writer, and remove the dead one. Power fails soon after the
 // removal has been answered, and two of the three writers come back.
 func TestAnAnsweredRemovalOutlastsAPowerCut(t *testing.T) {
