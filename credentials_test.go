@@ -10,10 +10,12 @@ import (
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAnEmbeddedReaderCommitsWithTheRightOfItsToken(t *testing.T) {
+	need.Long(t)
 	dir, config := t.TempDir(), loneWriter()
 	check(identity.Init(dir, nil, time.Hour))
 	var reader *keelson.Node

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -139,6 +140,7 @@ func TestAFileOnWhichOwnsPanicsIsNamedAndKillsNoWriter(t *testing.T) {
 }
 
 func TestAStuckExecutorCallStopsNoLaterTerm(t *testing.T) {
+	need.Long(t)
 	var called atomic.Bool
 	release := make(chan struct{})
 	t.Cleanup(func() { close(release) }) // after the nodes have stopped

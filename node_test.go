@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -143,6 +144,7 @@ func startCluster(t *testing.T) ([]*member, *client.Client) {
 }
 
 func TestNoCommitFailsInARollingRestart(t *testing.T) {
+	need.Long(t)
 	members, c := startCluster(t)
 	restarting, done := context.WithCancel(t.Context())
 	var saved atomic.Int64

@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestOneLostRequestHoldsUpNoUploadOrRead(t *testing.T) {
+	need.Long(t)
 	key := windFile().Key
 	store, err := url.Parse(s3Endpoint)
 	check(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,6 +28,7 @@ func (merging) Rewrite(_ context.Context, _ model.Objects, inputs []model.File) 
 }
 
 func TestStatusNamesATableWhoseMergesNoWriterCanCheckUntilItsCompactorsAreTrusted(t *testing.T) {
+	need.Long(t)
 	m := startMaintained(t, windOnly{}, windOnly{}, windOnly{})
 	config := loneWriter()
 	config.Name, config.Role, config.Bucket, config.ExpectWriters = "c0", model.Compactor, m.bucket, 0

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/internal/level"
 )
@@ -217,6 +218,7 @@ func (d *dev) checkTotals(t *testing.T) {
 }
 
 func TestDevRunsASampleAndResumes(t *testing.T) {
+	need.Long(t)
 	dir := t.TempDir()
 	d := startDev(t, dir, "--port", devPorts(t), "--readers", "1")
 	if len(d.Nodes) != 5 || d.Nodes[0].Name != "writer-1" || d.Nodes[4].Role != "compactor" || d.Bucket.Name != "keelson" {

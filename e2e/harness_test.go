@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,8 +37,10 @@ type cluster struct {
 	shed *atomic.Int64
 }
 
+// start makes its test a long one. A quick run keeps the tests of `keelson dev`, which starts a cluster of its own.
 func start(t *testing.T, config local.Config) cluster {
 	t.Helper()
+	need.Long(t)
 	return cluster{localtest.Start(t, config), t, new(atomic.Int64)}
 }
 

@@ -182,7 +182,14 @@ type cluster struct {
 	stops []func()
 }
 
+// startCluster makes its test a long one, since a cluster takes seconds to start and stop.
 func startCluster(t testing.TB) cluster {
+	need.Long(t)
+	return startQuickCluster(t)
+}
+
+// startQuickCluster is for the few tests that a quick run keeps.
+func startQuickCluster(t testing.TB) cluster {
 	return startClusterWith(t, keelson.Config{Role: model.Reader})
 }
 

@@ -67,6 +67,7 @@ func nested(form, innermost string, depth int) string {
 }
 
 func TestACostlyStatementIsAnsweredOrRefusedWithinTheNodesMemory(t *testing.T) {
+	need.Long(t)
 	c := startCapped(t)
 	wide := "wide f=1"
 	for i := range 500 {

@@ -57,6 +57,7 @@ func (d draws) nonsense(depth int) string {
 }
 
 func TestNoStatementEndsOrHangsTheNode(t *testing.T) {
+	need.Long(t)
 	c := startCapped(t)
 	for i, mixed := range []string{"1", "2i", "true", `"a"`, "3u", "-1"} {
 		c.write(fmt.Sprintf(`m,k=%d v=%[2]d.5,n=-%[2]di,u=%[2]du,s="%[2]d",b=true,mixed=%s %[2]d000`, i%2, i, mixed), `other,v=a k=1,n="a" 0`)

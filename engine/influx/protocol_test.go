@@ -34,7 +34,7 @@ func TestTheJSONIsInfluxDBsByteForByte(t *testing.T) {
 
 func TestRequests(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startQuickCluster(t)
 	c.write(threePoints...)
 	q := func(text string) string { return "q=" + url.QueryEscape(text) }
 

@@ -159,7 +159,7 @@ func (q *question) result(table string, meaning [][]fact) (result client.InfluxR
 
 func TestAnswersMeanWhatTheManualSays(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := startQuickCluster(t)
 	for seed := range need.Seeds(modelSeeds) {
 		d, name := newDraws(seed), fmt.Sprint("wind", seed)
 		table, lines := d.facts(), []string{}

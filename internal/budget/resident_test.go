@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestANodeIsTightBeforeItIsCramped(t *testing.T) {
@@ -19,6 +21,7 @@ func TestANodeIsTightBeforeItIsCramped(t *testing.T) {
 }
 
 func TestAnIdleNodeNoticesThatItsMemoryHasBeenFreed(t *testing.T) {
+	need.Long(t)
 	runtime.GC()
 	others, _ := liveHeap()
 	heap := 2*others + 128<<20

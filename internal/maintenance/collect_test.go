@@ -11,6 +11,7 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -99,6 +100,7 @@ func limiter(perSecond int, refusals *int) func(context.Context, func() error) e
 }
 
 func TestALargeExpiryKeepsToTheBucketsRateThroughAChangeOfLeader(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		files := c.expiredFiles(100_000)
 		var refusals int

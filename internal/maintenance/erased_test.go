@@ -31,6 +31,7 @@ func (c *cluster) awaitErased(index uint64, limit time.Duration, keys ...string)
 }
 
 func TestNoDeleteIsErasedWhileAnUncommittedCopyHoldsItsRows(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes
@@ -105,6 +106,7 @@ func TestAMergeThatWasPickedBeforeADeleteAndClaimedAfterCopiesNoDeletedRow(t *te
 }
 
 func TestAnUploadFromAFastClockHoldsUpNoErasure(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		c.elect()
 		file := c.write("raw", point(0, "a", 1))
@@ -230,6 +232,7 @@ func TestADeleteWaitsForAnUploadThatAClientAndTheStoreDatedAhead(t *testing.T) {
 }
 
 func TestADeleteWaitsForACopyWhoseIDIsALittleAhead(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes

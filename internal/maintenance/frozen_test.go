@@ -11,6 +11,7 @@ import (
 )
 
 func TestRetentionInAChainWaitsForTheRollupThatFeedsIt(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "minutes", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
 		c.rollUp("minutes", "hours", time.Hour)
@@ -53,6 +54,7 @@ func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
 }
 
 func TestAWiderWindowThatWouldFreezeThePresentIsRefused(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)
 		c.expiringHour()

@@ -45,6 +45,7 @@ func (c *cluster) remove(files ...model.File) model.Position {
 }
 
 func TestAHoldKeepsItsOwnObjectsAndNoOthersUntilItEnds(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		c.elect()
 		before, held := c.write("raw", point(0, "a", 1)), c.write("raw", point(1, "a", 1))
@@ -158,6 +159,7 @@ func TestAHoldThatIsReleasedDuringACollectionLeavesNothing(t *testing.T) {
 }
 
 func TestALaterBackupStaysWholeWhenAnEarlierOneIsRestored(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		old := c.elect()
 		c.nextCheckpoint()

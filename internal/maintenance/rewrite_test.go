@@ -174,6 +174,7 @@ func TestRowsOfAWideFileDoNotOutstayTheirRetention(t *testing.T) {
 }
 
 func TestAWideFileThatFastClocksDatedIsTrimmed(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		var rows []row
 		for h := -48 * time.Hour; h < 0; h += 30 * time.Minute {

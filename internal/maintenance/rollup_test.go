@@ -94,6 +94,7 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 }
 
 func TestAWindowThatTheCutoffDividesKeepsItsRowsAndItsSum(t *testing.T) {
+	need.Long(t)
 	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Hour)
 		c.write("raw", point(-14*time.Hour, "a", 1))
@@ -209,6 +210,7 @@ func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 }
 
 func TestALeaderThatCannotReadAWindowLeavesItsRollupAndItsFiles(t *testing.T) {
+	need.Long(t)
 	for name, executor := range map[string]model.Executor{"no executor": nil, "some files": oneRowOnly{}} {
 		t.Run(name, func(t *testing.T) {
 			atEachLevel(t, func(c *cluster) {
@@ -265,6 +267,7 @@ func TestManyUnreadableWindowsCostLittleAndHoldUpNoOther(t *testing.T) {
 }
 
 func TestOnlyAFewScatteredUnreadableWindowsAreNamed(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)
 		for minute := -2000 * time.Minute; minute < 0; minute += 2 * time.Minute {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,6 +22,7 @@ func TestADeleteIsErasedOnceEveryClockHasBeenSetBack(t *testing.T) {
 }
 
 func TestADeadlineThatFastClocksHaveGivenIsKept(t *testing.T) {
+	need.Long(t)
 	for ahead, kept := range map[time.Duration]time.Duration{30 * time.Minute: 29 * time.Minute, 1000 * time.Hour: 59 * time.Minute} {
 		t.Run(ahead.String(), func(t *testing.T) { deleteUnderFastClocks(t, ahead, kept) })
 	}
@@ -40,6 +42,7 @@ func deleteUnderFastClocks(t *testing.T, ahead, kept time.Duration) {
 }
 
 func TestADeadlineOfClocksThatAreDaysFastIsKept(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		c.elect()
 		file := c.write("raw", point(0, "a", 1))

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 func TestABatchOfDeletesShrinksUntilItIsAnswered(t *testing.T) {
+	need.Long(t)
 	const files = 400
 	for _, perKey := range []time.Duration{200 * time.Millisecond, 5 * time.Second} {
 		t.Run(perKey.String(), func(t *testing.T) {

@@ -164,6 +164,7 @@ func (x bulky) Rollup(ctx context.Context, objects model.Objects, task model.Rol
 
 // A proxy's limit, or a link that drops full packets, spares every short write.
 func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
+	need.Long(t)
 	for name, fault := range map[string]func(context.Context, func() error) error{"fail": failWith(errLost), "hang": hang} {
 		for struck, moves := range map[int]int{1: 1, 3: 0} {
 			t.Run(fmt.Sprint(name, " on ", struck), func(t *testing.T) {

@@ -326,6 +326,7 @@ func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
 
 // A follower's pass may be the luckiest of many, or from just before the throttling began.
 func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T) {
+	need.Long(t)
 	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: narrow, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
@@ -411,6 +412,7 @@ func TestASharedFaultDoesNotHideTheLeadersOwn(t *testing.T) {
 }
 
 func TestAFaultThatNoTrialShowsDoesNotSendTheLeadRound(t *testing.T) {
+	need.Long(t)
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		hidden := on("create data", func(_ context.Context, call func() error) error {

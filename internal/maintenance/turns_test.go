@@ -83,6 +83,7 @@ func (p pickingByTheSecond) Pick(_ time.Time, files []model.File) []model.File {
 }
 
 func TestACrowdedHourIsMergedInParts(t *testing.T) {
+	need.Long(t)
 	const seconds, eachSecond = 30, 700
 	scenario(t, func(c *cluster) {
 		for i := range time.Duration(seconds * eachSecond) {

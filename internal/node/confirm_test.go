@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -15,6 +16,7 @@ func TestAMergeEntersTheLogOnlyOnceAWriterHasSeenItsOutput(t *testing.T) {
 }
 
 func TestAWriterThatCannotReadTheBucketHasAnotherConfirmAMerge(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	leader := c.leader() // which feeds no compactor
 	for name := range c.nodes {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -30,6 +31,7 @@ func oldSite(t *testing.T, at level.Level) *cluster {
 }
 
 func TestAnOldClusterServesOnlyOnceItsWritersHaveConvertedIt(t *testing.T) {
+	need.Long(t)
 	for at := level.Oldest; at < level.Served; at++ {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
 			c := oldSite(t, at)

@@ -25,6 +25,7 @@ import (
 // A follower can be stopped after it has stored a saved change, and before it has heard that. It has then applied no more
 // than its witness names, just like the last writer here.
 func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testing.T) {
+	need.Long(t)
 	for name, delay := range map[string]time.Duration{"on a quick bucket": 0, "on a slow bucket": 1100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			c := newSettledCluster(t)
@@ -51,6 +52,7 @@ func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testin
 }
 
 func TestNoWriterServesOnACopyThatLacksAnObject(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.save("w1")
 	c.uploadSaved()

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 3)
 	c.save("w1")
 	c.stop("w3")

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -46,6 +47,7 @@ func checkOutlastsShortage(t *testing.T, failing disk.Op, errno syscall.Errno) {
 }
 
 func TestAWriterOutlastsAFullDisk(t *testing.T) {
+	need.Long(t)
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
 		t.Run(errno.Error(), func(t *testing.T) { checkOutlastsShortage(t, disk.OpWrite, errno) })
 	}
@@ -53,5 +55,6 @@ func TestAWriterOutlastsAFullDisk(t *testing.T) {
 
 // NFS and thin volumes take the write, and say only then that it did not fit.
 func TestAWriterOutlastsADiskThatIsFoundFullAtASync(t *testing.T) {
+	need.Long(t)
 	checkOutlastsShortage(t, disk.OpSync, syscall.ENOSPC)
 }

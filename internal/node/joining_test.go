@@ -101,6 +101,7 @@ func TestNoNodeOnACopyOfTheBucketJoinsTheOriginal(t *testing.T) {
 
 // A mirror's witnesses change as the original's do, so only its name gives it away.
 func TestNoNodeOnAMirrorOfTheBucketJoinsTheOriginal(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 1)
 	mirror := newSite(t, c.bucket, 1)
 	mirror.place.Prefix = "mirror/"

@@ -317,6 +317,7 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 }
 
 func TestASilentRouteIsClosedByItsReceiver(t *testing.T) {
+	need.Long(t)
 	c := newCluster(t, 1)
 	stranger := peer.Identity{
 		Member: roster.Member{ID: 7, Name: "w7", Role: model.Writer, Address: "127.0.0.1:1"},

@@ -28,6 +28,7 @@ func TestAWriterThatWasRemovedStaysOutOfTheRestoredCluster(t *testing.T) {
 }
 
 func TestARemovedWritersFirstHostStaysOutOfTheRestoredCluster(t *testing.T) {
+	need.Long(t)
 	for _, startsOver := range []bool{false, true} {
 		t.Run(fmt.Sprint("it has started over: ", startsOver), func(t *testing.T) {
 			c := newSettledCluster(t)

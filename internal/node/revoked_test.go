@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -58,6 +59,7 @@ func TestARevocationAtOneWriterReachesEveryNode(t *testing.T) {
 }
 
 func TestAWritersRevocationsCountUntilItIsRemoved(t *testing.T) {
+	need.Long(t)
 	c, _ := newClusterRevokingAlice(t)
 	c.revocations["w4"] = new(identity.Revocations)
 	c.start("w4", model.Writer)
@@ -76,6 +78,7 @@ func TestAWritersRevocationsCountUntilItIsRemoved(t *testing.T) {
 }
 
 func TestARevocationOutlastsARestartWhileItsWriterIsDown(t *testing.T) {
+	need.Long(t)
 	c, _ := newClusterRevokingAlice(t)
 	c.await("all writers vote", func() bool { return len(c.nodes["w2"].replica.Roster().Voters().New) == 3 })
 	c.save("w2")
@@ -149,6 +152,7 @@ func TestANameThatWasTakenBackDoesNotReturnWithAWriterThatWasDown(t *testing.T) 
 
 // A writer that starts again with what it had in memory is like one that was paused.
 func TestAWriterThatHeardAnOlderListTakesNoNameAway(t *testing.T) {
+	need.Long(t)
 	c, _ := newClusterWhoseSecondWriterMissedAlice(t)
 	c.stop("w3")
 	c.start("w2", model.Writer)

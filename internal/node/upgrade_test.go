@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestADirectoryIsUpgradedWithItsCluster(t *testing.T) {
+	need.Long(t)
 	store := bucket.NewMemory(time.Now)
 	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.Served}
 	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {

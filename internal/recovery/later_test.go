@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -22,6 +23,7 @@ import (
 
 // The deletes of a week finished one after another, and a restore has them all pending at once.
 func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
+	need.Long(t)
 	const deletes = 3 * tables.MaxDeletes
 	r := newRuin(t)
 	backup := r.backUp(t)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -131,11 +132,13 @@ func (r ruin) checkReservation(t *testing.T, mistake uint64) error {
 }
 
 func TestAnUndoHoldsNoMoreThanItReserves(t *testing.T) {
+	need.Long(t)
 	r := newRuin(t)
 	check(t, r.checkReservation(t, r.eraseMany(t, 50_000, 2)))
 }
 
 func TestAnUndoHoldsNoMoreThanItReservesForLongKeys(t *testing.T) {
+	need.Long(t)
 	r := newRuin(t)
 	check(t, r.checkReservation(t, r.eraseMany(t, 50_000, 128)))
 }
@@ -161,6 +164,7 @@ func TestAnUndoThatIsRefusedForMemoryNeedNotBeRepeatedToKeepItsObjects(t *testin
 }
 
 func TestASmallUndoHoldsNoMoreThanItReservesBesideALargeDelete(t *testing.T) {
+	need.Long(t)
 	r, mistake := mistaken(t)
 	r.eraseMany(t, 50_000, 128)
 	check(t, r.checkReservation(t, mistake))

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -64,6 +65,7 @@ func TestTheGraceStandsStillDuringADryRun(t *testing.T) {
 }
 
 func TestAnUndoKeepsTheGraceStillWheneverItIsConfirmed(t *testing.T) {
+	need.Long(t)
 	for wait := time.Duration(0); wait <= tables.UndoLease+2*time.Second; wait += time.Second {
 		synctest.Test(t, func(t *testing.T) {
 			r, mistake := mistaken(t)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
@@ -145,6 +146,7 @@ func (r ruin) merge(t *testing.T, inputs ...model.File) model.File {
 
 // The node that runs the undo stops before each of its steps in turn. The files take several entries to stage.
 func TestALiveUndoLeavesOneWholeHistoryWhereverItStops(t *testing.T) {
+	need.Long(t)
 	const files = 3 * jobs.MaxFiles
 	for steps, done := 0, false; !done; steps++ {
 		r := newRuin(t)

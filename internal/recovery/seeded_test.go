@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -70,6 +71,9 @@ var wanderings = []struct {
 func TestSeededRestoresGiveThePointsOfTheModel(t *testing.T) {
 	for seed := range uint64(wanderSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if seed >= wanderSeeds/10 {
+				need.Long(t)
+			}
 			t.Parallel()
 			w := &wanderer{ruin: newRuinAt(t, level.Five+level.Level(seed%2)), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 			w.checkpoint(t)

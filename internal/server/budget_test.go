@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/model"
@@ -81,6 +82,7 @@ func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) 
 }
 
 func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r := start(t)
 	r.add("wind", 5000)

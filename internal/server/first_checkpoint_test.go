@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -37,6 +38,7 @@ func TestAnOrderWaitsForTheFirstCheckpoint(t *testing.T) {
 }
 
 func TestNoOrderIsQueuedWhileTheClusterForms(t *testing.T) {
+	need.Long(t)
 	r := startWith(t, roster.Found("test", 1, servertest.Founder, 3))
 	r.solo.Change(func(s *servertest.Solo) { s.Proposed = func() { t.Error("it is proposed") } })
 	r.maintain("SetRetention", aRetention, http.StatusServiceUnavailable, "has not formed", refusedDetail)
@@ -51,6 +53,7 @@ func (c leaderless) Status() roster.Status {
 }
 
 func TestNoOrderWaitsForACheckpointThatNoLeaderCanMake(t *testing.T) {
+	need.Long(t)
 	members := roster.Found("test", 1, servertest.Founder, 1)
 	young := &youngCluster{Solo: servertest.NewSolo(t, members)}
 	r := startWith(t, members, func(cfg *Config) {

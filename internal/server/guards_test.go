@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -49,6 +50,7 @@ type tagged struct{ model.Streamer }
 func (tagged) Abilities() model.Abilities { return model.Abilities{KeepsTags: true} }
 
 func TestAReaderAsksTheWritersWhetherTheirRollupsKeepTags(t *testing.T) {
+	need.Long(t)
 	for _, keep := range []bool{false, true} {
 		members, _ := servertest.Fleet(1, 1)
 		writer := startWith(t, members).reading()

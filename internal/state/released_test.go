@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -88,8 +89,11 @@ func eachHistory(t *testing.T, test func(*testing.T, *state.State, []step)) {
 	if len(paths) == 0 {
 		t.Fatalf("no histories: %v", err)
 	}
-	for _, path := range paths {
+	for i, path := range paths {
 		t.Run(path, func(t *testing.T) {
+			if i%10 != 0 {
+				need.Long(t)
+			}
 			t.Parallel()
 			s, steps, err := readHistory(path)
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -157,6 +158,7 @@ func (a adoptedTable) Check(t *rapid.T) {
 }
 
 func TestAdoptedRowsAreQueriedRolledUpMergedAndErasedLikeWrittenOnes(t *testing.T) {
+	need.Long(t)
 	rapid.Check(t, func(t *rapid.T) {
 		table := adoptedTable{newFakeNode(), map[adoptedPoint]float64{}}
 		table.node.Unversioned, table.node.AtLevel = false, 5

@@ -91,6 +91,7 @@ func flipEach(t *testing.T, n *fakeNode, bits ...int) {
 }
 
 func TestAFlippedBitGivesTheRightAnswerOrAnError(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	n := nodeWith(enginetest.Released(t, "fresh"))
 	flipEach(t, n, 0)

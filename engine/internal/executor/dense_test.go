@@ -18,6 +18,7 @@ import (
 )
 
 func TestSmoothReadingsAreMergedIntoFewBytes(t *testing.T) {
+	need.Long(t)
 	const seconds = 30
 	for shape, most := range map[int]float64{0: 0.55, 2: 1.5} {
 		n, feed := newFakeNode(), turbines.Feed{Shape: turbines.Shapes()[shape], Table: "m", Gateways: 1, Start: 1.8e18, Smooth: true}

@@ -76,6 +76,7 @@ func TestPostsOutOfOrderAreReadOnce(t *testing.T) {
 }
 
 func TestABacklogWithMoreResentPointsThanFitIsNotRepaired(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const seconds = 58
 	feed := turbines.Feed{Shape: turbines.Shapes()[0], Table: "m", Gateways: 2, Start: 1.8e18, Smooth: true}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -114,6 +115,7 @@ func forge(t *rapid.T, cells []storedCell) []storedCell {
 }
 
 func TestAComparisonPassesJustTheRightCellsInAnyLayout(t *testing.T) {
+	need.Long(t)
 	rapid.Check(t, func(t *rapid.T) {
 		n := newFakeNode()
 		var given []storedCell

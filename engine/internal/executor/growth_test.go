@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,6 +33,7 @@ func loadFlags(t *testing.T, n *fakeNode, units int) {
 }
 
 func TestAFoldGrowsNoFurtherThanTheBudgetWhateverItsLimit(t *testing.T) {
+	need.Long(t)
 	const heap, units = 24 << 20, 10_000
 	n := newFakeNode()
 	loadFlags(t, n, units)

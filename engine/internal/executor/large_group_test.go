@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,6 +41,7 @@ func deleteFromOriginal[Row any](t *testing.T, rows []Row, perGroup, outputs int
 
 // The same rows in small row groups show that only the size of the group is at fault.
 func TestASmallWriterDeletesFromAVeryLargeRowGroup(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	rows, kw := make([]foreignRow, 1_000_000), 1.0
 	for i := range rows {
@@ -93,6 +95,7 @@ func configs(count, texts int) []configRow {
 }
 
 func TestTheTextsOfADictionaryArePiledInSteps(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const rows, memory = 20_000, 1 << 20
 	n := newFakeNode()
@@ -136,6 +139,7 @@ func TestTimestampFieldsAreCountedAsTheStringsThatTheyBecome(t *testing.T) {
 
 // The engine's files have no dictionary for a field, and these texts repeat too far apart to compress.
 func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	rows := configs(100_000, 10_000)
 	// The file is small, so its first job has one key. That error gets the next job the most.
@@ -149,6 +153,7 @@ func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
 
 // The outputs share the rows out evenly, and all the texts fall to the first of them.
 func TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const outputs, perOutput, texts = 128, 2000, 500
 	rows := make([]configRow, outputs*perOutput)

@@ -7,11 +7,13 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Each pile that a merge writes is one row group.
 func TestAMergeHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	n := newFakeNode()
 	n.WriteSeries(t, 60, 100)

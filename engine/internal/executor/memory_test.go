@@ -144,6 +144,7 @@ func TestSparseTagsTakeNoMemoryForTheirEmptySlots(t *testing.T) {
 }
 
 func TestAMergeHoldsLittleOfOneInstant(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const writes, series = 40, 10
 	n, text := newFakeNode(), strings.Repeat("x", 1000)

@@ -30,6 +30,7 @@ func loadReadings(t *testing.T, n *fakeNode, first, meters, fields int) {
 }
 
 func TestARollupInPassesHoldsLittleOfItsOutput(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const meters = 80_000
 	n := newFakeNode()
@@ -96,6 +97,7 @@ func (o countedOutput) Finish(output model.Output) error {
 }
 
 func TestTheLastOutputOfARollupGrowsOnlyWithinTheBudget(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	n := newFakeNode()
 	loadReadings(t, n, 0, 80_000, 10)
@@ -208,6 +210,7 @@ func TestTheLeastNodeRollsUpItsOwnRollupOfLongNames(t *testing.T) {
 }
 
 func TestTheLeastWriterChecksAndCopiesWhatALargeNodeMadeOfLongTexts(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	n := newFakeNode()
 	for write := range 12 {

@@ -10,10 +10,12 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAWriteIsChargedForItsColumns(t *testing.T) {
+	need.Long(t)
 	n := newFakeNode()
 	var wide strings.Builder
 	for table := range 20 {
@@ -93,6 +95,7 @@ func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
 }
 
 func TestAWriteIsChargedForTheCopiesOfItsStrings(t *testing.T) {
+	need.Long(t)
 	n := newFakeNode()
 	body := strings.Repeat(`m f="`+strings.Repeat("x", 2000)+"\" 1\n", 1000)
 	release := n.LeaveRoom(model.IngestMemory, int64(5*len(body)))

@@ -198,6 +198,7 @@ func numbered(count int, format string) string {
 }
 
 func TestARequestMayHaveAnyNumberOfNames(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		text   string

@@ -82,6 +82,7 @@ func TestTemplatesChangeNoResult(t *testing.T) {
 }
 
 func TestATemplateTakesTheLinesOfItsForm(t *testing.T) {
+	need.Long(t)
 	const lines = 2 * mostSlots
 	for _, form := range forms {
 		spell := func(n int) (text []byte) {

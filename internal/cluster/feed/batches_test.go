@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -118,6 +119,7 @@ func (b burial) wave(thousands int) int {
 }
 
 func TestNoMessageGrowsWithTheTombstonesThatAReaderLacks(t *testing.T) {
+	need.Long(t)
 	b := newBurial(t, true)
 	b.wave(3)
 	sent := b.wave(60)

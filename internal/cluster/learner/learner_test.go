@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -38,6 +39,7 @@ func awaitVisible(s *sim.Script, reader *sim.Node, limit time.Duration) {
 
 // The ids are random, so in one cluster of sixty some follower gets a single reader.
 func TestReadersSpreadOverTheFollowersAndFewMoveWhenOneGoes(t *testing.T) {
+	need.Long(t)
 	const clusters = 3
 	var least int
 	for seed := range uint64(clusters) {

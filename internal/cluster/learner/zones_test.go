@@ -34,6 +34,7 @@ func TestAReaderPrefersASoundFollowerInItsOwnZone(t *testing.T) {
 }
 
 func TestTheLeadersZoneReturnsWithoutMovingTheLeadOrSlowingSaves(t *testing.T) {
+	need.Long(t)
 	for name, fault := range map[string]struct{ lose, regain func(*sim.Node) }{
 		"frozen":      {(*sim.Node).Pause, (*sim.Node).Resume},
 		"powered off": {(*sim.Node).PowerOff, (*sim.Node).Start},

@@ -135,6 +135,7 @@ func TestAPlainCommitIsArchivedWithinFourTenthsOfASecond(t *testing.T) {
 }
 
 func TestALeaderThatAloneCannotArchiveCostsOneDelayOfUnderASecond(t *testing.T) {
+	need.Long(t)
 	for _, size := range []int{3, 7} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			s, leader, followers := start(t, writers(size))
@@ -275,6 +276,7 @@ func TestARestartKeepsWhatTheArchiveLacks(t *testing.T) {
 }
 
 func TestNewWritersLeaveTheArchiveToOneThatHasItsEntries(t *testing.T) {
+	need.Long(t)
 	for name, replaced := range map[string]int{"a minority": 1, "a majority, while an order can be undone": 2} {
 		t.Run(name, func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Hour}})
@@ -320,6 +322,7 @@ func segments(t *testing.T, s *sim.Script) []uint64 {
 }
 
 func TestNothingIsDeletedWhileTheArchiveLacksItsIntent(t *testing.T) {
+	need.Long(t)
 	// An archive that fails from the start stops the grace, so only one that fails later meets an intent.
 	for name, early := range map[string]bool{"it fails before the removal": true, "it fails at the intent": false} {
 		t.Run(name, func(t *testing.T) {
@@ -457,6 +460,7 @@ func TestTheArchiveIsTrimmedThoughNoTermHoldsTwoCheckpoints(t *testing.T) {
 }
 
 func TestAHeadThatIsLostInAnOutageWhichTheLogDoesNotOutlastIsReplaced(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.Tail{Entries: 8, Bytes: 1 << 20}})
 	s.Send(leader, s.NewWrite()).Succeeds(time.Second)
 	setBucket(false, s.Nodes...)

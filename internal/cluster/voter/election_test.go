@@ -46,6 +46,7 @@ func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 }
 
 func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
+	need.Long(t)
 	for lost := range 4 {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
 			withEachBucket(t, writers(5), func(_ *testing.T, s *sim.Script, ledger time.Duration) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -74,6 +75,7 @@ func TestWritersRolledBackTogetherAcceptNoChange(t *testing.T) {
 }
 
 func TestABareMajorityWithNoBucketRefusesAndRecovers(t *testing.T) {
+	need.Long(t)
 	for name, mend := range map[string]func(s *sim.Script, down *sim.Node){
 		"the bucket returns": func(s *sim.Script, _ *sim.Node) { setBucket(true, s.Nodes...) },
 		"a writer returns":   func(_ *sim.Script, down *sim.Node) { down.Start() },
@@ -104,6 +106,7 @@ func TestABareMajorityWithNoBucketRefusesAndRecovers(t *testing.T) {
 // P4 would have it save, and P1 with P6 rules that out: see journal/no-fix.md. A bucket that has just fallen silent
 // cannot be told from a slow one, so the changes that were already in the log wait for it.
 func TestABareMajorityThatLosesTheBucketAnswersInTime(t *testing.T) {
+	need.Long(t)
 	const onset, doubtWithin, refusalWithin = 3 * time.Second, 4500 * ms, 2 * time.Second
 	for name, lose := range map[string]func(*sim.Node){
 		"it fails":     func(n *sim.Node) { n.BucketDown = true },
@@ -135,6 +138,7 @@ func TestABareMajorityThatLosesTheBucketAnswersInTime(t *testing.T) {
 }
 
 func TestABareMajorityElectsByItselfAfterAPowerCut(t *testing.T) {
+	need.Long(t)
 	for _, size := range []int{3, 5} {
 		for first := range size {
 			t.Run(fmt.Sprint(size, "/", first), func(t *testing.T) {
@@ -306,6 +310,7 @@ func TestAVoteCountsOnlyForTheProcessThatAsked(t *testing.T) {
 
 // The copy believes that it is the whole cluster, and no peer is there to say otherwise.
 func TestACopyOfASoleFoundersDiskCannotGoOnAlone(t *testing.T) {
+	need.Long(t)
 	for name, bucketUp := range map[string]bool{"with the bucket": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			s, founder, _ := start(t, writers(1))

@@ -152,6 +152,7 @@ func TestTransfersDoNotKeepAnIsolatedLeaderInOffice(t *testing.T) {
 }
 
 func TestASickLeaderHandsOverOnceAndStaysAway(t *testing.T) {
+	need.Long(t)
 	for source, sickness := range map[string]struct {
 		strike func(*sim.Node)
 		within time.Duration

@@ -78,10 +78,12 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
+	need.Long(t)
 	failOverAmongSlowDisks(t, 1200*ms, 0, need.Seeds(6), promised)
 }
 
 func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
+	need.Long(t)
 	failOverAmongSlowDisks(t, 1500*ms, 0, need.Seeds(6), promised)
 }
 
@@ -93,6 +95,7 @@ func TestAFailoverAmongSlowDisksNeedsNoLuck(t *testing.T) {
 
 // On such links and disks, the round trips and syncs that a failover needs come to more than 10 s.
 func TestAFailoverAmongDisksThatTakeSecondsTakesOnlyItsRoundTripsAndSyncs(t *testing.T) {
+	need.Long(t)
 	const trip, sync = 1200 * ms, 2500 * ms
 	failOverAmongSlowDisks(t, sync, 0, need.Seeds(2), 5*trip+3*sync)
 }
@@ -206,6 +209,7 @@ func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
 
 // The voter's last pulse still calls its disk dead when its vote arrives.
 func TestAVoteAfterALongSyncOpensTheTermInOneAppend(t *testing.T) {
+	need.Long(t)
 	for stall := 2500 * ms; stall < 2550*ms; stall += 10 * ms {
 		t.Run(stall.String(), func(t *testing.T) {
 			t.Parallel()

@@ -423,6 +423,7 @@ func TestAReadIsRefusedInTimeWhenTheBucketOfABareMajorityHangs(t *testing.T) {
 }
 
 func TestReadsAreConfirmedThroughABucketThatTakesFourSeconds(t *testing.T) {
+	need.Long(t)
 	s, leader, followers := start(t, writers(3))
 	s.ExceedPromises()
 	followers[0].Crash()

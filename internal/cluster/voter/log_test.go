@@ -183,6 +183,7 @@ func TestADroppedTailIsFedToNoFollower(t *testing.T) {
 // A writer is applying a backlog when its fetch of a snapshot ends. Raft takes the snapshot's voters at
 // once, and must not get the backlog's older changes on top of them.
 func TestNoOldChangeOfVotersIsAppliedOverASnapshot(t *testing.T) {
+	need.Long(t)
 	s, leader, f := start(t, sim.Config{Writers: 3, Tail: shortTail, Batches: voter.Batches{MessageBytes: 512 << 10, InFlight: 512, ApplyBytes: 1}})
 	x, y := f[0], f[1]
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -14,6 +15,7 @@ import (
 // The tests of package node run in real time, and so can only wait for a refusal that names its cause. These demand it of the first.
 
 func TestWritersThatCannotRuleOutARestoreBlameTheBucketAtOnce(t *testing.T) {
+	need.Long(t)
 	for name, prepare := range map[string]func(*testing.T, *sim.Script){
 		"a restore has ended their cluster": func(t *testing.T, s *sim.Script) {
 			all(s, (*sim.Node).Crash)

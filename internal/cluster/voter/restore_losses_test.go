@@ -40,6 +40,7 @@ func TestAQuorumThatIsWronglyDeclaredDeadConfirmsNothing(t *testing.T) {
 }
 
 func TestAPlainCommitIsArchivedInTimeThoughOneWriteIsLost(t *testing.T) {
+	need.Long(t)
 	const latency = 40 * ms
 	s, leader, _ := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.BucketLatency = latency })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -40,6 +41,7 @@ func TestALearnerForgetsItsLeaderAndNeverCampaigns(t *testing.T) {
 
 // A late step-down showed in only about one seed of five.
 func TestALearnerCountsTowardNoMajority(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		s := sim.Start(t, sim.Config{Writers: 2, Seed: seed})

@@ -74,6 +74,7 @@ func TestASlowBucketVouchesForARestartedWriter(t *testing.T) {
 
 // The leader holds a change back once a write of the ledger has taken a second. That must not cost it a third write.
 func TestAChangeWaitsForTwoWritesOfASlowLedgerAtMost(t *testing.T) {
+	need.Long(t)
 	const call = 1500 * ms
 	sim.InSeeds(t, 8, func(t *testing.T, seed uint64) {
 		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})

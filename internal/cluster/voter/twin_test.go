@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,6 +25,7 @@ func twinOf(s *sim.Script, n *sim.Node) *sim.Node {
 }
 
 func TestAWriterThatRunsTwiceConfirmsNoStaleRead(t *testing.T) {
+	need.Long(t)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			s, leader, f := start(t, writers(size))

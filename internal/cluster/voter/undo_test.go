@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -29,6 +30,7 @@ func TestTheGraceStandsStillThroughAnOutage(t *testing.T) {
 }
 
 func TestASecondOutageDoesNotUseUpTheGrace(t *testing.T) {
+	need.Long(t)
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Minute}})
 	mistake := makeMistake(s, leader)
 	for _, calm := range []time.Duration{33 * time.Second, 5 * time.Second} {

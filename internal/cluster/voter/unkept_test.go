@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -79,6 +80,7 @@ func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
 }
 
 func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
+	need.Long(t)
 	s, _, _ := start(t, writers(5))
 	all(s, func(n *sim.Node) { n.Sync = 2500 * ms })
 	for ; s.Delay < 600*ms; s.Delay += 10 * ms {

@@ -71,6 +71,7 @@ func (o *operator) mistake() error {
 
 // The grace is a second, and the cluster is lost at any moment after the raw rows have expired.
 func TestRollupsOutliveRawObjectsThatGoBetweenTwoCheckpoints(t *testing.T) {
+	need.Long(t)
 	searchOutlived(t, func(o *operator) error {
 		want := map[reading]int{}
 		write := func() error {

@@ -53,6 +53,7 @@ func (s *Script) bearOnset(chores *scenario, onset time.Duration) uint64 {
 
 // Maintenance holds up the loop of whichever writer leads, for as long as was measured on two cores.
 func TestThreeFaultsCostThreeLeadersWhileMaintenanceFillsTheCores(t *testing.T) {
+	need.Long(t)
 	for name, crowding := range map[string]float64{"alone": 0, "beside other programs": 0.4} {
 		t.Run(name, func(t *testing.T) {
 			inSeeds(t, 8, func(s *Script, chores *scenario) {

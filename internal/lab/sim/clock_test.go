@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestStalenessCountsASuspension(t *testing.T) {
+	need.Long(t)
 	s := Start(t, Config{Writers: 3, Readers: 1})
 	leader, followers := s.Writers()
 	for _, n := range []*Node{followers[0], s.Nodes[3]} {

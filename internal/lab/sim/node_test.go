@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -37,6 +38,7 @@ func TestAHungExecutorCallHoldsUpNoLaterTermAndNoStop(t *testing.T) {
 
 // A compactor replaces the files, and they are collected, while the followers try the leader's rollup.
 func TestATrialPassesThoughItsFirstInputsAreCollected(t *testing.T) {
+	need.Long(t)
 	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
 		s := Start(t, Config{Writers: 3, Compactors: 1, Settings: roster.Settings{Grace: 100 * time.Millisecond}})
 		leader, closed := s.Leader(), s.trueTime().Add(-2*window)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -13,6 +14,7 @@ import (
 // The state keeps spans of time, and bounds their number. These tests show what it therefore cannot tell apart.
 
 func TestALongBackfillUnderAClearedRollupMakesNoUntouchedWindowDue(t *testing.T) {
+	need.Long(t)
 	p, first := byMinute(t, level.Newest)
 	p.landOneFile(first, minute(first, 4*tables.MaxWaiting))
 	p.must(p.clear())

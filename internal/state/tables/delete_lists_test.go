@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
@@ -31,6 +32,7 @@ func checkDeletesAreShared(p *planner, next func(i int) (file, erased model.Span
 }
 
 func TestFilesBetweenManyDeletesHoldEachDeleteOnlyAFewTimes(t *testing.T) {
+	need.Long(t)
 	minute := newPlanner(t).minuteAgo(0)
 	within := func(from, to int) model.Span {
 		return model.Span{Min: minute.Min + int64(from), Max: minute.Min + int64(to)}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -86,6 +87,7 @@ func TestAFilesGapsAreBridgedOnlyWhereNothingHasLanded(t *testing.T) {
 }
 
 func TestARollupThatHasTooManySpansWaitingRefusesOnlyLateRows(t *testing.T) {
+	need.Long(t)
 	const rows = model.MaxChangeGaps
 	p, first := byMinute(t, level.Five)
 	p.landOneFile(first, minute(first, 20*rows))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -126,6 +127,7 @@ func TestTheRaiseRecallsADropThoughItsRollupsFileWasRewritten(t *testing.T) {
 }
 
 func TestTheRaiseDoubtsNoRollupThatWasFirstSetAfterADrop(t *testing.T) {
+	need.Long(t)
 	p, _ := dropAndLoadAgain(t, false)
 	p.forgetRuns()
 	p.raiseToSix()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
@@ -73,6 +74,7 @@ func uploadSince(t *testing.T, store bucket.Store, since time.Time) error {
 
 // A slow upload's repeat is some minutes old, and one that follows a long pause is older.
 func TestTheSignatureOfAnUploadExpiresOnTimeWhateverTheNodesClockShows(t *testing.T) {
+	need.Long(t)
 	for _, ahead := range []time.Duration{0, time.Minute, 14 * time.Minute, 16 * time.Minute, 48 * time.Hour} {
 		for _, ahead := range []time.Duration{ahead, -ahead} {
 			for age, want := range map[time.Duration]error{0: nil, 14 * time.Minute: nil, bucket.SignatureLife + time.Second: bucket.ErrSkewed} {

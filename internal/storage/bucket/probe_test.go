@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -175,6 +176,7 @@ func TestProbePassesStoresThatAreOnlyLimited(t *testing.T) {
 
 // A verdict stops a node, so no mix of lost, late and doubled requests may get one from a sound store.
 func TestProbeGivesNoVerdictWithoutEvidence(t *testing.T) {
+	need.Long(t)
 	synctest.Test(t, func(t *testing.T) {
 		var late sync.WaitGroup
 		defer late.Wait()

@@ -249,6 +249,7 @@ func TestParseLocation(t *testing.T) {
 
 // A store may refuse before it reads the body, and then reset a client that goes on sending.
 func TestSlowRefusalOfALargeWriteIsNotLost(t *testing.T) {
+	need.Long(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		connection, stream, err := http.NewResponseController(w).Hijack()
 		if err != nil {

@@ -120,6 +120,7 @@ func TestAPowerCutHidesTheLossOfOnlyTheLastBatch(t *testing.T) {
 
 // Each record is synced alone. One bit of the file is flipped, as a crash left it.
 func TestAFlippedBitDropsNoSyncedRecordSilently(t *testing.T) {
+	need.Long(t)
 	inEachForm(t, func(t *testing.T, old bool) {
 		var records []Record
 		for i := range uint64(700) {
@@ -154,6 +155,7 @@ func TestAFlippedBitDropsNoSyncedRecordSilently(t *testing.T) {
 }
 
 func TestEveryTornLastBatchIsDropped(t *testing.T) {
+	need.Long(t)
 	const sectors = 6
 	files, kept := disk.NewMemory(), write(1, 1, 1, 60)
 	s := create(t, on(files), kept)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -50,6 +51,7 @@ func (r *rig) addBulky(table string, batches int) (all []model.File) {
 }
 
 func TestListingsAtOnceFetchOnlyWhatThereIsMemoryFor(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 0, 16<<20)
@@ -90,6 +92,7 @@ func smallestReader(t *testing.T, megabytes int) (_ *rig, files int) {
 }
 
 func TestAListingWithinAnotherWaitsForNoMemoryThatItHoldsItself(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r, files := smallestReader(t, 4)

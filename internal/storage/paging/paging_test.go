@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -24,6 +25,7 @@ const (
 var largest = model.Selection{Table: "table-000", Span: model.AllTime()}
 
 func TestATinyCacheListsWhatTheWriterDoesWhateverTheBucketDoes(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r := newRig(t, 40_000, tiny)
 	earlier := r.now()
@@ -51,6 +53,7 @@ func TestATinyCacheListsWhatTheWriterDoesWhateverTheBucketDoes(t *testing.T) {
 }
 
 func TestAListingCrossesThePagesOfTheIndex(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r := newRig(t, 0, tiny)
 	for batch := range 40 { // Few such files fill a run.
@@ -146,6 +149,7 @@ func TestTheBackgroundLoadsTheNewestFilesThatFit(t *testing.T) {
 }
 
 func TestACatalogIsWholeWhileItFits(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r := newRig(t, 20_000, 8<<20)
 	r.churn()
@@ -187,6 +191,7 @@ func TestAStateWithoutItsFilesIsServedByTheWriterUntilACheckpoint(t *testing.T) 
 }
 
 func TestACheckpointAndAReloadCostWhatHasChanged(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	r := newRig(t, 400_000, ample)
 	size := r.manifest.CatalogBytes()
@@ -246,6 +251,7 @@ func TestAListingInUseDoesNotWaitAfterAMoveToANewerCheckpoint(t *testing.T) {
 }
 
 func TestAReaderThatSeesNoCheckpointStaysWithinItsMemory(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	const heap = 1 << 20
 	r := newRig(t, 50_000, heap)

@@ -188,6 +188,7 @@ func TestAStoreThatRefusesHalfOfAllRequestsIsStillUsed(t *testing.T) {
 }
 
 func TestAShortOutageFailsNoUploadAndLeavesNoLowLimit(t *testing.T) {
+	need.Long(t)
 	for outage := 100 * time.Millisecond; outage < 1500*time.Millisecond; outage += 200 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			var down atomic.Bool
