@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 

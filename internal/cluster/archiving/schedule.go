@@ -3,7 +3,7 @@ package archiving
 import (
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Urgency says what the entries that the chain lacks are.

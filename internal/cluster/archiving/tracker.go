@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/storage/archive/chain"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -15,7 +16,7 @@ var ErrNotArchived = errors.New("the bucket's archive does not have it yet, so a
 
 // Tracker follows the end of the chain for one writer, and holds the answers that wait for it.
 type Tracker struct {
-	end Cursor
+	end chain.Cursor
 	// awaited and changed are the last entries that are known to be of those urgencies.
 	awaited, changed uint64
 	// waiters are in the order of their deadlines.
@@ -33,12 +34,12 @@ type waiter struct {
 }
 
 // End returns the last segment that is known to be of this writer's history, as far as it had applied then.
-func (t *Tracker) End() Cursor { return t.end }
+func (t *Tracker) End() chain.Cursor { return t.end }
 
 // Advance takes a segment that is in the bucket, and reports whether it is the new end. One that the log does not
 // show to be its own is left for later.
-func (t *Tracker) Advance(log Log, to Cursor) bool {
-	if to.Number <= t.end.Number || !Shares(log, to.Last) {
+func (t *Tracker) Advance(log chain.Log, to chain.Cursor) bool {
+	if to.Number <= t.end.Number || !chain.Shares(log, to.Last) {
 		return false
 	}
 	t.end = to
@@ -47,7 +48,7 @@ func (t *Tracker) Advance(log Log, to Cursor) bool {
 }
 
 // Await calls done once a saved entry is archived, or with an error that leaves the outcome open.
-func (t *Tracker) Await(now time.Duration, log Log, saved model.Position, done func(model.Position, error)) {
+func (t *Tracker) Await(now time.Duration, log chain.Log, saved model.Position, done func(model.Position, error)) {
 	if t.end.Holds(log, saved) {
 		done(saved, nil)
 		return
@@ -82,7 +83,7 @@ func (t *Tracker) Urgency() Urgency {
 }
 
 // Tick advances time. It answers those that the log has caught up with, and those that have waited too long.
-func (t *Tracker) Tick(now time.Duration, log Log) {
+func (t *Tracker) Tick(now time.Duration, log chain.Log) {
 	t.release(log)
 	for len(t.waiters) > 0 && t.waiters[0].deadline <= now {
 		late := t.waiters[0]
@@ -103,7 +104,7 @@ func (t *Tracker) Start(now time.Duration) { t.caughtUp, t.marked = now, now }
 // Lag returns an age such that every entry which was applied that long ago is archived.
 func (t *Tracker) Lag(now time.Duration) time.Duration { return now - t.caughtUp }
 
-func (t *Tracker) release(log Log) {
+func (t *Tracker) release(log chain.Log) {
 	t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool {
 		held := t.end.Holds(log, w.saved)
 		if held {

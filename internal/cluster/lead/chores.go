@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Chores is the finding out that a Policy needs from its node.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // LacksDisk reports whether a writer was heard within so long, and had then long been at one write.

@@ -3,7 +3,7 @@ package lead
 import (
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Padding starts at minPadding, and grows fourfold for as long as it crosses within quickPadding. So it

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // barGrowth is how many times longer a bar lasts for each repeat.

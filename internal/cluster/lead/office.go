@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Why a term began, for the record.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // candidate is a voter that is there, willing to lead, and hears enough others to save a change.

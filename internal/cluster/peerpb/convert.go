@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/archiving"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/archive/chain"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,7 +46,7 @@ func (p *Position) Model() model.Position {
 }
 
 // NewSegment returns the wire form of a cursor, which is nil for that of an empty chain.
-func NewSegment(c archiving.Cursor) *Segment {
+func NewSegment(c chain.Cursor) *Segment {
 	if c.Number == 0 {
 		return nil
 	}
@@ -54,8 +54,8 @@ func NewSegment(c archiving.Cursor) *Segment {
 }
 
 // Model is the inverse of NewSegment.
-func (s *Segment) Model() archiving.Cursor {
-	return archiving.Cursor{Number: s.GetNumber(), Last: s.GetLast().Model(), Sum: s.GetSum(), Created: s.GetCreated()}
+func (s *Segment) Model() chain.Cursor {
+	return chain.Cursor{Number: s.GetNumber(), Last: s.GetLast().Model(), Sum: s.GetSum(), Created: s.GetCreated()}
 }
 
 // NewReport returns the wire form of a member's report.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // ErrBusy marks a write of the ledger that the store has turned away for the moment. Some take only

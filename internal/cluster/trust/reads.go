@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Reads holds back a leader's answers to reads until they have the same evidence as a save: the heartbeats of

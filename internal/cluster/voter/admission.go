@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // This file connects the driver to requests.Admission. Demands and grants travel in pulses.

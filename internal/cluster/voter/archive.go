@@ -10,10 +10,11 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/archive/chain"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -22,7 +23,7 @@ const segmentBytes = 4 << 20
 
 // Extension is a segment that a writer is to offer.
 type Extension struct {
-	After archiving.Cursor
+	After chain.Cursor
 	// Resumes is set if Start is not where After ends. Checkpoint and Unformed are then those of an archive.Checkpoint.
 	Resumes, Unformed bool
 	Checkpoint        string
@@ -38,7 +39,7 @@ type Extension struct {
 // Found is what a call to the archive has shown.
 type Found struct {
 	// End is a segment of the chain other than the fence, or zero if there is none.
-	End archiving.Cursor
+	End chain.Cursor
 	// Own is set if that is the segment which was offered, and Fence if the fence follows it.
 	Own, Fence bool
 	// Created is set if this very call has put it there. Another writer may have offered the same bytes long before.
@@ -70,7 +71,7 @@ type archiver struct {
 	failure error
 }
 
-// appliedLog is a Core as an archiving.Log.
+// appliedLog is a Core as an chain.Log.
 type appliedLog struct{ *Core }
 
 func (l appliedLog) Applied() model.Position               { return l.applied }
@@ -169,7 +170,7 @@ func (c *Core) archiveTurn() archiving.Turn {
 //
 // That peer may be unable to use the bucket, and no write is confirmed meanwhile. So a majority that lacks the entries
 // goes on without it, unless that would cost an undo.
-func (c *Core) peerToAwait(end archiving.Cursor) string {
+func (c *Core) peerToAwait(end chain.Cursor) string {
 	next := end.Last.Index + 1
 	if end.Number == 0 || c.log.First() <= next {
 		return ""
@@ -199,10 +200,10 @@ func (c *Core) ArchiveEnd() uint64 {
 }
 
 // ArchiveCursor names the last segment that is known to be of this writer's history.
-func (c *Core) ArchiveCursor() archiving.Cursor { return c.archive.End() }
+func (c *Core) ArchiveCursor() chain.Cursor { return c.archive.End() }
 
 // extension continues the chain from the log if that still reaches its end, and otherwise from the newest checkpoint.
-func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
+func (c *Core) extension(end chain.Cursor) (_ Extension, possible bool) {
 	if end.Number > 0 && end.Last.Index+1 >= c.log.First() {
 		return c.extensionFrom(end, end.Last.Index), true
 	}
@@ -229,7 +230,7 @@ func (c *Core) extension(end archiving.Cursor) (_ Extension, possible bool) {
 }
 
 // extensionFrom returns the segment with the applied entries after an index that the log reaches.
-func (c *Core) extensionFrom(end archiving.Cursor, start uint64) Extension {
+func (c *Core) extensionFrom(end chain.Cursor, start uint64) Extension {
 	term, err := c.log.Term(start)
 	must(err)
 	entries, err := c.log.Entries(start+1, c.applied.Index+1, segmentBytes)
@@ -281,7 +282,7 @@ func (c *Core) FoundInArchive(found Found) {
 	a.schedule.Failed(c.awake)
 }
 
-func (c *Core) advanceArchive(to archiving.Cursor, own bool) bool {
+func (c *Core) advanceArchive(to chain.Cursor, own bool) bool {
 	a := &c.archive
 	if !a.Advance(appliedLog{c}, to) {
 		return false

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Writers that doubt their epoch need several calls to the bucket, one after another, before they confirm a change.

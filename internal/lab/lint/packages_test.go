@@ -110,6 +110,8 @@ func (table layers) checkImport(name string, own layer, imported string) (why st
 		return "which does I/O"
 	case strings.HasPrefix(name, "engine/") && strings.HasPrefix(dir, "internal/"):
 		return "which is not public"
+	case strings.HasPrefix(name, "internal/storage/") && strings.HasPrefix(dir, "internal/cluster/"):
+		return "which storage must not know of"
 	case independent.MatchString(name) && !independent.MatchString(dir):
 		return "which the checker must not share with the product"
 	}
@@ -164,6 +166,7 @@ func TestEachRuleCatchesABreach(t *testing.T) {
 		{"internal/server", `import "` + module + `"`, "above it"},
 		{"internal/node", `import "` + module + `/internal/lab/fault"`, "above it"},
 		{"internal/cluster/voter", `import "` + module + `/internal/storage/bucket"`, "does I/O"},
+		{"internal/storage/archive", `import "` + module + `/internal/cluster/epoch"`, "storage must not know"},
 		{"engine/internal/points", `import "` + module + `/internal/machine"`, "not public"},
 		{"internal/lab/promise/load", `import "` + module + `/api"`, "must not share"},
 		{"internal/lab/promise/check", `import "` + module + `/model"`, "must not share"},

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // These scripts miss the 10 s of P4. Each also has a ceiling, so that its bug cannot grow unseen.

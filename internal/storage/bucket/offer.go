@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // offerRetry is the pause after a trial that has failed, or had no key.

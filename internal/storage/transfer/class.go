@@ -3,8 +3,8 @@ package transfer
 import (
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // Class is a kind of work. It decides a request's place in the queue, and how the request is repeated.
