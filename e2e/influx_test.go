@@ -171,3 +171,12 @@ func TestAWritePastItsDeadlineIsNotSavedThroughAnyNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportIsLoadedWithEachBucketApart(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.try("import", "testdata/export.lp.gz").expect(t, 3, "Saved 3 lines. Refused: 1.")
+	if got := strings.Join(strings.Fields(c.keelson("query", "SELECT count(kw), sum(kw) FROM wind")), " "); !strings.HasSuffix(got, " 2 3") {
+		t.Errorf("the query shows %s", got)
+	}
+}

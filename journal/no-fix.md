@@ -208,7 +208,7 @@ So no fix gives either window in full.
 ## Text that means two things
 
 A piece of an export without its comments has the same bytes as a correction that a client sends to that bucket. One must be refused and the other taken, so no rule can tell them apart.
-Refusing every write that names no bucket would stop the clients that the manual has allowed to do that. Only an empty `db` is refused.
+So [`keelson import`](import.md) now cuts the export itself, and a table that has a bucket refuses a write that names none. What is left is a piece that is cut by hand, and sent under the wrong name.
 
 | Weighed | Why it fails |
 |---|---|

@@ -53,9 +53,7 @@ type options struct {
 	origin    origin
 	// org, bucket and policy are the parameters from which the origin was made.
 	org, bucket, policy string
-	// blank is set if the bucket's parameter is given and empty, as InfluxDB's shell sends it after a USE has failed.
-	blank    bool
-	version1 bool
+	version1            bool
 	// partial saves the good lines of a request that has others.
 	partial bool
 }
@@ -73,7 +71,7 @@ func (d *dialect) options(rawQuery string) (o options, err error) {
 		return o, model.Refuse(model.Invalid, "accept_partial %.20q is neither true nor false", query.Get("accept_partial"))
 	}
 	o.org, o.bucket = cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket)
-	o.policy, o.blank, o.version1 = query.Get("rp"), query.Has(d.bucket) && o.bucket == "", d.path == version1.path
+	o.policy, o.version1 = query.Get("rp"), d.path == version1.path
 	o.origin, err = newOrigin(o.org, o.bucket, o.policy)
 	return o, err
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -85,10 +86,31 @@ func TestAPieceOfAnExportThatHasLostItsCommentsOverwritesNothing(t *testing.T) {
 	n := newFakeNode()
 	n.PostTo("/write?db=prod", section("prod", "autogen", 1))
 	_, piece, _ := strings.Cut(section("test", "autogen", 4), "data\n")
-	n.PostTo("/write?db=prod", piece)
-	var wrong error
-	if sum := n.Total(t, "m", "f").Sum; sum != 1 {
-		wrong = fmt.Errorf("the point of prod has become %v", sum)
+	if reply := n.PostTo("/write", piece); reply.Code != http.StatusBadRequest || n.Total(t, "m", "f").Sum != 1 {
+		t.Errorf("%d %s", reply.Code, reply.Body)
 	}
-	known.Bug(t, wrong)
+}
+
+func TestAPieceThatIsSentUnderAnotherBucketsNameCountsAsACorrection(t *testing.T) {
+	n := newFakeNode()
+	n.PostTo("/write?db=prod", section("prod", "autogen", 1))
+	_, piece, _ := strings.Cut(section("test", "autogen", 4), "data\n")
+	n.PostTo("/write?db=prod", piece)
+	var harm error
+	if sum := n.Total(t, "m", "f").Sum; sum != 1 {
+		harm = fmt.Errorf("the point of prod has become %v", sum)
+	}
+	known.Needs(t, known.RequestsMayLandLate, harm)
+}
+
+// The writer learns of the table's bucket only as it reserves the write's index.
+func TestAWriteThatNamesNoBucketOverwritesNothingOnAWriterThatLags(t *testing.T) {
+	n := newFakeNode()
+	n.OnRecheck = func(context.Context) error {
+		n.Origins["m"] = "bucket=prod"
+		return nil
+	}
+	if reply := n.Post("m f=1 1\nother f=1 1"); reply.Code != http.StatusUnprocessableEntity || len(n.Files) != 1 || n.Files[0].Table != "other" {
+		t.Errorf("%d %s, and the files %v", reply.Code, reply.Body, n.Files)
+	}
 }

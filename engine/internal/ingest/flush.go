@@ -89,11 +89,13 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 	origins := map[string]string{}
 	for _, w := range writes {
 		for table := range w.tables {
-			if w.origin == "" {
-				break
-			}
-			named := w.origin
-			if first := origin(f.catalog.Policy(table).Origin); first.agrees(named) && len(named) < len(first) {
+			named, first := w.origin, origin(f.catalog.Policy(table).Origin)
+			switch {
+			case named == "" && first != "": // The table has got its bucket since the write passed the door.
+				return nil, model.Refuse(model.Precondition, "table %q takes points from %s", table, first)
+			case named == "":
+				continue
+			case first.agrees(named) && len(named) < len(first):
 				named = first
 			}
 			if other := origins[table]; other != "" && other != string(named) {

@@ -251,7 +251,7 @@ func TestATableTakesOneBucket(t *testing.T) {
 		{"/api/v2/write?org=other&bucket=prod", 422},
 		{"/api/v2/write?bucket=production", 422},
 		{"/api/v2/write?bucket=prod/autogen", 204},
-		{"/api/v2/write", 204},
+		{"/api/v2/write", 422},
 		{"/write?db=prod&rp=autogen", 204},
 		{"/write?db=prod&rp=weekly", 400},
 		{"/api/v3/write_lp?db=prod", 204},

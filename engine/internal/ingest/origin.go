@@ -11,7 +11,7 @@ import (
 //
 // InfluxDB keeps its buckets apart, and Keelson has one table for a measurement. A point from staging
 // would overwrite production's, so a table takes points from the first bucket that is named for it, and
-// from no other.
+// from no other. A write that names none could be of any.
 type origin string
 
 // newOrigin spells a database and a retention policy as InfluxDB maps them to a bucket.
