@@ -3,6 +3,7 @@ package voter_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -273,4 +275,19 @@ func TestAFeedSendsNoOldTailWhileASnapshotIsInstalled(t *testing.T) {
 		}
 		equal(t, "it installed a snapshot", s.Reached["a writer loads a snapshot"] > loads && applied(old) > reader.Index, true)
 	}
+}
+
+// A long log takes minutes to apply. Advice to restore the cluster would then do harm.
+func TestAWriterThatAppliesItsLogAgainSaysSo(t *testing.T) {
+	s, leader, f := start(t, sim.Config{Writers: 3, Batches: voter.Batches{MessageBytes: 512 << 10, InFlight: 512, ApplyBytes: 1}})
+	for range 300 {
+		s.Commit(leader).Succeeds(time.Second)
+	}
+	f[0].Crash()
+	f[0].Lag = 100 * ms
+	f[0].Start()
+	s.Run(time.Second)
+	s.Hold("it names the cause", 2*timers.SilentBucket, func() bool { return strings.HasPrefix(f[0].Status().Waiting, "catching up with its own log") })
+	f[0].Lag = 0
+	s.AwaitReady(f[0])
 }

@@ -60,6 +60,8 @@ func (c *Core) hindrance() string {
 	case !c.restart.Cleared() && c.restart.SharesSpoilage():
 		return "the last batch of the log is spoiled here and on another writer, so a writer that has not answered may hold the only copy " +
 			"of a saved change; waiting for it. If it is lost, the cluster must be restored"
+	case c.Replaying():
+		return "catching up with its own log, which it applies again after a restart"
 	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt() || c.restart.Records() == nil):
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !c.restart.Cleared():
