@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -20,6 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sample"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -180,7 +180,7 @@ func TestEachQueryOfTheDashboardShowsTheSampleData(t *testing.T) {
 // The release kept no schema, so the names of its rows must come from the files, both before and after the upgrade is finished.
 func TestInfluxQLReadsWhatTheFourthReleaseWrote(t *testing.T) {
 	t.Parallel()
-	b := fromLevelFour(t)
+	b := fromLevel(t, level.Four)
 	c := start(t, local.Config{Binary: b.released, Writers: 1})
 	writer := c.leader()
 	c.check(c.postLines(c.ctx(), writer, "wind,retired=yes once=true,count=7i 0"))
@@ -202,8 +202,7 @@ func TestInfluxQLReadsWhatTheFourthReleaseWrote(t *testing.T) {
 		}
 		return nil
 	})
-	toConvert(b, writer)
-	c.check(errors.Join(writer.Restart(), writer.WaitReady(c.ctx())))
+	c.convert(b)
 
 	answers := map[string]string{
 		"SELECT * FROM wind LIMIT 1":                                `["time","count","once","power","retired","state","turbine"],"values":[["1970-01-01T00:00:00Z",7,true,null,"yes",null,null]]`,

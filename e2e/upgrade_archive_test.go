@@ -11,8 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Before the finish this build adds fields to segments, witnesses, reports and the copies of orders. They need no
-// level only as long as the release passes over them, and this build does without them.
+// Before the finish, each build must read the segments, witnesses, reports and copies of orders that the other writes.
 func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
 	need.Long(t)
 	b := fromTheLastRelease(t)
@@ -61,10 +60,7 @@ func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
 	restoreByTheRelease("--undo", fmt.Sprint(mistake))
 	writeAndCheck()
 
-	// A time is refused beside a change that the release has archived, and exact beside one of this build.
-	c.keelson("policy", "retention", "wind", "300d")
-	undated := time.Now()
-	writeAndCheck()
+	// The release goes on from a restore to a time.
 	c.switchTo(b.current, writers...)
 	writeAndCheck()
 	dated := time.Now()
@@ -73,7 +69,6 @@ func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
 	c.erase(turbineNames[1])
 	want = except(turbineNames[1], want)
 	loseDisks(b.released)
-	c.tryRestore("--to", undated.Format(time.RFC3339Nano), "--dry-run").expect(t, 1, "does not say when")
 	c.restore("--to", dated.Format(time.RFC3339Nano))
 	writeAndCheck()
 

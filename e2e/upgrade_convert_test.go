@@ -38,6 +38,16 @@ func toConvert(b builds, nodes ...*local.Node) {
 	}
 }
 
+// convert stops every node, and starts it on this build.
+func (c cluster) convert(b builds) {
+	c.t.Helper()
+	for _, n := range c.Nodes() {
+		c.check(n.Stop())
+	}
+	toConvert(b, c.Nodes()...)
+	c.check(c.Start(c.ctx()))
+}
+
 // contentsOf returns every file under a directory.
 func contentsOf(t *testing.T, dir string) map[string]string {
 	files := map[string]string{}
@@ -224,9 +234,7 @@ func convertsOnlyAfterTheTakeBack(t *testing.T, b builds) {
 		}
 		return err
 	})
-	writer.Kill()
-	toConvert(b, writer)
-	c.check(c.Start(c.ctx()))
+	c.convert(b)
 	c.awaitLevel(level.Served)
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 }

@@ -43,10 +43,10 @@ func fromTheLastRelease(t *testing.T) builds {
 	return buildsFrom(t, releases[len(releases)-1])
 }
 
-// fromLevelFour returns the last release that has no archive, and this build.
-func fromLevelFour(t *testing.T) builds {
+// fromLevel returns the release of a level, and this build.
+func fromLevel(t *testing.T, l level.Level) builds {
 	t.Helper()
-	return buildsFrom(t, localtest.Releases()[level.Four-level.One])
+	return buildsFrom(t, localtest.Releases()[l-level.One])
 }
 
 // fromEachServedRelease runs a test beside each release that can share a cluster with this build.
