@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -20,7 +18,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // failureOf returns the error of an undo, and fails the test if that has another cause than the one expected.
@@ -66,40 +63,6 @@ func TestNoUndoIsOfferedAcrossAGapInTheArchive(t *testing.T) {
 		t.Errorf("undos are offered from index %d, and the orders are at %d and %d", first, mistake, later)
 	}
 	r.undo(t, later)
-}
-
-// A writer of the last release sends its change twice, finds that the delete leaves no row, and confirms the write.
-func TestAnUndoBringsBackAWriteThatTheLastReleaseConfirmedUnsaved(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	r.checkpoint(t)
-	write := model.Change{AsOf: r.State.Position().Index, Add: []model.File{r.upload(t, "wind", at(5))}}
-	mistake := r.eraseNothing(t, "wind", at(5))
-	for range 2 {
-		if err := r.Apply(r.Encode(write)).Err(); model.ReasonOf(err) != model.Conflict {
-			t.Fatal(err)
-		}
-	}
-	named := r.undo(t, mistake).GetUndo().Overtaken
-	var wrong error
-	if len(r.shown()) == 0 {
-		wrong = fmt.Errorf("its point is missing, and the undo names %v", named)
-	}
-	known.Bug(t, wrong)
-}
-
-// These are the ticks of a leader of the last release, and of any that must let time go on to forget ids.
-func TestTheGraceOutlastsAnyOutageAtLevel5(t *testing.T) {
-	r := newRuinAt(t, level.Five)
-	file := r.save(t, at(1))
-	mistake := r.erase(t, "wind", firstHour)
-	r.purge(t, mistake, file)
-	r.Pass(time.Second)
-	r.Apply(state.Tick{Wall: r.Now.Add(time.Hour), Elapsed: time.Hour, BucketDown: true}.Encode(level.Five))
-	var wrong error
-	if !r.isInGrace(t, mistake) {
-		wrong = errors.New("the outage has counted")
-	}
-	known.Bug(t, wrong)
 }
 
 func TestNoUndoIsOfferedAcrossADamagedSegment(t *testing.T) {

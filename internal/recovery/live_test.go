@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -412,14 +411,9 @@ func TestRetriesKeepTheirAnswersAcrossALiveUndo(t *testing.T) {
 }
 
 func TestALiveUndoSaysWhatToDoInstead(t *testing.T) {
-	r := newRuinAt(t, level.Four)
+	r := newRuin(t)
 	file := r.save(t, model.Span{Min: 1, Max: 2})
-	early := r.erase(t, "wind", at(9))
-	r.Apply(state.EncodeRaise(level.Served))
-	r.Pass(time.Second)
 	r.checkpoint(t)
-	r.refusesUndo(t, "before the cluster had an archive", early)
-
 	mistake := r.erase(t, "wind", at(1))
 	r.State.View().Jobs().Table("wind").Annotate(&file)
 	swap := r.Commit([]model.File{r.upload(t, "wind", at(2))}, []model.File{file}).Index

@@ -79,7 +79,7 @@ func (p *past) unrecordedDeletes() (orders []*logpb.Order) {
 	for erasure := range p.latest.Jobs().Erasures() {
 		rows := erasure.Delete
 		mayBeDrop := len(rows.Tags) == 0 && rows.Shard == nil && spans.Of(rows) == model.AllTime()
-		if !erasure.Void && !mayBeDrop && !known[string(rows.Id)] && rows.Index > p.latest.Roster().Raised {
+		if !erasure.Void && !mayBeDrop && !known[string(rows.Id)] && rows.Index > p.latest.Roster().ArchivedAfter() {
 			orders = append(orders, &logpb.Order{Index: rows.Index, At: rows.At, By: "unknown", Table: erasure.Table, Action: &logpb.Order_Delete{Delete: rows}})
 		}
 	}

@@ -75,7 +75,7 @@ func TestSeededRestoresGiveThePointsOfTheModel(t *testing.T) {
 				need.Long(t)
 			}
 			t.Parallel()
-			w := &wanderer{ruin: newRuinAt(t, level.Five+level.Level(seed%2)), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+			w := &wanderer{ruin: newRuinAt(t, level.Served+level.Level(seed%2)), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 			w.checkpoint(t)
 			w.write()
 			for range wanderSteps {

@@ -58,6 +58,9 @@ func (h *history) redo(ctx context.Context, to uint64, undo []uint64, held *stat
 	if err != nil {
 		return r, err
 	}
+	if r.state.Level().NeedsConversion() {
+		return r, errBeforeConversion(first)
+	}
 	h.say("Applying what clients saved from index %d on.", first)
 	r.Redo = r.state.BeginRedo(r.route.undo)
 	for _, report := range r.route.restores {

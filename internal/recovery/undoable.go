@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -18,6 +19,12 @@ import (
 const useBackup = "copy the table out of a backup with `keelson backups copy`, or restore one"
 
 var errForked = model.Refuse(model.Precondition, "a restore has since gone back or undone a command; stop the writers and use `keelson restore --undo`")
+
+// errBeforeConversion refuses what could come back only in part: the older levels kept no record of the writes that a delete
+// overtook, and let the grace run through an outage.
+func errBeforeConversion(index uint64) error {
+	return model.Refuse(model.Precondition, "index %d is from below level %d, and no undo reaches back across a conversion; %s", index, level.Served, useBackup)
+}
 
 // checkUndoable refuses what the history of orders alone rules out. That lacks an order which changed nothing, such as a
 // repeat of the mistake, so only the first must be in it.
@@ -37,8 +44,8 @@ func checkUndoable(view *state.View, indexes []uint64) error {
 			return errNoOrder(order.Index)
 		case order.Index <= view.Jobs().Forked():
 			return errForked
-		case order.Index < view.Roster().ArchivedAfter():
-			return model.Refuse(model.Precondition, "the order at index %d was given before the cluster had an archive; %s", order.Index, useBackup)
+		case state.PrecedesConversion(order):
+			return errBeforeConversion(order.Index)
 		case order.Index == first:
 			return nil
 		}

@@ -48,6 +48,10 @@ func IsUndoable(order *logpb.Order) bool {
 	return false
 }
 
+// PrecedesConversion reports whether an order was given below level 6. Its standing is as those levels had it, but no
+// undo of it is offered or begun.
+func PrecedesConversion(order *logpb.Order) bool { return order.Stamp == 0 }
+
 // undoable yields the orders that can still be undone, newest first.
 func (v *View) undoable() iter.Seq[*logpb.Order] {
 	return func(yield func(*logpb.Order) bool) {

@@ -54,7 +54,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 				askers = append(askers, o)
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {
 				order := orderOf(o)
-				if order.UndoneAt = standing.UndoneAt; standing.Until != 0 && o.Index >= first {
+				if order.UndoneAt = standing.UndoneAt; standing.Until != 0 && o.Index >= first && !state.PrecedesConversion(o) {
 					order.UndoUntil = api.TimeOf(standing.Until)
 				}
 				res.Orders = append(res.Orders, order)
