@@ -33,12 +33,12 @@ func TestTheLastReleasesExampleDatabaseRunsOnThisTree(t *testing.T) {
 }
 
 // A replace line would have to be repeated by every database, and would rule out `go install` of a version.
-func TestADatabaseThatEmbedsKeelsonNeedsNoReplaceLineAndNoneOfInfluxDB(t *testing.T) {
+func TestADatabaseThatEmbedsKeelsonNeedsNoReplaceLineAndNoneOfInfluxDBOrPebble(t *testing.T) {
 	const module = "github.com/tidewell-grid/keelson"
 	program := need.Program(t, "go")
 	run(t, nil, program, "mod", "edit", "-json", "../go.mod").expect(t, 0, `"Replace": null`)
 	linked := run(t, nil, program, "list", "-deps", module, module+"/engine", module+"/client", module+"/txn").expect(t, 0, module+"/model")
-	for _, unwanted := range []string{"influxdata/influxdb/", "influxdata/influxql", "influxdata/flux"} {
+	for _, unwanted := range []string{"influxdata/influxdb/", "influxdata/influxql", "influxdata/flux", "cockroachdb/pebble"} {
 		if strings.Contains(linked.out, unwanted) {
 			t.Errorf("a database would link %s", unwanted)
 		}

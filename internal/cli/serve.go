@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine"
 	"github.com/tidewell-grid/keelson/engine/influx"
 	"github.com/tidewell-grid/keelson/model"
+	_ "github.com/tidewell-grid/keelson/pebblelog" // For --convert from level 1.
 )
 
 // place holds the flags that say where a cluster's bucket is.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,7 +46,7 @@ func (n *Node) checkDirectoryLevel(ctx context.Context, id identity) error {
 			at = max(at, claim.Level)
 		}
 	}
-	err := cmp.Or(n.checkLevel(at), n.checkRoomToConvert(id))
+	err := cmp.Or(n.checkLevel(at), n.checkLogConverts(id))
 	if err == nil {
 		err = n.checkTakenBack(ctx, at, id.Epoch)
 	}
@@ -55,14 +56,14 @@ func (n *Node) checkDirectoryLevel(ctx context.Context, id identity) error {
 	return nil
 }
 
-// checkRoomToConvert precedes the raising of a directory, after which the first release refuses it. Any other error
+// checkLogConverts precedes the raising of a directory, after which the first release refuses it. Any other error
 // is left to the opening of the log, which knows what counts as damage.
-func (n *Node) checkRoomToConvert(id identity) error {
+func (n *Node) checkLogConverts(id identity) error {
 	if id.Version > level.One {
 		return nil
 	}
 	err := n.logDir().CheckConversion()
-	if !errors.Is(err, disk.ErrNoRoom) {
+	if !errors.Is(err, disk.ErrNoRoom) && !errors.Is(err, level1.ErrNoReader) {
 		return nil
 	}
 	return err

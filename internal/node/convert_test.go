@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -81,7 +82,16 @@ type tightDisk struct{ disk.OS }
 
 func (tightDisk) Free(string) (int64, error) { return 16 << 20, nil }
 
+// This test's program does not import pebblelog.
+func TestAConversionThatLacksItsReaderLeavesTheDirectoryToTheFirstRelease(t *testing.T) {
+	refusesToConvertLevel1(t, disk.OS{}, level1.ErrNoReader)
+}
+
 func TestAConversionThatLacksRoomLeavesTheDirectoryToTheFirstRelease(t *testing.T) {
+	refusesToConvertLevel1(t, tightDisk{}, disk.ErrNoRoom)
+}
+
+func refusesToConvertLevel1(t *testing.T, files disk.FS, want error) {
 	c := newSettledCluster(t)
 	c.stopAll()
 	dir := filepath.Join(c.dir, "w1")
@@ -94,11 +104,11 @@ func TestAConversionThatLacksRoomLeavesTheDirectoryToTheFirstRelease(t *testing.
 	stored = fmt.Appendf(nil, `{"identity":%s,"crc32":%d}`, identity, crc32.ChecksumIEEE(identity))
 	c.must(errors.Join(os.WriteFile(path, stored, 0o600), os.RemoveAll(log), os.Mkdir(log, 0o700)))
 
-	c.disk, c.converts = tightDisk{}, true
+	c.disk, c.converts = files, true
 	writer := c.start("w1", model.Writer)
 	c.await("it stops", func() bool { return len(writer.ended) > 0 })
 	err = <-writer.ended
-	if left, _ := os.ReadFile(path); !errors.Is(err, disk.ErrNoRoom) || !bytes.Equal(left, stored) {
+	if left, _ := os.ReadFile(path); !errors.Is(err, want) || !bytes.Equal(left, stored) {
 		t.Errorf("it ended with %v, and left %s", err, left)
 	}
 }

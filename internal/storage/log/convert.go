@@ -39,13 +39,17 @@ func (d Dir) convert() error {
 	return cmp.Or(draft.Publish(), draft.Close())
 }
 
-// CheckConversion returns the error with which Open would refuse to convert a log of level 1 for lack of room. It changes nothing.
+// CheckConversion returns the error with which Open would refuse to convert a log of level 1 for lack of room or of a reader.
+// It changes nothing.
 func (d Dir) CheckConversion() error {
 	converted, err := d.segments().Exists()
 	if err != nil || converted {
 		return err
 	}
-	return d.checkRoom()
+	if err := d.checkRoom(); err != nil || level1.Reader != nil {
+		return err
+	}
+	return level1.ErrNoReader
 }
 
 // checkRoom refuses to begin a copy that could fill the disk.

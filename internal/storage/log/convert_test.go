@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
+	_ "github.com/tidewell-grid/keelson/pebblelog"
 )
 
 // createAtLevel1 leaves the log that a crash of a release at level 1 would, with the count that later releases keep.
