@@ -57,7 +57,7 @@ type Config struct {
 	// is 40 ms, and the most is 1 s. Raise it on all writers where machines are shared, so that their pauses cost no
 	// election. A leader that freezes or loses power is then replaced that much later. A crash is still seen at once.
 	MinSilence time.Duration
-	// Convert lets a writer convert a cluster that is below level 4, once every node has been stopped. That cannot be
+	// Convert lets a writer convert a cluster that is below level 6, once every node has been stopped. That cannot be
 	// undone. Without it, Run leaves such a directory as it is and returns an error. It has no effect on a newer cluster.
 	Convert bool
 	// DeleteGrace is how long an object outlives its file, and so the longest that a query may run.

@@ -5,11 +5,12 @@
 package api
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -44,7 +45,7 @@ type AdoptionServiceClient interface {
 	// Adopt adds the objects in a folder to a table, and answers once for each batch that it has saved. It adds no object
 	// twice, so it may be broken off and called again.
 	Adopt(context.Context, *connect.Request[AdoptRequest]) (*connect.ServerStreamForClient[AdoptResponse], error)
-	// AdoptChecked is the same. A writer of release 13e2537 lacks it, whose Adopt refuses neither repeats nor unusable values.
+	// AdoptChecked is the same. The Go client calls it.
 	AdoptChecked(context.Context, *connect.Request[AdoptRequest]) (*connect.ServerStreamForClient[AdoptResponse], error)
 }
 
@@ -95,7 +96,7 @@ type AdoptionServiceHandler interface {
 	// Adopt adds the objects in a folder to a table, and answers once for each batch that it has saved. It adds no object
 	// twice, so it may be broken off and called again.
 	Adopt(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error
-	// AdoptChecked is the same. A writer of release 13e2537 lacks it, whose Adopt refuses neither repeats nor unusable values.
+	// AdoptChecked is the same. The Go client calls it.
 	AdoptChecked(context.Context, *connect.Request[AdoptRequest], *connect.ServerStream[AdoptResponse]) error
 }
 

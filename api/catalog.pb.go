@@ -32,7 +32,7 @@ const (
 	// The writers' disks. The archive follows within 0.4 s if the bucket works. A cluster that was started
 	// with --archive-commits waits for the archive all the same.
 	Durability_DURABILITY_REPLICATED Durability = 1
-	// The archive in the bucket too, so that the change survives the loss of every disk. It needs level 5.
+	// The archive in the bucket too, so that the change survives the loss of every disk.
 	Durability_DURABILITY_ARCHIVED Durability = 2
 )
 
@@ -101,7 +101,7 @@ type File struct {
 	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
 	// In listings: the log index up to which its rows reflect deletes and expiries, unless that is index.
 	AsOf uint64 `protobuf:"varint,14,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	// In commits, from level 5: the time ranges, in order, in which it has no row. Their rollups are not made again.
+	// In commits: the time ranges, in order, in which it has no row. Their rollups are not made again.
 	Gaps []*Span `protobuf:"bytes,15,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// In listings, of an adopted file: the name under which the catalog knows the content that was adopted.
 	Alias         *string `protobuf:"bytes,20,opt,name=alias,proto3,oneof" json:"alias,omitempty"`
@@ -604,10 +604,10 @@ type CommitRequest struct {
 	AsOf uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// What the answer waits for. A retry may choose differently.
 	Durability Durability `protobuf:"varint,7,opt,name=durability,proto3,enum=keelson.v1.Durability" json:"durability,omitempty"`
-	// By table, the columns of the added files. It is optional, and needs level 5.
+	// By table, the columns of the added files. It is optional.
 	Schemas map[string]*SchemaChange `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The id of a change that a delete has refused, and that this one repeats without the deleted rows. An undo of
-	// that delete lists the refused files in its place. It is optional, and needs as_of and level 6.
+	// that delete lists the refused files in its place. It is optional, and needs as_of.
 	Trims         string `protobuf:"bytes,210,opt,name=trims,proto3" json:"trims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -863,7 +863,7 @@ type GetStatusResponse struct {
 	NewestLevel uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	// The cluster's: of each, the longest that a voter was started with.
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
-	// A reader or compactor passes on a writer's. There is none below level 5.
+	// A reader or compactor passes on a writer's.
 	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The time that most voters' clocks had reached at applied_index.
 	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`

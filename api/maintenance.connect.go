@@ -5,11 +5,12 @@
 package api
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -113,7 +114,7 @@ type MaintenanceServiceClient interface {
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
 	// SetStripe names the tag by which compaction spreads a table's series over files.
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
-	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again. It needs level 5.
+	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again.
 	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
 	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
 	// then drops or rewrites those files.
@@ -131,7 +132,7 @@ type MaintenanceServiceClient interface {
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
-	// write. It needs level 5, and works within the delete grace. A caller that hangs up before the end stops it.
+	// write. It works within the delete grace. A caller that hangs up before the end stops it.
 	Undo(context.Context, *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
 	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)
@@ -473,7 +474,7 @@ type MaintenanceServiceHandler interface {
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
 	// SetStripe names the tag by which compaction spreads a table's series over files.
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
-	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again. It needs level 5.
+	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again.
 	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
 	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
 	// then drops or rewrites those files.
@@ -491,7 +492,7 @@ type MaintenanceServiceHandler interface {
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
-	// write. It needs level 5, and works within the delete grace. A caller that hangs up before the end stops it.
+	// write. It works within the delete grace. A caller that hangs up before the end stops it.
 	Undo(context.Context, *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
 	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)

@@ -1643,7 +1643,7 @@ type UndoRequest struct {
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// Changes nothing and reports what would return. It needs no id.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// For a dry run that is shown before the undo is confirmed. From level 6 the grace stands still during it, and
+	// For a dry run that is shown before the undo is confirmed. The grace stands still during it, and
 	// at least a minute of it is left afterwards.
 	StopGrace     bool `protobuf:"varint,4,opt,name=stop_grace,json=stopGrace,proto3" json:"stop_grace,omitempty"`
 	unknownFields protoimpl.UnknownFields

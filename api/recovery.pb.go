@@ -663,7 +663,7 @@ type CopyFilesResponse struct {
 	// The new files, and their rows.
 	Files uint64 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
 	Rows  uint64 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	// With a source: the index through which deletes were looked for. A node of release 13e2537 looks for none, and gives zero.
+	// With a source: the index through which deletes were looked for.
 	DeletesThrough uint64 `protobuf:"varint,320,opt,name=deletes_through,json=deletesThrough,proto3" json:"deletes_through,omitempty"`
 	// The indexes of those that may have taken rows of these files.
 	RepeatedDeletes []uint64 `protobuf:"varint,321,rep,packed,name=repeated_deletes,json=repeatedDeletes,proto3" json:"repeated_deletes,omitempty"`

@@ -17,8 +17,8 @@ import (
 const adoptPause = 500 * time.Millisecond
 
 // Adopt adds another program's objects to a table, and reports each batch once it is saved. If a writer fails, another
-// goes on behind the last batch. It gives up once nothing has been reported for 30 s of failures. It passes over a writer
-// that does not check what it adopts. It returns a refusal only if it has saved nothing.
+// goes on behind the last batch. It gives up once nothing has been reported for 30 s of failures. It returns a
+// refusal only if it has saved nothing.
 func (c *Client) Adopt(ctx context.Context, request *api.AdoptRequest, report func(*api.AdoptResponse)) error {
 	saved := false
 	err := c.adopt(ctx, proto.CloneOf(request), func(batch *api.AdoptResponse) {
@@ -37,7 +37,7 @@ func (c *Client) adopt(ctx context.Context, request *api.AdoptRequest, report fu
 		err := c.beginTurns(true).try(ctx, true, 0, func(routed context.Context) error {
 			stream, err := c.adoption.AdoptChecked(routed, connect.NewRequest(request))
 			if err != nil {
-				return passOverUnchecked(err)
+				return err
 			}
 			defer stream.Close()
 			before := request.After
@@ -48,7 +48,7 @@ func (c *Client) adopt(ctx context.Context, request *api.AdoptRequest, report fu
 			if finished = stream.Err() == nil; request.After != before { // The next attempt begins a new round.
 				return nil
 			}
-			return passOverUnchecked(stream.Err())
+			return stream.Err()
 		})
 		refusal := api.RefusalIn(err)
 		passing := refusal != nil && (refusal.Reason == model.NoMajority || refusal.Reason == model.Overloaded)
@@ -57,12 +57,4 @@ func (c *Client) adopt(ctx context.Context, request *api.AdoptRequest, report fu
 		}
 	}
 	return nil
-}
-
-// passOverUnchecked makes the call go on to another writer.
-func passOverUnchecked(err error) error {
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		return err
-	}
-	return model.Refuse(model.Stale, "the writer runs an earlier release, which checks no value and merges rows as --allow-repeats does: upgrade it, or give the URL of one that has been upgraded")
 }

@@ -11,6 +11,6 @@ const (
 	// a whole outage of the bucket. A cluster that is set to archive all commits waits for the archive all the same.
 	Replicated
 	// Archived also waits for the copy of the log in the bucket, so the change survives the loss of every disk. It
-	// costs one or two writes to the bucket, and needs level 5.
+	// costs one or two writes to the bucket.
 	Archived
 )

@@ -44,7 +44,7 @@ type File struct {
 	// rely on it, so it must not be copied from another file.
 	Striping Striping
 	// Gaps holds, in order, parts of Span in which the file has no row. Adding it leaves the rollups of those parts
-	// alone. A change may set it from level 5 on. The catalog does not keep it.
+	// alone. A change may set it. The catalog does not keep it.
 	Gaps []Span
 
 	// Index is the log index at which the file was added. Listings set it.
@@ -111,18 +111,18 @@ type Change struct {
 	// applied, in Unix nanoseconds.
 	NotAfter int64
 	// Origins says, by table, where the added rows come from. A table keeps the first origin that it is
-	// given until it is dropped, and refuses a change that names another. From level 4 an origin may be
+	// given until it is dropped, and refuses a change that names another. An origin may be
 	// narrowed, as "a" is by "a&b": the table keeps the narrower, and takes both.
 	Origins map[string]string
-	// Schemas names, by table, the columns of the added files. It is optional, and needs level 5.
+	// Schemas names, by table, the columns of the added files. It is optional.
 	Schemas map[string]SchemaChange
 	// AsOf, unless zero, is the log index as of which the added files were made. A delete or a drop that was
 	// saved after it wins over them: it is pending on them, or if it has finished the change is refused as a
-	// Conflict. It needs level 4, and a change that removes nothing.
+	// Conflict. It needs a change that removes nothing.
 	AsOf uint64
 	// Trims, unless zero, is the ID of a change that such a delete had refused. This one holds the same rows, less those that
 	// the deletes up to AsOf have taken, and so may have no file. An undo of the delete lists the refused files in its
-	// place. It is refused as a Conflict if an undo has come since AsOf. It needs level 6.
+	// place. It is refused as a Conflict if an undo has come since AsOf.
 	Trims ID
 	// Durability says what the answer waits for. It is no part of the change, so a retry may choose differently.
 	Durability Durability

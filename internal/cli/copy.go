@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -65,8 +64,6 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 			return unchanged(explain(err))
 		case err != nil:
 			return c.incomplete(explain(err))
-		case source != nil && copied.Msg.DeletesThrough == 0:
-			return fmt.Errorf("a node of an earlier release has copied files with their erased rows, so drop the table %q and copy it through an upgraded node", c.Into)
 		}
 		total.Files, total.Rows, read = total.Files+copied.Msg.Files, total.Rows+copied.Msg.Rows, read+len(batch)
 		total.RepeatedDeletes = append(total.RepeatedDeletes, copied.Msg.RepeatedDeletes...)
@@ -102,9 +99,6 @@ func (c *backupsCopy) checkDeletes(ctx context.Context, s *session, source *api.
 	now, err := call(ctx, s, s.Recovery.CopyFiles, &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, Window: window, Source: source})
 	if err != nil {
 		return c.incomplete(err)
-	}
-	if now.DeletesThrough == 0 {
-		return c.incomplete(errors.New("a node of an earlier release cannot say what was deleted meanwhile"))
 	}
 	for _, index := range repeated {
 		if !slices.ContainsFunc(now.LaterDeletes, func(d *api.PendingDelete) bool { return d.Index == index }) {

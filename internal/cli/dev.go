@@ -26,7 +26,7 @@ type devCommand struct {
 	Layout   devLayout `embed:""`
 	Dir      string    `default:"keelson-dev" type:"path" env:"KEELSON_DIR" help:"Where the data and logs go. An existing cluster there is resumed."`
 	NoSample bool      `help:"Do not feed sample turbine data and policies."`
-	Convert  bool      `help:"Convert a cluster there that is below level 4, for good."`
+	Convert  bool      `help:"Convert a cluster there that is too old to serve, for good."`
 	lifetimes
 }
 

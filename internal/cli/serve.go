@@ -37,7 +37,7 @@ type serveCommand struct {
 	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms, which is the default, to 1s. Use 500ms on shared machines."`
 	Cores         int           `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
 	Memory        byteSize      `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes, and on a writer up to three eighths of a larger machine."`
-	Convert       bool          `env:"KEELSON_CONVERT" help:"Convert a cluster that is below level 4, for good. Stop every node first. It has no effect on a newer cluster."`
+	Convert       bool          `env:"KEELSON_CONVERT" help:"Convert a cluster that is too old to serve, for good. Stop every node first. It has no effect on a newer cluster."`
 	lifetimes
 	logging
 }

@@ -52,7 +52,7 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 	undo := func(dryRun bool) (*api.UndoResponse, error) {
 		defer time.AfterFunc(undoNotice, notify).Stop()
 		mayGoOn := dryRun && !c.DryRun && s.Interactive
-		answer, err := askUndo(ctx, s, &api.UndoRequest{Id: c.id(), Indexes: indexes, DryRun: dryRun, StopGrace: mayGoOn})
+		answer, err := s.Maintenance.Undo(ctx, connect.NewRequest(&api.UndoRequest{Id: c.id(), Indexes: indexes, DryRun: dryRun, StopGrace: mayGoOn}))
 		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Unreachable { // It may be the bucket that is.
 			return nil, fmt.Errorf("no node could do it: %w", refusal)
 		}
@@ -94,16 +94,6 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 		return c.failure(err)
 	}
 	return s.show(done, func() { printUndo(s.Out, fmt.Sprintf("Index %d has undone", done.Index), done) })
-}
-
-// askUndo asks again without StopGrace if that is refused, as it is by a node of an earlier release.
-func askUndo(ctx context.Context, s *session, request *api.UndoRequest) (*connect.Response[api.UndoResponse], error) {
-	answer, err := s.Maintenance.Undo(ctx, connect.NewRequest(request))
-	if refusal := api.RefusalIn(err); request.StopGrace && refusal != nil && refusal.Reason == model.Invalid {
-		request.StopGrace = false
-		return s.Maintenance.Undo(ctx, connect.NewRequest(request))
-	}
-	return answer, err
 }
 
 func printUndo(out io.Writer, verb string, undo *api.UndoResponse) {

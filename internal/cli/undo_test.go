@@ -52,17 +52,14 @@ func TestAnUndoWhosePlanFailsForAFaultIsStillOffered(t *testing.T) {
 	}
 }
 
-// askedNode records what it is asked. If it is old, it refuses a field that it does not know.
+// askedNode records what it is asked.
 type askedNode struct {
 	retainingNode
-	old   bool
 	asked chan string
 }
 
 func (n askedNode) Undo(_ context.Context, r *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
 	switch {
-	case r.Msg.StopGrace && n.old:
-		return nil, api.ErrorOf(model.Refuse(model.Invalid, "the request has field number 4, which this version does not know"))
 	case r.Msg.StopGrace:
 		n.asked <- "stop"
 	case r.Msg.DryRun:
@@ -76,9 +73,8 @@ func (n askedNode) Undo(_ context.Context, r *connect.Request[api.UndoRequest]) 
 func TestOnlyADryRunThatLeadsToAnUndoStopsTheGrace(t *testing.T) {
 	for _, c := range []struct {
 		args, want string
-		old        bool
-	}{{"undo 7", "stop undo", false}, {"undo 7", "dry undo", true}, {"undo 7 --dry-run", "dry", false}, {"undo 7 --yes", "undo", false}} {
-		node := askedNode{old: c.old, asked: make(chan string, 10)}
+	}{{"undo 7", "stop undo"}, {"undo 7 --dry-run", "dry"}, {"undo 7 --yes", "undo"}} {
+		node := askedNode{asked: make(chan string, 10)}
 		code, out := runAgainst(t, node, strings.Fields(c.args)...)
 		var asked []string
 		for len(node.asked) > 0 {

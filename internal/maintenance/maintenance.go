@@ -73,7 +73,7 @@ type Log interface {
 type Term interface {
 	Log
 	Term() uint64
-	// AwaitArchived returns nil once a restore would replay the log up to a saved index, or at once below level 5.
+	// AwaitArchived returns nil once a restore would replay the log up to a saved index.
 	AwaitArchived(ctx context.Context, index uint64) error
 	// ArchiveNeedsCheckpoint reports whether the archive cannot go on until a new checkpoint has landed.
 	ArchiveNeedsCheckpoint() bool

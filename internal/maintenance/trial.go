@@ -175,16 +175,15 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 	return got, took
 }
 
-// Match reports whether this leader can do the work with which a follower has passed a trial. A
-// follower of an earlier release does not name the work, and is taken to mean the first.
+// Match reports whether this leader can do the work with which a follower has passed a trial.
 func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
 	work := append(undoneWork(w.deps.Replica.View()), undone{name: theGate})
-	i := slices.IndexFunc(work, func(u undone) bool { return u.exactly() == pass.Work || pass.Work == "" })
+	i := slices.IndexFunc(work, func(u undone) bool { return u.exactly() == pass.Work })
 	if i < 0 {
 		return true, nil // It has got on with it.
 	}
 	r := w.newRehearsal()
-	r.gated = pass.Work != "" // The gate has a trial of its own.
+	r.gated = true // The gate has a trial of its own.
 	r.gateTime = min(r.gateTime, pass.Took)
 	if pass.Took >= slowRound && len(work[i].job.GetOutputs()) > 0 { // A denial then shows beyond luck in the first round.
 		r.offers = wide

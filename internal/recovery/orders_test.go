@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -40,7 +41,7 @@ func (r ruin) forgetOrders(t *testing.T) {
 
 func TestAnOrderWhoseOnlyRecordIsLostIsRecalledOrNamedAsAGap(t *testing.T) {
 	for _, drops := range []bool{false, true} {
-		r := newRuin(t)
+		r := newRuinAt(t, level.Served)
 		r.save(t, model.Span{Min: 1, Max: 2})
 		r.checkpoint(t)
 		first, second := r.backUp(t), r.backUp(t)
@@ -50,6 +51,7 @@ func TestAnOrderWhoseOnlyRecordIsLostIsRecalledOrNamedAsAGap(t *testing.T) {
 			r.erase(t, "wind", at(2))
 		}
 		index := r.State.Position().Index
+		r.Apply(state.EncodeRaise(level.Newest)) // A finish must hide no earlier delete.
 		r.archive(t)
 		r.forgetOrders(t)
 		if gaps := must(r.plan(t, from(first))).DeleteGaps; len(gaps) > 0 {

@@ -16,7 +16,6 @@ const (
 	// LeaderHeader is how a writer names the leader, as host:port, in its answer to a commit.
 	LeaderHeader = "Keelson-Leader"
 	// PlainHeader has a node refuse the changes of a batch that would wait for the archive.
-	// It is no field of the request, since an older node would refuse that.
 	PlainHeader = "Keelson-Plain"
 	// FromHeader names the node that calls, as on every connection between nodes.
 	FromHeader = "Keelson-From"

@@ -21,11 +21,7 @@ const mostOriginalBytes, mostOriginalRows = 4 << 30, 250_000_000
 // DescribeOriginal reads all of the object but its ignored columns.
 func (e *Executor) DescribeOriginal(ctx context.Context, objects model.Objects, task model.OriginalTask) (found model.Original, err error) {
 	err = e.readOriginal(ctx, objects, fileOf(task), func(o *parquetfile.Original) (err error) {
-		err = o.CheckNullFolders(e.catalog.Level(), task.NullIsValue)
-		if err != nil {
-			return err
-		}
-		err = o.CheckCodecs(e.catalog.Level())
+		err = o.CheckNullFolders(task.NullIsValue)
 		if err != nil {
 			return err
 		}

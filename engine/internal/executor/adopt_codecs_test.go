@@ -3,7 +3,6 @@ package executor
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"testing"
 
@@ -49,19 +48,11 @@ func withCodecs(t *testing.T, codecs ...compress.Codec) (body []byte) {
 	return slices.Concat(body, binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))), []byte("PAR1"))
 }
 
-func TestAFileWithMixedCodecsWaitsForLevelSix(t *testing.T) {
-	mixed, even := withCodecs(t, &parquet.Uncompressed, &parquet.Snappy), withCodecs(t, &parquet.Snappy, &parquet.Snappy)
-	for i, c := range []struct {
-		level   int
-		body    []byte
-		refused bool
-	}{{5, mixed, true}, {6, mixed, false}, {5, even, false}} {
-		n, key := newAdopter(), model.Alias{Object: "f", ETag: "e"}.Key()
-		n.AtLevel, n.Objects[key] = c.level, c.body
-		_, err := n.Executor.DescribeOriginal(t.Context(), n, model.OriginalTask{Key: key, Size: int64(len(c.body)), Mapping: model.Mapping{Time: "at"}})
-		_, refused := errors.AsType[*model.Refusal](err)
-		if refused != c.refused || !refused && err != nil {
-			t.Errorf("case %d: got %v", i, err)
-		}
+func TestAFileWithMixedCodecsIsAdopted(t *testing.T) {
+	n, key := newAdopter(), model.Alias{Object: "f", ETag: "e"}.Key()
+	n.Objects[key] = withCodecs(t, &parquet.Uncompressed, &parquet.Snappy)
+	task := model.OriginalTask{Key: key, Size: int64(len(n.Objects[key])), Mapping: model.Mapping{Time: "at"}}
+	if _, err := n.Executor.DescribeOriginal(t.Context(), n, task); err != nil {
+		t.Error(err)
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -94,19 +92,4 @@ func unpackHadoopLZ4(page, packed []byte) (length int, framed bool) {
 		length, packed = length+more, packed[stated:]
 	}
 	return length, length == blockEnd && len(packed) == 0
-}
-
-// CheckCodecs refuses a column whose row groups differ in their codec, unless every node that a cluster of that level may have reads it right.
-func (f *File) CheckCodecs(level int) error {
-	const mixedCodecsLevel = 6
-	groups := f.footer.Metadata().RowGroups
-	for _, column := range f.Columns {
-		differs := func(g format.RowGroup) bool {
-			return g.Columns[column.leaf].MetaData.Codec != groups[0].Columns[column.leaf].MetaData.Codec
-		}
-		if level < mixedCodecsLevel && column.leaf >= 0 && slices.ContainsFunc(groups, differs) {
-			return fmt.Errorf("its row groups compress the column %q in different ways, which needs level %d: run `keelson upgrade finish` first", column.Name, mixedCodecsLevel)
-		}
-	}
-	return nil
 }

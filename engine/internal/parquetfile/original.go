@@ -48,21 +48,16 @@ func (o *Original) Open(ctx context.Context, file *model.File) error {
 // Rows is what the footer states.
 func (o *Original) Rows() uint64 { return o.reader.Rows() }
 
-// CheckNullFolders returns an error unless every node that a cluster of that level may have finds the same series in it, and
-// they are named as in the table's earlier files. The tags are those of model.OriginalTask.NullIsValue.
-func (o *Original) CheckNullFolders(level int, nullIsValue []string) error {
-	const nullFolderLevel = 6
-	disputed := o.reader.foreign.DisputedTags
-	for _, tag := range disputed {
+// CheckNullFolders returns an error unless its series are named as in the table's earlier files.
+// The tags are those of model.OriginalTask.NullIsValue.
+func (o *Original) CheckNullFolders(nullIsValue []string) error {
+	for _, tag := range o.reader.foreign.DisputedTags {
 		if slices.Contains(nullIsValue, tag) {
 			return fmt.Errorf("its folder spells a null of the tag %q as NULL, which an earlier release has put into this table as a value, so one series would become two: "+
-				"at level %d, drop the table and adopt all of its files again, but first copy to other keys any that were handed over", tag, nullFolderLevel)
+				"drop the table and adopt all of its files again, but first copy to other keys any that were handed over", tag)
 		}
 	}
-	if len(disputed) == 0 || level >= nullFolderLevel {
-		return nil
-	}
-	return fmt.Errorf("its folder spells a null of the tag %q as NULL, which needs level %d: run `keelson upgrade finish` first", disputed[0], nullFolderLevel)
+	return nil
 }
 
 // Outline goes by the footer. If that does not bound the times, they are read.
@@ -217,6 +212,3 @@ func (o *Original) decode(ctx context.Context, group int, chunks []foreign.Chunk
 	defer held.Release()
 	return o.reader.step(ctx, o.Cores)(chunks, work)
 }
-
-// CheckCodecs is foreign.File.CheckCodecs.
-func (o *Original) CheckCodecs(level int) error { return o.reader.foreign.CheckCodecs(level) }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,9 +29,8 @@ const (
 type place struct {
 	form  peerpb.Subscribe_Form
 	after model.Position
-	// These are as in a Subscribe.
-	patched     uint64
-	takesChunks bool
+	// patched is as in a Subscribe.
+	patched uint64
 }
 
 // batch is made once, for all the feeds that come to one place.
@@ -131,15 +129,15 @@ func (bs *batches) keep(b *batch) {
 
 func (bs *batches) make(b *batch, views []*state.View) (err error) {
 	var content peerpb.Batch
-	if newest := views[len(views)-1]; b.from.form == peerpb.Subscribe_FORM_EFFECTS {
+	if b.from.form == peerpb.Subscribe_FORM_EFFECTS {
 		err = bs.addEffects(&content, b.from, b.watermark, views)
 	} else {
-		content.Entries, err = bs.source.Following(b.from.after, newest.Position().Index)
+		content.Entries, err = bs.source.Following(b.from.after, views[len(views)-1].Position().Index)
 	}
 	if err != nil {
 		return err
 	}
-	b.to = place{b.from.form, content.End().Model(), content.End().GetIndex(), b.from.takesChunks}
+	b.to = place{b.from.form, content.End().Model(), content.End().GetIndex()}
 	switch {
 	case content.Effects == nil:
 		b.watermark = nil
@@ -148,16 +146,7 @@ func (bs *batches) make(b *batch, views []*state.View) (err error) {
 	default:
 		b.watermark = new(views[len(views)-1].Watermark())
 	}
-	if !b.from.takesChunks {
-		for _, queue := range content.Effects.GetPatch().GetJobs().GetQueues() {
-			cow.SpellOut(queue)
-		}
-	}
 	b.chunks = content.TakeChunks()
-	if b.from.form == peerpb.Subscribe_FORM_UNSPECIFIED {
-		b.messages = []proto.Message{content.Entries}
-		return nil
-	}
 	b.messages, err = bs.compressor.Compress(&content)
 	return err
 }

@@ -30,7 +30,7 @@ func TestReadersShareSmallBatchesAndCatchUpInPieces(t *testing.T) {
 	reader.Restore(first)
 	l.Observe = func(e state.Entry) { writer.Apply([]state.Entry{e}) }
 	shared := NewServer(nil, writer, oneTerm{term: l.Term}).batches
-	at := place{peerpb.Subscribe_FORM_EFFECTS, reader.Position(), reader.Position().Index, true}
+	at := place{peerpb.Subscribe_FORM_EFFECTS, reader.Position(), reader.Position().Index}
 	var feed peerpb.Decompressor
 	for _, round := range []struct{ changes, batches int }{{3 * stride, 4}, {200, 1}} {
 		for range round.changes {
@@ -85,14 +85,14 @@ type burial struct {
 	conn   *direct
 }
 
-func newBurial(t *testing.T, takesChunks bool) burial {
+func newBurial(t *testing.T) burial {
 	b, first := burial{T: t, log: statetest.New(t), writer: replica.New(), conn: &direct{reader: replica.New()}}, statetest.New(t).State
 	b.writer.Restore(statetest.New(t).State)
 	first.Follow()
 	b.conn.reader.Restore(first)
 	b.log.Observe = func(e state.Entry) { b.writer.Apply([]state.Entry{e}) }
 	b.feed, _ = NewServer(machine.System(), b.writer, oneTerm{term: b.log.Term}).Open(t.Context(), b.conn)
-	b.feed.at = place{peerpb.Subscribe_FORM_EFFECTS, first.Position(), first.Position().Index, takesChunks}
+	b.feed.at = place{peerpb.Subscribe_FORM_EFFECTS, first.Position(), first.Position().Index}
 	return b
 }
 
@@ -120,7 +120,7 @@ func (b burial) wave(thousands int) int {
 
 func TestNoMessageGrowsWithTheTombstonesThatAReaderLacks(t *testing.T) {
 	need.Long(t)
-	b := newBurial(t, true)
+	b := newBurial(t)
 	b.wave(3)
 	sent := b.wave(60)
 	if b.conn.largest > sent/10 {
@@ -132,7 +132,7 @@ func TestNoMessageGrowsWithTheTombstonesThatAReaderLacks(t *testing.T) {
 }
 
 func TestAReaderMayKeepStubsForTheTombstonesThatItLacked(t *testing.T) {
-	b := newBurial(t, true)
+	b := newBurial(t)
 	b.conn.feed.KeepChunk = func(chunk []byte, _ int64) []byte { return state.StubOf(chunk) }
 	for _, thousands := range []int{3, 20, 1, 20} {
 		b.wave(thousands)
@@ -140,14 +140,4 @@ func TestAReaderMayKeepStubsForTheTombstonesThatItLacked(t *testing.T) {
 	if view := b.conn.reader.View(); !view.HasStubs() || view.PageableBytes() > b.writer.View().PageableBytes()/10 {
 		t.Errorf("it holds %d bytes of %d", view.PageableBytes(), b.writer.View().PageableBytes())
 	}
-}
-
-func TestAReaderOfTheFifthReleaseIsSentNoChunk(t *testing.T) {
-	b := newBurial(t, false)
-	b.conn.feed.KeepChunk = func(chunk []byte, _ int64) []byte {
-		t.Error("it was sent a chunk")
-		return chunk
-	}
-	b.wave(3)
-	b.wave(20)
 }

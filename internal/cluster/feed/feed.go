@@ -128,7 +128,7 @@ func (f *Feed) Run(ctx context.Context) {
 	for f.Queue.Wait(ctx) == nil {
 		for _, m := range f.Queue.Take() {
 			if subscribe, ok := m.(*peerpb.Subscribe); ok {
-				f.at = place{subscribe.GetForm(), subscribe.GetAfter().Model(), subscribe.GetPatched(), subscribe.GetTakesChunks()}
+				f.at = place{subscribe.GetForm(), subscribe.GetAfter().Model(), subscribe.GetPatched()}
 				f.watermark, f.sending = nil, nil
 				f.due.Store(true)
 			} else if f.conn.Send(m) != nil {

@@ -21,7 +21,7 @@ type Chores struct {
 }
 
 // Pass is a follower's word that it has rehearsed some maintenance that its leader fails at. The zero
-// value is no pass. A follower of an earlier release says no more than that it has passed.
+// value is no pass.
 type Pass struct {
 	Work              string
 	Succeeded, Failed int

@@ -66,7 +66,7 @@ type Purpose struct {
 	Kind Kind
 	// MinIndex is the least that a snapshot must hold.
 	MinIndex uint64
-	// MaxBytes, if set, asks for a snapshot without its files if they take more. It counts from level 5.
+	// MaxBytes, if set, asks for a snapshot without its files if they take more.
 	MaxBytes uint64
 }
 
@@ -98,11 +98,11 @@ type Identity struct {
 	Boot uint64
 	// Cluster names the cluster and its epoch.
 	Cluster string
-	// Bucket names its bucket and prefix. The first release names none: it is let in, and halts at the raise.
+	// Bucket names its bucket and prefix.
 	Bucket string
 	// Place also names the endpoint. Its callers are told it.
 	Place string
-	// Level is the newest that its build supports. Builds below level 5 name none.
+	// Level is the newest that its build supports. The builds that a conversion must keep out may name none.
 	Level level.Level
 	// Converting is set on a node that takes no call from an older build.
 	Converting bool
@@ -119,7 +119,7 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
 	case id.Converting && from.Level < id.Level:
 		return fmt.Errorf("%s runs a newer build, which converts the cluster; stop this node, and start it on that build", id.Name)
-	case from.Bucket != "" && from.Bucket != id.Bucket:
+	case from.Bucket != id.Bucket:
 		return fmt.Errorf("%s uses the bucket %s; one of the two is a copy", id.Name, id.Bucket)
 	case to != id.ID:
 		return fmt.Errorf("this is %s, under another id", id.Name)

@@ -25,11 +25,10 @@ const (
 type Subscribe_Form int32
 
 const (
-	// Entries as they are, which is all that the release of level 4 reads.
 	Subscribe_FORM_UNSPECIFIED Subscribe_Form = 0
 	// Compressed entries.
 	Subscribe_FORM_ENTRIES Subscribe_Form = 1
-	// Compressed effects from level 5, and compressed entries until then.
+	// Compressed effects.
 	Subscribe_FORM_EFFECTS Subscribe_Form = 2
 )
 
@@ -81,7 +80,7 @@ type Subscribe struct {
 	Form  Subscribe_Form         `protobuf:"varint,2,opt,name=form,proto3,enum=keelson.peer.v1.Subscribe_Form" json:"form,omitempty"`
 	// The index of the learner's whole state. It is below after if the last effects that it got had no patch.
 	Patched uint64 `protobuf:"varint,3,opt,name=patched,proto3" json:"patched,omitempty"`
-	// The learner reads Batch.chunk, which the release of level 5 does not.
+	// The learner reads Batch.chunk. All do, but a writer of level 6 sends chunks only if this is set.
 	TakesChunks   bool `protobuf:"varint,4,opt,name=takes_chunks,json=takesChunks,proto3" json:"takes_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,7 +5,7 @@ import "github.com/tidewell-grid/keelson/model"
 // Attempt returns a copy of op to send in the given term. The first attempt at a transfer fixes the
 // term that it is to end.
 func (op *Op) Attempt(seq, term uint64) *Op {
-	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead(), AsOf: op.GetAsOf(), Durability: op.GetDurability()}
+	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead(), Durability: op.GetDurability()}
 	if transfer := op.GetTransfer(); transfer != nil {
 		transfer.Pin(term)
 		attempt.Transfer = &Transfer{To: transfer.GetTo(), FromTerm: transfer.GetFromTerm()}

@@ -30,7 +30,7 @@ type Answer struct {
 // Records is what the bucket held at some time after this process started.
 type Records struct {
 	Ledger Ledger
-	// LedgerETag spares the first write of the ledger a failed attempt. A peer of an earlier release gives none.
+	// LedgerETag spares the first write of the ledger a failed attempt.
 	LedgerETag string
 	// Witnessed is the newest entry that any writer has told its witness that it applied, and Each has
 	// the entry of each witness. After a loss the newest is of the new history, and speaks for no other.

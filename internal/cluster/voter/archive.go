@@ -176,7 +176,7 @@ func (c *Core) peerToAwait(end chain.Cursor) string {
 		return ""
 	}
 	holds := func(p *peer) bool {
-		return p.present() && p.pulse.GetFirst() != 0 && p.pulse.GetFirst() <= next && next <= p.pulse.GetApplied()
+		return p.present() && p.pulse != nil && p.pulse.GetFirst() <= next && next <= p.pulse.GetApplied()
 	}
 	lacks := func(id uint64) bool {
 		p := c.peers.byID[id]

@@ -32,15 +32,6 @@ func TestADelayedForwardDoesNotLandInALaterTerm(t *testing.T) {
 	s.Hold("it is not applied", time.Second, func() bool { return change.Applied.Index == 0 })
 }
 
-// The last release's take-back relies on the leader to check that no delete has come since.
-func TestACommandWithAConditionThatNoLeaderChecksIsRefused(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	change := s.NewChange()
-	leader.Deliver(followers[0].Sender(), &peerpb.Forward{Term: leader.Status().Term, Ops: []*peerpb.Op{{Seq: 1, Command: change.Command, AsOf: 1}}})
-	s.Hold("it is not applied", time.Second, func() bool { return change.Applied.Index == 0 })
-	s.Ask(leader, &peerpb.Op{Command: change.Command, AsOf: 1}).IsRefused(model.Precondition)
-}
-
 func TestAChangeWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, followers := s.Writers()

@@ -6,7 +6,6 @@ import (
 	"math"
 	"reflect"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 )
@@ -38,10 +37,10 @@ func (rs *readers) start(writer *replica.Replica) {
 	}
 }
 
-// feed serves the readers whose batch is full, or else all. Below level 5 they wait, and so cross into it with one patch.
+// feed serves the readers whose batch is full, or else all.
 func (rs *readers) feed(all bool) {
 	view := rs.writer.View()
-	if rs.fault != nil || view.Level() < level.Five && !all {
+	if rs.fault != nil {
 		return
 	}
 	hash := view.Hash()

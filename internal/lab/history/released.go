@@ -22,8 +22,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
-// This build serves at no level below 4, so the part of a history that is lived there is played by the last release
-// that did, with its own copy of this package, in a process of its own. This build then takes over as an operator would
+// This build serves at no old level, so the part of a history that is lived at one is played by the last release
+// that served levels 1 to 3, with its own copy of this package, in a process of its own. This build then takes over as an operator would
 // have it: it applies the old log by the old rules, converts the cluster, and goes on with the same model.
 
 var (
