@@ -122,3 +122,24 @@ start of the archive, so a raise from 5 to 6 would have ended every undo in its 
 The rules of levels 4 and 5 were recorded in a checkout of 13e2537c5dba. A patched `State.Apply` wrote each step under the hashes of the state before and after it, which follows a history
 through snapshots and replicas. The quick tests of eight packages gave 1,202 histories. `testdata/level4` and `level5` keep 131, which reach every statement that they all reach.
 A history ends where a test changed the state other than by an entry or a new epoch, or at about 400 kB of entries.
+
+## Level 7, and serving one old level
+
+With levels 4, 5 and 6 served, 202 lines in 110 files branched on a level, 187 tests named an old one, and 25 of 105 known issues concerned one. The cost was in cases to think of, and not in lines.
+A directory has entries beyond its snapshot, and a bucket has them beyond its checkpoint, so something must apply those:
+
+| Option | Result |
+|---|---|
+| Raise first, and apply the tail by the new rules | Unsound. With the recorded histories cut every 10 steps, the new rules refused a saved commit in 4 of 1,705 tails of level 5. |
+| Translate the old commands | The log lacks their verdicts, which only the old rules can give. Not built. |
+| Have the last release convert | Old data would not open in this build alone. |
+| A frozen copy of the old state machine | [Built](frozen-old-rules.patch), and it converted all five releases. It added 10,449 lines to remove 1,720, and its first version let a restore lose rows. |
+| Keep the old rules in `state`, and serve none of them | Chosen. It adds no mechanism. |
+
+The first version dropped the finish's refusal while points await `take-back`, and so would have lost them in a conversion from level 4. That check now reads the epoch's newest checkpoint.
+
+A restore used to raise its source to the level that the cluster had reached. It now stops at level 6, because the finish reads the old files before it raises, and a backup lists other files than those that the finish read.
+A restore also passed over the deletes from before the latest raise when their orders were lost. That was meant for the raise that began the archive, and after a finish it would have let erased rows return.
+
+Level 6 was recorded in a checkout of b27aac5c602d, in the same way as level 5. A history may now also begin at the snapshot of a restored state. The quick tests of the packages that use the state and some seeds of the model of points gave 4,992 histories.
+Most were played again with one command of maintenance in eight mutated, which made 9,679. The unpatched release computed every sum. `testdata/level6` keeps 110, which reach every statement that they all reach.
