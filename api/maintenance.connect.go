@@ -116,7 +116,7 @@ type MaintenanceServiceClient interface {
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
 	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again.
 	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
-	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
+	// Delete hides rows of the files that exist now, in a table and in every other that has their points. The leader
 	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
 	// ListDeletes says how far each delete has come, and whether an object still holds its rows.
@@ -476,7 +476,7 @@ type MaintenanceServiceHandler interface {
 	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
 	// TrustCompactors lets merges of a table land that no writer can check, or forbids that again.
 	TrustCompactors(context.Context, *connect.Request[TrustCompactorsRequest]) (*connect.Response[OrderResponse], error)
-	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
+	// Delete hides rows of the files that exist now, in a table and in every other that has their points. The leader
 	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
 	// ListDeletes says how far each delete has come, and whether an object still holds its rows.

@@ -57,6 +57,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Frozen windows, and what a file has seen](rollup-records.md): What happens to a rollup when its raw rows go?
 - [Whole only on evidence](wholeness.md): When may a window be called whole?
 - [Deletes, expiry and collection](deletes.md): Why is a delete one record, and when is an object deleted?
+- [A delete records what it took](delete-records.md): How do a restore, a copy and an adoption keep erased points out, with no guess?
 - [The scheduler of maintenance](scheduler.md): Whose job runs next?
 - [Measuring maintenance](measuring-maintenance.md): How is every value of a rollup checked at full rate?
 - [Measuring the maintenance gap](measuring-the-gap.md): How late is a real window after a fault?

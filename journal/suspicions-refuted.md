@@ -28,3 +28,9 @@ The first run was not kept, so this explains it and does not prove it.
 
 **A failover took 12.2 s, with syncs of 0.9 s and a round trip of 1.2 s.** That was seen once, and does not reproduce since [split votes and lagging logs were mended](bugs/failover-among-slow-disks.md).
 With the leader crashed or frozen, and a follower too, the worst of 120 seeds takes 8.1 s. Six runs on real processes took 7.3 to 7.9 s.
+
+**A reopen hides the points that a cleared rollup still has.** It does: after a reopen of the middle of three expired hours, InfluxQL on the raw table counts 60, 0 and 60, and the cleared hourly rollup 60 in each.
+That answer is right, and the manual was wrong. A reopen says that the range is to count only what the table holds, so that it can be loaded again. To read the cleared rollup there would mix the old points with their corrections, and
+to refuse would refuse the reloaded range for as long as that rollup lasts. The manual now says that a reopen gives those points up.
+
+**The undo's check of freed originals misses a delete that named a rollup.** It did go by the delete's own table, but a tester (a model) could bring no erased row back that way, since the adoption refuses first. It now goes by [the delete's record](delete-records.md).

@@ -23,7 +23,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Status | `keelson_maintenance_late_seconds` was under 10 s while `wholeUntil` of a one-minute rollup was 87 s old. | That may be right for the width. |
 | Status | Read only: nothing names readers that keep crashing and return within 10 s, or a compactor that always dies before its first claim. | [A member that a namesake replaces is not lost](bugs/compactor-that-dies-at-each-merge.md) |
 | Memory | A writer with `--memory 384MiB` once peaked at 385 MiB, with 240,000 series. | Not traced |
-| Backups | After a restore had named a delete as `NOT APPLIED`, `backups copy` of a rollup kept the erased points of a window that it cut, and did not say so. It showed in one seed of a tester's model. | The restore repeats such a delete with `--cut-windows keep`, and the copy cannot tell that from the caller's own choice. |
 | Restore | `restore --undo` refused a restored epoch whose only checkpoint was lost, with "the state at index ... has the hash ...", though its seed and log were whole. It offered only `--to` the seed. One run. | Not traced |
 | Restore | A SIGTERM just after `delete --wait` left the job's outputs unarchived. The restore named them as unaccounted, "whose rows are left out". One run. | Not traced |
 | Restore | `restore --undo` said "too late", and that the delete grace had ended, for an object that was merely lost. | Not traced |
@@ -37,6 +36,3 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
 | Adoption | An `adopt` that ran across a power cut once called a file "adopted before" that its own retry seems to have saved. The rows were there. | Not traced |
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
-| Deletes | Read only: a delete on a rollup may leave expired raw points in their file, in a cut window of which that rollup has no file left. | `descend` goes by the rollup's files. |
-| Undo | Read only: the undo's check of originals that have been freed may miss a delete that named a rollup. | `noteFreedAmongReleased` goes by the delete's own table. |
-| InfluxQL | If the top rollup is cleared and `policy reopen` then forgets a day of expired points, a query of the raw table leaves them out with no refusal, though that rollup has them. It repeats. | The operator asked for that, but the manual can be read to demand a refusal. |

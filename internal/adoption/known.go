@@ -9,9 +9,9 @@ import (
 	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -32,7 +32,7 @@ type known struct {
 	// copies holds the noted ones, of the files for which it has asked.
 	copies map[model.ID]bucket.Copy
 	// erased holds, by the hash of its key, the deletes that have taken rows of each freed original.
-	erased map[uint64][]*logpb.RowDelete
+	erased map[uint64][]model.Delete
 	// spent holds the spans of the released files none of whose rows are meant to be left.
 	spent map[model.ID]model.Span
 	// through is an index up to which it has every adoption but the run's own.
@@ -88,7 +88,7 @@ func (k *known) outranks(rank uint64) bool {
 }
 
 func (k *known) learn(view *state.View) {
-	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]*logpb.RowDelete{}
+	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]model.Delete{}
 	k.spent = map[model.ID]model.Span{}
 	before := len(k.claims)
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
@@ -146,7 +146,7 @@ func ownFolder(view *state.View) string { return garbage.Folder(view.Roster().Cl
 // isBeingEmptied reports whether the table's files are listed, though their rows are gone.
 func isBeingEmptied(view *state.View, table string) bool {
 	for erasure := range view.Jobs().Erasures() {
-		if erasure.Table == table && erasure.Finished == 0 && garbage.Empties(erasure.Delete) {
+		if erasure.Table == table && erasure.Finished == 0 && erasures.Empties(erasure.Delete) {
 			return true
 		}
 	}
@@ -224,17 +224,10 @@ func (k *known) learnCopies(ctx context.Context, store bucket.Store, key string)
 }
 
 // erasedFrom returns the deletes whose rows a new adoption of a key must leave out.
-func (k *known) erasedFrom(key string) (deletes []model.Delete) {
+func (k *known) erasedFrom(key string) []model.Delete {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, d := range k.erased[k.hash(key)] {
-		tags := map[string]string{}
-		for _, tag := range d.Tags {
-			tags[tag.Name] = tag.Value
-		}
-		deletes = append(deletes, model.Delete{Index: d.Index, Span: spans.Of(d), Tags: tags})
-	}
-	return deletes
+	return k.erased[k.hash(key)]
 }
 
 // judge gives a verdict on an object that a claim bars. It has to be asked again once the object's version id is known.

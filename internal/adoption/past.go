@@ -4,11 +4,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,41 +20,56 @@ type past struct {
 	view *state.View
 	// drops has, by table, the index of each finished drop or delete that took all of it.
 	drops map[string][]uint64
-	// deletes has those that reach adopted files, and are not shown to be drops. Their rows must not return.
-	deletes map[string][]*logpb.RowDelete
-	// above caches deletesAbove.
-	above map[string][]*logpb.RowDelete
-	// isDrop has the ids of the drops. Only its order tells one from a delete of all time.
-	isDrop map[string]bool
-	// idle has the indexes of those that are shown to have taken nothing.
-	idle map[uint64]bool
+	// deletes has those that are not shown to be drops. Their rows must not return.
+	deletes []*logpb.Erasure
+	// taken caches takenFrom.
+	taken map[string][]taking
 	// forgotten is an index after which every delete is remembered.
 	forgotten uint64
 	cutoffs   map[string]int64
 }
 
+// taking is what a delete may have taken from the adopted files of one table.
+type taking struct {
+	model.Delete
+	// named is set if the delete named that table, and idle if it is shown to have taken nothing.
+	named, idle bool
+}
+
 func pastOf(view *state.View) past {
-	p := past{view: view, drops: map[string][]uint64{}, deletes: map[string][]*logpb.RowDelete{}, idle: map[uint64]bool{}, cutoffs: map[string]int64{}}
-	p.above, p.isDrop = map[string][]*logpb.RowDelete{}, map[string]bool{}
-	for order := range view.Jobs().Orders() {
-		if id := order.GetDrop(); id != nil {
-			p.isDrop[string(id)] = true
+	p := past{view: view, drops: map[string][]uint64{}, taken: map[string][]taking{}, cutoffs: map[string]int64{}}
+	for _, erasure := range view.Deletes() {
+		if !erasure.Record.Drop {
+			p.deletes = append(p.deletes, erasure)
 		}
-	}
-	for erasure := range view.Jobs().Erasures() {
-		d, table := erasure.Delete, erasure.Table
-		if !p.isDrop[string(d.Id)] && d.GetShard() == "" {
-			p.deletes[table] = append(p.deletes[table], d)
-			p.idle[d.Index] = tookNothing(erasure)
+		if erasure.Finished == 0 {
+			continue
 		}
-		if garbage.Empties(d) && erasure.Finished != 0 {
-			p.drops[table] = append(p.drops[table], d.Index)
+		if erasures.Empties(erasure.Delete) {
+			p.drops[erasure.Table] = append(p.drops[erasure.Table], erasure.Delete.Index)
 		}
 		if view.Jobs().ForgottenErasures() > 0 {
 			p.forgotten = erasure.Finished // The last is the oldest.
 		}
 	}
 	return p
+}
+
+// takenFrom includes the deletes that named a rollup of the table, which may have been all that was left of the rows.
+func (p past) takenFrom(table string) []taking {
+	taken, cached := p.taken[table]
+	if cached {
+		return taken
+	}
+	for _, erasure := range p.deletes {
+		span, finding := erasures.TakenFrom(erasure, erasures.Raw(table))
+		if finding == erasures.Unsure || finding != erasures.Untouched && erasure.Record.GetShard() == "" {
+			d := model.Delete{Index: erasure.Delete.Index, Span: span, Tags: tables.Preview(erasure.Delete).Tags}
+			taken = append(taken, taking{d, erasure.Table == table, tookNothing(erasure)})
+		}
+	}
+	p.taken[table] = taken
+	return taken
 }
 
 // tookNothing reports whether a delete has finished, and met no row in its table or in a rollup of that.
@@ -108,8 +123,8 @@ func (p past) mayHaveLost(table string, rank uint64, span model.Span) bool {
 
 // isSpent reports whether the retention or one delete has taken all of a span.
 func (p past) isSpent(table string, rank uint64, span model.Span) bool {
-	tookAll := func(d *logpb.RowDelete) bool { return d.Index > rank && len(d.Tags) == 0 && spans.Of(d).Covers(span) }
-	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.deletes[table], tookAll)
+	tookAll := func(d taking) bool { return d.named && d.Index > rank && len(d.Tags) == 0 && d.Span.Covers(span) }
+	return span.Max < p.cutoffOf(table) || slices.ContainsFunc(p.takenFrom(table), tookAll)
 }
 
 func (p past) cutoffOf(table string) int64 {
@@ -123,34 +138,13 @@ func (p past) cutoffOf(table string) int64 {
 // in a rollup or a backup's copy, so a delete after the drop is left out only if it took nothing.
 // A restore repeats orders under new indexes, so that holds only after the last restore that went back. A drop that
 // it has repeated may have preceded the adoption, and any earlier drop may be such a one.
-func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []*logpb.RowDelete) {
-	through := max(p.dropAfter(table, original.GetSeen()), p.view.Jobs().Forked())
-	for _, d := range p.deletes[table] {
-		if rank < d.Index && (d.Index <= through || !p.idle[d.Index]) && spans.Of(d).Overlaps(spans.Of(original)) {
-			deletes = append(deletes, d)
+func (p past) deletesFrom(table string, rank uint64, original *logpb.KeptOriginal) (deletes []model.Delete) {
+	dropped, forked := p.dropAfter(table, original.GetSeen()), p.view.Jobs().Forked()
+	for _, d := range p.takenFrom(table) {
+		mayHaveTaken := !d.idle || d.Index <= forked || d.named && d.Index <= dropped
+		if rank < d.Index && mayHaveTaken && d.Span.Overlaps(spans.Of(original)) {
+			deletes = append(deletes, d.Delete)
 		}
 	}
-	for _, d := range p.deletesAbove(table) { // A rollup may have been all that was left of the rows.
-		if rank < d.Index && spans.Of(d).Overlaps(spans.Of(original)) {
-			deletes = append(deletes, d)
-		}
-	}
-	return deletes
-}
-
-// deletesAbove returns those that named a rollup of a table and may have taken rows, even if the rollup has gone since.
-// One that a restore has repeated may have taken rows only the first time.
-func (p past) deletesAbove(table string) []*logpb.RowDelete {
-	if _, cached := p.above[table]; cached {
-		return p.above[table]
-	}
-	var deletes []*logpb.RowDelete
-	for _, erasure := range recovery.DeletesAbove(p.view, table) {
-		d := erasure.Delete
-		if !p.isDrop[string(d.Id)] && (d.Index <= p.view.Jobs().Forked() || !tookNothing(erasure)) {
-			deletes = append(deletes, d)
-		}
-	}
-	p.above[table] = deletes
 	return deletes
 }

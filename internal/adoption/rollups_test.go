@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	open "github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -74,14 +73,14 @@ func (r *rig) forgetOrders() {
 	}
 }
 
-func atLevelsFiveAndSix(t *testing.T, test func(*rig)) {
-	for _, at := range []level.Level{level.Five, level.Six} {
+func atEachLevel(t *testing.T, test func(*rig)) {
+	for _, at := range []level.Level{level.Five, level.Six, level.Newest} {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(newRolledUpRig(t, at)) })
 	}
 }
 
 func TestRowsThatWereErasedFromARollupDoNotReturnOnceItHasGone(t *testing.T) {
-	atLevelsFiveAndSix(t, func(r *rig) {
+	atEachLevel(t, func(r *rig) {
 		r.leaveOnlyTheRollup()
 		r.eraseFromRollup(firstHour)
 		if r.view().Jobs().Table("hours").Rollup != nil {
@@ -94,7 +93,7 @@ func TestRowsThatWereErasedFromARollupDoNotReturnOnceItHasGone(t *testing.T) {
 }
 
 func TestTheDropOfARollupAndDeletesThatMissTheOriginalBarNoAdoption(t *testing.T) {
-	atLevelsFiveAndSix(t, func(r *rig) {
+	atEachLevel(t, func(r *rig) {
 		r.leaveOnlyTheRollup()
 		r.eraseFromRollup(model.Span{Min: firstHour.Max + 1, Max: 2*firstHour.Max + 1})
 		r.dropRollup()
@@ -114,23 +113,15 @@ func eraseFromAForgottenRollup(t *testing.T, at level.Level) *rig {
 }
 
 func TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturn(t *testing.T) {
-	eraseFromAForgottenRollup(t, level.Six).expect(false, 0, 0, "would return")
-}
-
-func TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturnAtLevel5(t *testing.T) {
-	r := eraseFromAForgottenRollup(t, level.Five)
-	if err := r.adoption(false).Run(t.Context(), func(*api.AdoptResponse) error { return nil }); err != nil {
-		t.Fatal(err)
+	for _, at := range []level.Level{level.Five, level.Six, level.Newest} {
+		r := eraseFromAForgottenRollup(t, at)
+		r.log.Upgrade()
+		r.expect(false, 0, 0, "would return")
 	}
-	var wrong error
-	if len(r.files()) > 0 {
-		wrong = errors.New("the erased row is back")
-	}
-	open.Bug(t, wrong)
 }
 
 func TestRowsThatALostHistoryErasedFromARollupDoNotReturn(t *testing.T) {
-	atLevelsFiveAndSix(t, func(r *rig) {
+	atEachLevel(t, func(r *rig) {
 		expiry := r.orderOn("t", &logpb.Order{Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(time.Hour)}}})
 		r.runJob(&logpb.Job{Kind: jobs.Retention, Table: "t", Cause: expiry}, &logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(r.files()[0])}})
 		r.eraseFromRollup(firstHour)
@@ -185,8 +176,10 @@ func eraseFromARollupThatALostHistoryDrops(t *testing.T, at level.Level) error {
 }
 
 func TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturn(t *testing.T) {
-	if err := eraseFromARollupThatALostHistoryDrops(t, level.Six); err != nil {
-		t.Error(err)
+	for _, at := range []level.Level{level.Six, level.Newest} {
+		if err := eraseFromARollupThatALostHistoryDrops(t, at); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -216,23 +209,18 @@ func awaitedAboveTheDrop(t *testing.T, at level.Level, span model.Span) []string
 	r := newRolledUpRig(t, at)
 	r.leaveOnlyTheRollup()
 	r.eraseFromRollup(span)
+	r.log.Upgrade()
 	newest := slices.Collect(r.view().Jobs().Erasures())[:1]
 	return r.view().Jobs().KeptFor(newest, 10)[newest[0]].Unused
 }
 
 func TestADeleteFromARollupWaitsForTheOriginalsOfItsWindows(t *testing.T) {
-	if got := awaitedAboveTheDrop(t, level.Six, firstHour); len(got) != 1 {
-		t.Errorf("it waits for %q", got)
+	for _, at := range []level.Level{level.Five, level.Six, level.Newest} {
+		if got := awaitedAboveTheDrop(t, at, firstHour); len(got) != 1 {
+			t.Errorf("a delete of level %d waits for %q", at, got)
+		}
+		if got := awaitedAboveTheDrop(t, at, model.Span{Min: firstHour.Max + 1, Max: 2*firstHour.Max + 1}); len(got) != 0 {
+			t.Errorf("that of another window waits for %q", got)
+		}
 	}
-	if got := awaitedAboveTheDrop(t, level.Six, model.Span{Min: firstHour.Max + 1, Max: 2*firstHour.Max + 1}); len(got) != 0 {
-		t.Errorf("that of another window waits for %q", got)
-	}
-}
-
-func TestADeleteFromARollupWaitsForTheOriginalsOfItsWindowsAtLevel5(t *testing.T) {
-	var wrong error
-	if len(awaitedAboveTheDrop(t, level.Five, firstHour)) == 0 {
-		wrong = errors.New("it waits for no original")
-	}
-	open.Bug(t, wrong)
 }

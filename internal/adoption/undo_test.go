@@ -13,6 +13,7 @@ import (
 
 func (r *rig) maintain(command *logpb.JobsCommand) uint64 {
 	r.t.Helper()
+	r.log.AsProposed(command.GetOrder())
 	data, _ := state.EncodeJobs(model.ID{}, command)
 	at, err := r.apply(data)
 	if err != nil {

@@ -91,6 +91,9 @@ func describeLaterDelete(d recovery.Delete) string {
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
 		terms = append(terms, name+"="+d.Tags[name])
 	}
+	if d.Record != nil && d.Record.Raw != d.Table {
+		terms = append(terms, "and so from "+d.Record.Raw+" and all of its rollups")
+	}
 	if len(d.Below) > 0 {
 		terms = append(terms, "and if need be from "+strings.Join(d.Below, " and ")+", where those rows had expired")
 	}
@@ -129,7 +132,11 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 			fmt.Fprintln(out, printable(fmt.Sprintf("The rows that index %d deleted from %s are back in %s, where they had expired. A reopen or another rollup would count them again. To erase them, delete them there.",
 				d.Index, d.Table, strings.Join(d.Below, " and "))))
 		}
-		if len(d.Widened) > 0 {
+		if len(d.Widened) > 0 && !d.Drop {
+			fmt.Fprintln(out, printable(fmt.Sprintf("%s cannot make a window again that the delete at index %d cuts, so its series are gone from all of that window.",
+				strings.Join(d.Widened, " and "), d.Index)))
+		}
+		if len(d.Widened) > 0 && d.Drop {
 			fmt.Fprintln(out, printable(fmt.Sprintf("%s had yet to make windows again after a delete when %s was dropped, so the deleted series are gone from all of those windows.",
 				strings.Join(d.Widened, " and "), d.Table)))
 		}

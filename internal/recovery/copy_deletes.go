@@ -1,15 +1,12 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -30,19 +27,16 @@ type CopySource struct {
 }
 
 // ChainOf returns a table, and then those that it is made from.
-func ChainOf(view *state.View, table string) []string {
-	return append([]string{table}, chainsOf(view).below(table)...)
-}
+func ChainOf(view *state.View, table string) []string { return view.Jobs().SourceOf(table).Chain }
 
-// DeletesFrom returns the ids of those that a state has had on a chain, or on any rollup that may have been made from it.
-// A restore may repeat those on the raw table.
+// DeletesFrom returns the ids of the deletes that a state has had, and that may concern a chain. A restore repeats some
+// under new indexes.
 func DeletesFrom(view *state.View, chain []string) (ids [][]byte) {
-	mayBeRelated := func(table string) bool {
-		_, hasFiles := view.Catalog().Extent(table)
-		return !hasFiles || slices.Contains(chain, view.Jobs().Root(table))
-	}
-	for _, erasure := range erasuresOf(view, mayBeRelated) {
-		ids = append(ids, erasure.Delete.Id)
+	for _, erasure := range view.Deletes() {
+		record := erasure.Record
+		if record.MaybeRollup || slices.Contains(chain, record.Raw) || slices.Contains(chain, record.Named) {
+			ids = append(ids, erasure.Delete.Id)
+		}
 	}
 	return ids
 }
@@ -60,69 +54,31 @@ func CheckRemade(backup *state.View, table string, span model.Span, undo []uint6
 	return slices.DeleteFunc(slices.Clone(undo), func(index uint64) bool { return slices.Contains(unremade, index) }), nil
 }
 
-// erasuresOf includes the deletes that stand after a restore, or did until a drop. Those have an order and no erasure.
-// Once its order is forgotten, one takes the restore's index.
-func erasuresOf(view *state.View, wanted func(table string) bool) (all []*logpb.Erasure) {
-	seen := map[string]bool{}
-	add := func(erasure *logpb.Erasure) {
-		if id := string(erasure.Delete.Id); !seen[id] && wanted(erasure.Table) {
-			seen[id], all = true, append(all, erasure)
-		}
-	}
-	for erasure := range view.Jobs().Erasures() {
-		add(erasure)
-	}
-	for order, standing := range view.Standings() {
-		if order.GetDelete() != nil && standing.UndoneAt == 0 {
-			erasure := erasureAt(order.Index, order.Table, order.GetDelete())
-			erasure.Below, erasure.Window = order.Below, order.Window
-			add(erasure)
-		}
-	}
-	for _, standing := range view.Jobs().StandingDeletes() {
-		if !seen[string(standing.Delete.Id)] && wanted(standing.Table) { // A reopen may have cut it into parts.
-			all = append(all, erasureAt(view.Jobs().Forked(), standing.Table, standing.Delete))
-		}
-	}
-	return all
-}
-
-func erasureAt(index uint64, table string, d *logpb.RowDelete) *logpb.Erasure {
-	d = proto.CloneOf(d)
-	d.Index = index
-	return &logpb.Erasure{Table: table, Delete: d}
-}
-
 // LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask
 // for the copy of a dropped table is to ask for those very rows.
 func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) {
+	if len(s.Tables) == 0 {
+		return nil, model.Refuse(model.Invalid, "the source names no table")
+	}
 	unfound, earlier := slices.Clone(s.Undo), map[string]bool{}
 	for _, id := range s.Earlier {
 		earlier[string(id)] = true
 	}
-	erasures, unsure := s.erasuresIn(now)
-	for _, erasure := range erasures {
+	for _, erasure := range now.Deletes() {
 		d := erasure.Delete
+		if d.Index <= s.Index || earlier[string(d.Id)] {
+			continue
+		}
+		span, finding := erasures.TakenFrom(erasure, erasures.Source{Chain: s.Tables, Window: s.Window})
 		switch {
-		case d.Index <= s.Index || earlier[string(d.Id)]:
+		case finding == erasures.Untouched:
 		case slices.Contains(s.Undo, d.Index):
 			unfound = slices.DeleteFunc(unfound, func(index uint64) bool { return index == d.Index })
-		case d.Shard != nil && erasure.Table != s.Tables[0]:
-			if erasure.Finished == 0 || erasure.Parts[0].Files > 0 {
-				return nil, model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", d.Index, erasure.Table)
-			}
+		case erasure.Record.Drop, finding == erasures.Inexact && tookNoShard(erasure):
+		case finding != erasures.Exact || erasure.Record.MaybeDrop:
+			return nil, s.refuse(erasure, finding)
 		default:
-			dropped, err := isDrop(now, erasure)
-			if err != nil {
-				return nil, err
-			}
-			if !dropped && unsure[erasure] {
-				return nil, model.Refuse(model.Precondition, "the cluster does not know whether %q was a rollup of %q at the delete at index %d: add --undo %[3]d, and if it was, repeat that delete on the copy",
-					erasure.Table, s.Tables[0], d.Index)
-			}
-			if !dropped {
-				deletes = append(deletes, s.repeatOf(erasure))
-			}
+			deletes = append(deletes, model.Delete{Index: d.Index, Shard: erasure.Record.Shard, Span: span, Tags: tables.Preview(d).Tags})
 		}
 	}
 	switch {
@@ -135,101 +91,24 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 	return deletes, nil
 }
 
-// erasuresIn returns the deletes on the source's chain, and those on a rollup above it. Of the latter, some may be unsure.
-func (s CopySource) erasuresIn(now *state.View) (_ []*logpb.Erasure, unsure map[*logpb.Erasure]bool) {
-	if len(s.Tables) == 0 {
-		return nil, nil
-	}
-	inChain := func(table string) bool { return slices.Contains(s.Tables, table) }
-	all, seen := erasuresOf(now, inChain), map[string]bool{}
-	for _, erasure := range all {
-		seen[string(erasure.Delete.Id)] = true
-	}
-	others := slices.DeleteFunc(erasuresOf(now, func(table string) bool { return !inChain(table) }), func(erasure *logpb.Erasure) bool {
-		return seen[string(erasure.Delete.Id)] // A restore has repeated it on the raw table.
-	})
-	lowered, unsure := loweredTo(now, s.Tables[0], others)
-	return append(all, lowered...), unsure
+// tookNoShard reports whether a delete named a shard, and has found no rows of it.
+func tookNoShard(erasure *logpb.Erasure) bool {
+	return erasure.Record.Shard != nil && erasure.Finished != 0 && erasure.Parts[0].Files == 0
 }
 
-// DeletesAbove returns the deletes and drops that named a rollup of a table, each as it applies to that table's rows.
-func DeletesAbove(view *state.View, table string) []*logpb.Erasure {
-	lowered, _ := loweredTo(view, table, erasuresOf(view, func(other string) bool { return other != table }))
-	return lowered
-}
-
-// loweredTo returns the erasures whose tables were rolled up from a table when they were ordered, each as it applies
-// to that table's rows. One from below level 6 does not record that, and a drop ends a link, so the orders that the
-// state remembers are followed up to each. It is unsure if the link may have lapsed by then.
-func loweredTo(view *state.View, table string, erasures []*logpb.Erasure) (lowered []*logpb.Erasure, unsure map[*logpb.Erasure]bool) {
-	links, standing := chainsOf(view), map[string]time.Duration{}
-	unsure = map[*logpb.Erasure]bool{}
-	var orders []*logpb.Order // The newest comes first.
-	for order, status := range view.Standings() {
-		if status.UndoneAt != 0 {
-			continue
-		}
-		orders = append(orders, order)
-		if order.GetDrop() != nil {
-			delete(links, order.Table) // Its present link says nothing of the time before.
-		}
-		links.letLapse(order.GetSet().GetInto()) // This order may have begun the link, or only have changed it.
+// refuse says why a copy cannot repeat a delete.
+func (s CopySource) refuse(erasure *logpb.Erasure, finding erasures.Finding) error {
+	index, named := erasure.Delete.Index, erasure.Record.Named
+	switch {
+	case finding == erasures.Unsure:
+		return model.Refuse(model.Precondition, "the cluster does not know whether %q was a rollup of %q at the delete at index %d: add --undo %[3]d, and if it was, repeat that delete on the copy",
+			named, s.Tables[0], index)
+	case erasure.Record.MaybeDrop:
+		return model.Refuse(model.Precondition, "index %d took every row of %q, and the cluster no longer remembers whether that was a drop or a delete: add --undo %[1]d to copy them all the same", index, named)
+	case erasure.Record.Shard != nil:
+		return model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", index, named)
 	}
-	for _, d := range view.Jobs().StandingDeletes() {
-		if d.Root == table {
-			standing[string(d.Delete.Id)] = time.Duration(d.Window)
-		}
-	}
-	slices.SortFunc(erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
-	for _, erasure := range erasures {
-		d := erasure.Delete
-		for len(orders) > 0 && orders[len(orders)-1].Index < d.Index {
-			links.follow(orders[len(orders)-1])
-			orders = orders[:len(orders)-1]
-		}
-		window, above := standing[string(d.Id)]
-		guessed := false
-		switch {
-		case above:
-		case len(erasure.Below) > 0, len(orders) > 0 && recordsChain(erasure, orders[len(orders)-1]):
-			window, above = time.Duration(erasure.Window), slices.Contains(erasure.Below, table)
-		default:
-			window, above = links[erasure.Table].window, slices.Contains(links.below(erasure.Table), table)
-			present := view.Jobs().Table(erasure.Table).Rollup
-			guessed = links[erasure.Table].lapses && (present == nil || present.Index > d.Index)
-		}
-		if above && (d.Shard == nil || *d.Shard == model.RollupShard) {
-			lowered = append(lowered, lowerErasure(erasure, window))
-			unsure[lowered[len(lowered)-1]] = guessed
-		}
-	}
-	return lowered, unsure
-}
-
-// lowerErasure takes the points that a delete on a rollup took from its windows, whatever their shard.
-func lowerErasure(erasure *logpb.Erasure, window time.Duration) *logpb.Erasure {
-	lowered := proto.CloneOf(erasure)
-	d := lowered.Delete
-	d.Shard = nil
-	if d.Cut == logpb.RowDelete_CUT_WIDEN {
-		widened := tables.WholeWindows(spans.Of(d), window, true)
-		d.MinTime, d.MaxTime = widened.Min, widened.Max
-	}
-	return lowered
-}
-
-// isDrop refuses if the state has forgotten the order, since only that tells a drop from a delete of all time.
-func isDrop(view *state.View, erasure *logpb.Erasure) (bool, error) {
-	d := erasure.Delete
-	if !garbage.Empties(d) {
-		return false, nil
-	}
-	for order := range view.Jobs().Orders() {
-		if bytes.Equal(order.GetDrop(), d.Id) || bytes.Equal(order.GetDelete().GetId(), d.Id) {
-			return order.GetDrop() != nil, nil
-		}
-	}
-	return false, model.Refuse(model.Precondition, "index %d took every row of %q, and the cluster no longer remembers whether that was a drop or a delete: add --undo %[1]d to copy them all the same", d.Index, erasure.Table)
+	return model.Refuse(model.Precondition, "nothing shows which rows of the rollup %q count the points of the delete at index %d: add --undo %[2]d, and delete those from the copy", s.Tables[0], index)
 }
 
 func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
@@ -239,26 +118,6 @@ func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
 		}
 	}
 	return view.Jobs().ForgottenErasures() > 0
-}
-
-// mayHaveKept reports whether a delete may have left a cut window as it was, in the source or in a table that it is made from.
-// Only its own record can tell, since a vouch, a reopen or a drop changes what the rollup shows.
-func (s CopySource) mayHaveKept(erasure *logpb.Erasure) bool {
-	if erasure.Delete.Cut != logpb.RowDelete_CUT_KEEP {
-		return false
-	}
-	keptInChain := func(part *logpb.Erasure_Part) bool { return part.Kept && slices.Contains(s.Tables, part.Table) }
-	return garbage.PartOf(erasure, s.Tables[0]) < 0 || slices.ContainsFunc(erasure.Parts, keptInChain)
-}
-
-// repeatOf takes the delete's series from all of a window that it cuts, since no copy can be made again from raw rows.
-func (s CopySource) repeatOf(erasure *logpb.Erasure) model.Delete {
-	d := erasure.Delete
-	repeat := model.Delete{Index: d.Index, Shard: d.Shard, Span: tables.WholeWindows(spans.Of(d), s.Window, !s.mayHaveKept(erasure)), Tags: map[string]string{}}
-	for _, tag := range d.Tags {
-		repeat.Tags[tag.Name] = tag.Value
-	}
-	return repeat
 }
 
 // Repeat hides the rows of some deletes in the files of a copy. It returns the index of each that may take a row within a span.

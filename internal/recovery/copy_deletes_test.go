@@ -1,17 +1,19 @@
 package recovery_test
 
 import (
-	"errors"
+	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -93,20 +95,43 @@ func TestACopyRepeatsADeleteOfAllTimeAndNoDrop(t *testing.T) {
 	})
 }
 
-func TestACopyDoesNotGuessWhetherAForgottenOrderWasADrop(t *testing.T) {
-	r := newRuin(t)
-	r.save(t, at(1))
-	source := r.sourceOf("wind")
-	index := r.erase(t, "wind", model.AllTime())
-	for i := range int64(10_000) {
-		r.retain(t, "solar", (i+1)*hour)
+// expectRefusal fails unless a copy is refused until it names a delete, and then repeats none.
+func (r ruin) expectRefusal(t *testing.T, source recovery.CopySource) {
+	t.Helper()
+	got, err := source.LaterDeletes(r.State.View())
+	named := regexp.MustCompile(`--undo (\d+)`).FindStringSubmatch(fmt.Sprint(err))
+	if model.ReasonOf(err) != model.Precondition || named == nil {
+		t.Fatalf("it repeats %v, and fails with %v", got, err)
 	}
-	if _, err := source.LaterDeletes(r.State.View()); model.ReasonOf(err) != model.Precondition {
-		t.Errorf("got %v", err)
-	}
-	source.Undo = []uint64{index}
+	source.Undo = []uint64{must(strconv.ParseUint(named[1], 10, 64))}
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
 		t.Errorf("with --undo it repeats %v", got)
+	}
+}
+
+func TestACopyDoesNotGuessWhetherAForgottenOrderWasADrop(t *testing.T) {
+	r := newRuinAt(t, level.Six)
+	r.save(t, at(1))
+	source := r.sourceOf("wind")
+	r.erase(t, "wind", model.AllTime())
+	r.forgetOrders(t)
+	r.expectRefusal(t, source)
+	r.Upgrade()
+	r.expectRefusal(t, source)
+}
+
+func TestARecordTellsADeleteFromADropOnceItsOrderIsForgotten(t *testing.T) {
+	for _, from := range []level.Level{level.Six, level.Newest} {
+		r := newRuinAt(t, from)
+		r.save(t, at(1))
+		source := r.sourceOf("wind")
+		index := r.erase(t, "wind", model.AllTime())
+		r.drop(t, "wind")
+		r.Upgrade()
+		r.forgetOrders(t)
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Index != index {
+			t.Errorf("from level %d it repeats %v", from, got)
+		}
 	}
 }
 
@@ -171,17 +196,26 @@ func TestACopyOfARawTableRepeatsADeleteFromItsRollup(t *testing.T) {
 
 func TestACopyRepeatsNoDeleteFromATableThatWasNotAboveIt(t *testing.T) {
 	r := newRuin(t)
-	r.setRollup(t, "beside")
-	raw, rollup := r.sourceOf("wind"), r.sourceOf("beside", "wind")
+	raw := r.sourceOf("wind")
 	r.erase(t, "hours", firstHour)
 	r.drop(t, "hours")
 	r.setRollup(t, "hours")
 	if got := must(raw.LaterDeletes(r.State.View())); len(got) != 0 {
 		t.Errorf("from before the table was a rollup, it repeats %v", got)
 	}
-	r.erase(t, "hours", firstHour)
-	if got := must(rollup.LaterDeletes(r.State.View())); len(got) != 0 {
-		t.Errorf("from a rollup beside it, it repeats %v", got)
+}
+
+func TestTheCopyOfARollupRepeatsADeleteFromOneBesideItOnlyIfThatReachedIt(t *testing.T) {
+	for at, want := range map[level.Level]int{level.Six: 0, level.Newest: 1} {
+		r := newRuinAt(t, at)
+		r.setRollup(t, "hours")
+		r.setRollup(t, "beside")
+		source := r.sourceOf("beside", "wind")
+		r.erase(t, "hours", firstHour)
+		r.Upgrade()
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != want {
+			t.Errorf("for a delete at level %d it repeats %v", at, got)
+		}
 	}
 }
 
@@ -196,40 +230,54 @@ func TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt(t *testing.T) {
 	}
 }
 
-// repeatsFromAForgottenRollup returns the deletes that a raw table's copy repeats, after one on a rollup that has been dropped.
-func repeatsFromAForgottenRollup(t *testing.T, at level.Level) []model.Delete {
+// eraseFromAForgottenRollup returns a raw table in a backup. Its rollup has since had a delete, and been dropped.
+func eraseFromAForgottenRollup(t *testing.T, at level.Level) (ruin, recovery.CopySource) {
 	r := newRuinAt(t, at)
 	source := r.expiredBelowARollup(t)
-	for i := range int64(10_000) {
-		r.retain(t, "solar", (i+1)*hour)
-	}
+	r.forgetOrders(t)
 	r.erase(t, "hours", firstHour)
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
 		t.Fatalf("before the drop it repeats %v", got)
 	}
 	r.clearRollups(t)
 	r.drop(t, "hours")
-	return must(source.LaterDeletes(r.State.View()))
+	r.Upgrade()
+	return r, source
 }
 
 func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T) {
-	if got := repeatsFromAForgottenRollup(t, level.Newest); len(got) != 1 || got[0].Span != firstHour {
+	for _, at := range []level.Level{level.Six, level.Newest} {
+		r, source := eraseFromAForgottenRollup(t, at)
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
+			t.Errorf("for a delete at level %d it repeats %v", at, got)
+		}
+	}
+}
+
+func TestACopyAsksAboutAConvertedDeleteFromADroppedRollupWhoseOrderIsForgotten(t *testing.T) {
+	r, source := eraseFromAForgottenRollup(t, level.Five)
+	r.expectRefusal(t, source)
+}
+
+func TestTheRaiseTiesAConvertedDeleteToItsRawTableForGood(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	source := r.expiredBelowARollup(t)
+	r.erase(t, "hours", firstHour)
+	r.erase(t, "solar", firstHour)
+	r.Upgrade()
+	r.clearRollups(t)
+	r.drop(t, "hours")
+	r.forgetOrders(t)
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
 		t.Errorf("it repeats %v", got)
 	}
 }
 
-func TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5(t *testing.T) {
-	var wrong error
-	if len(repeatsFromAForgottenRollup(t, level.Five)) == 0 {
-		wrong = errors.New("the points of the deleted window return")
-	}
-	known.Bug(t, wrong)
-}
-
 var secondHour = model.Span{Min: hour, Max: 2*hour - 1}
 
-// takenFromCopy returns what a delete that may keep windows takes from the copy of a rollup, of which only the first hour is frozen.
-func takenFromCopy(t *testing.T, at level.Level, table string, span model.Span, afterwards func(ruin)) model.Span {
+// keepAndCut deletes a span, and may keep windows. Of the rollups hours and upper above it, only the first hour of hours is frozen.
+// It returns one of them in an earlier backup.
+func keepAndCut(t *testing.T, at level.Level, table string, span model.Span) (ruin, recovery.CopySource) {
 	r := newRuinAt(t, at)
 	old := r.save(t, firstHour)
 	r.save(t, secondHour)
@@ -241,8 +289,18 @@ func takenFromCopy(t *testing.T, at level.Level, table string, span model.Span, 
 	source.Window = time.Hour
 	r.expire(t, old)
 	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Cut: logpb.RowDelete_CUT_KEEP}}})
+	return r, source
+}
+
+// takenFromCopy returns what such a delete takes from the copy.
+func takenFromCopy(t *testing.T, at level.Level, table string, span model.Span, afterwards func(ruin)) model.Span {
+	r, source := keepAndCut(t, at, table, span)
 	afterwards(r)
-	return must(source.LaterDeletes(r.State.View()))[0].Span
+	r.Upgrade()
+	for _, d := range must(source.LaterDeletes(r.State.View())) {
+		return d.Span
+	}
+	return spans.Nowhere
 }
 
 func TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept(t *testing.T) {
@@ -265,11 +323,74 @@ func TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept(t *testing.T) {
 }
 
 func TestTheCopyOfARollupKeepsOnlyOneOfTwoCutWindows(t *testing.T) {
-	var wrong error
-	if takenFromCopy(t, level.Newest, "hours", model.Span{Min: 5, Max: hour + 6}, func(ruin) {}) != secondHour {
-		wrong = errors.New("it spares the window that was made again too")
+	both := model.Span{Min: 5, Max: hour + 6}
+	for _, table := range []string{"hours", "upper"} {
+		if got := takenFromCopy(t, level.Newest, table, both, func(ruin) {}); got != secondHour {
+			t.Errorf("it takes %v from %s", got, table)
+		}
+		r, source := keepAndCut(t, level.Six, table, both) // That does not record which it kept.
+		r.Upgrade()
+		r.expectRefusal(t, source)
 	}
-	known.Bug(t, wrong)
+}
+
+func TestTheCopyOfAWiderRollupKeepsNoWindowThatHasLostAPart(t *testing.T) {
+	r, source := keepAndCut(t, level.Newest, "hours", model.Span{Min: 5, Max: secondHour.Max})
+	source.Tables, source.Window = []string{"days", "hours", "wind"}, 24*time.Hour
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != (model.Span{Max: 24*hour - 1}) {
+		t.Errorf("it repeats %v", got)
+	}
+}
+
+func TestTheCopyOfARollupThatMayLackItsTagsIsRefused(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	source := r.sourceOf("hours", "wind")
+	source.Window = time.Hour
+	byTag := &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: firstHour.Max, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "a"}}, Opaque: true}
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: byTag}})
+	r.expectRefusal(t, source)
+}
+
+// cutAfterAClearedBackup goes back to a backup in which the rollup hours is cleared. A later delete cuts its window.
+func cutAfterAClearedBackup(t *testing.T, given, restored level.Level) (ruin, recovery.CopySource) {
+	r := newRuinAt(t, given)
+	r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.clearRollups(t)
+	backup, source := r.backUp(t), r.sourceOf("hours", "wind")
+	source.Window = time.Hour
+	r.setRollup(t, "hours")
+	r.erase(t, "wind", at(1))
+	r.Apply(state.EncodeRaise(restored))
+	r.checkpoint(t)
+	return r.restore(t, from(backup)), source
+}
+
+func TestARestoreTakesFromAWindowThatItCannotMakeAgainWhatACopyDoes(t *testing.T) {
+	for _, given := range []level.Level{level.Six, level.Newest} {
+		r, source := cutAfterAClearedBackup(t, given, level.Newest)
+		if d := r.report.Deletes[0]; d.NotApplied != "" || !slices.Equal(d.Widened, []string{"hours"}) {
+			t.Errorf("the restore reports %+v", d)
+		}
+		if r.counted("hours") != 0 || r.isWhole("hours", firstHour) {
+			t.Errorf("the window is counted %d times, or is called whole", r.counted("hours"))
+		}
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
+			t.Errorf("the copy repeats %v", got)
+		}
+	}
+}
+
+func TestACopyAsksAboutAWindowThatARestoreAtLevel6HasKept(t *testing.T) {
+	r, source := cutAfterAClearedBackup(t, level.Six, level.Six)
+	if r.report.Deletes[0].NotApplied == "" {
+		t.Fatal("the delete is applied")
+	}
+	r.expectRefusal(t, source)
+	r.Upgrade()
+	r.expectRefusal(t, source)
 }
 
 func TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept(t *testing.T) {
@@ -278,14 +399,9 @@ func TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept(t *testing.
 		source := r.expiredBelowARollup(t)
 		cutting := &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: 1, MaxTime: secondHour.Max, Cut: logpb.RowDelete_CUT_KEEP}
 		r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: cutting}})
-		got := must(source.LaterDeletes(r.State.View()))
-		if len(got) != 1 || !got[0].Span.Covers(secondHour) {
-			t.Fatalf("it repeats %v", got)
+		r.Upgrade()
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != secondHour {
+			t.Errorf("for a delete at level %d it repeats %v", at, got)
 		}
-		var wrong error
-		if got[0].Span != secondHour {
-			wrong = errors.New("it takes points from the window that was kept")
-		}
-		known.Bug(t, wrong)
 	}
 }

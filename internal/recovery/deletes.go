@@ -7,11 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,6 +31,10 @@ type Delete struct {
 	Drop   bool                `json:"drop,omitempty"`
 	Cut    logpb.RowDelete_Cut `json:"cut,omitempty"`
 	Opaque bool                `json:"opaque,omitempty"`
+	// Record says whose points it took. A delete from below level 7 may have none, and then has the next four instead.
+	Record *Record `json:"record,omitempty"`
+	// MaybeBelow is like Below, if nothing shows whether the table was still a rollup.
+	MaybeBelow []string `json:"maybeBelow,omitempty"`
 	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
 	// left in the delete's windows, which are of Window. So where those rows come back, the delete must keep them out of the rollup.
 	Below  []string      `json:"below,omitempty"`
@@ -46,14 +48,26 @@ type Delete struct {
 	Stands bool `json:"stands,omitempty"`
 	// Sealed is set if the restored rollup has lost the rows, while a table below has rows in those windows again.
 	Sealed bool `json:"sealed,omitempty"`
-	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
-	// cannot any more, so that delete's series go from all of the window.
+	// Widened are the rollups that cannot make a window again which the delete cuts, so that its series go from all of the
+	// window. Those of a drop had yet to make one again after an earlier delete.
 	Widened []string `json:"widened,omitempty"`
 
 	// RepeatedAt is the index at which the restore has recorded its repeat.
 	RepeatedAt uint64 `json:"repeatedAt,omitempty"`
 	// Earlier is set if it is from before the source, and is only named again.
 	Earlier bool `json:"earlier,omitempty"`
+}
+
+// Record is a delete's record, as a report holds it.
+type Record struct{ *logpb.DeleteRecord }
+
+// MarshalJSON implements json.Marshaler.
+func (r *Record) MarshalJSON() ([]byte, error) { return protojson.Marshal(r.DeleteRecord) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *Record) UnmarshalJSON(data []byte) error {
+	r.DeleteRecord = &logpb.DeleteRecord{}
+	return protojson.Unmarshal(data, r.DeleteRecord)
 }
 
 // undoneByOperator is why a delete is not applied, in this restore and in every later one.
@@ -76,6 +90,9 @@ func deleteIn(order *logpb.Order) (Delete, bool) {
 	for _, tag := range rows.Tags {
 		d.Tags[tag.Name] = tag.Value
 	}
+	if order.Record != nil {
+		d.Record, d.MaybeBelow = &Record{order.Record}, order.Record.MaybeThrough
+	}
 	return d, true
 }
 
@@ -96,104 +113,33 @@ func (d *Delete) rows(span model.Span, shard *string) *logpb.RowDelete {
 	return rows
 }
 
-// windows returns the windows of a rollup from which the delete takes its series. Min is above Max if there are none.
-func (d *Delete) windows(size time.Duration) model.Span {
-	return tables.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
-}
-
-// root returns the raw table below the delete's, or "".
-func (d *Delete) root() string {
-	if len(d.Below) == 0 {
-		return ""
-	}
-	return d.Below[len(d.Below)-1]
-}
-
-// erasuresAbove yields the deletes that named a rollup, each with its chain. The history that ends may have no such record:
-// a standing delete has no erasure, and one from below level 6 names no chain.
+// erasuresAbove yields the deletes that named a rollup, each with its raw table. The latest state may be from before them.
 func (r *Restore) erasuresAbove(yield func(*logpb.Erasure) bool) {
 	for _, d := range r.Deletes {
-		if len(d.Below) == 0 || d.NotApplied == undoneByOperator {
+		if len(d.tables()) == 1 || d.NotApplied == undoneByOperator {
 			continue
 		}
-		erasure := erasureAt(d.Index, d.Table, d.rows(d.span(), d.Shard))
-		erasure.Below, erasure.Window = d.Below, int64(d.Window)
+		erasure := &logpb.Erasure{Table: d.Table, Delete: d.order(d.Cut).GetDelete(), Below: d.Below, Window: int64(d.Window), Record: d.record()}
+		erasure.Delete.Index = d.Index
 		if !yield(erasure) {
 			return
 		}
 	}
 }
 
-// chains holds the rollup that fills each table, as orders change that.
-type chains map[string]link
-
-type link struct {
-	source string
-	window time.Duration
-	// lapses is set once the rollup is cleared. It is then forgotten, with no order, as soon as it has no rows.
-	lapses bool
+func (d *Delete) record() *logpb.DeleteRecord {
+	if d.Record == nil {
+		return nil
+	}
+	return d.Record.DeleteRecord
 }
 
-func chainsOf(view *state.View) chains {
-	c := chains{}
-	for table := range view.Jobs().Tables() {
-		if table.Rollup != nil {
-			c[table.Name] = link{table.Rollup.Source, table.Grain, table.Rollup.Cleared}
-		}
+// tables returns the one that the delete named, and then any below it from which a repeat may take rows.
+func (d *Delete) tables() []string {
+	if d.Record != nil && d.Record.Raw != d.Table {
+		return []string{d.Table, d.Record.Raw}
 	}
-	return c
-}
-
-func (c chains) follow(order *logpb.Order) {
-	switch policy := order.GetSet(); {
-	case policy.GetKind() == jobs.Rollup:
-		c[policy.Into] = link{source: order.Table, window: time.Duration(policy.Window)}
-	case order.GetDrop() != nil:
-		delete(c, order.Table)
-	case order.GetClear() == jobs.Rollup:
-		for table, l := range c {
-			if l.source == order.Table && cmp.Or(order.Into, table) == table {
-				c.letLapse(table)
-			}
-		}
-	}
-}
-
-func (c chains) letLapse(table string) {
-	if l, found := c[table]; found {
-		c[table] = link{l.source, l.window, true}
-	}
-}
-
-// recordsChain reports whether an erasure's Below can be believed, even if it is empty. It can if the erasure is that
-// order's own, and the order is of level 6, which the stamp shows.
-func recordsChain(erasure *logpb.Erasure, order *logpb.Order) bool {
-	return order.GetStamp() != 0 && len(erasure.GetParts()) > 0 && erasure.Delete.Index == order.Index
-}
-
-func (c chains) below(table string) (tables []string) {
-	for l, found := c[table]; found && !slices.Contains(tables, l.source); l, found = c[l.source] {
-		tables = append(tables, l.source)
-	}
-	return tables
-}
-
-// lower finds the rows from which a delete's table is made. The delete must be one that level 3 accepted: an
-// older one, and a drop, did not wait for those rows to go.
-func (c chains) lower(d *Delete) {
-	if d.Drop || d.Shard != nil && *d.Shard != model.RollupShard {
-		return
-	}
-	if d.Below, d.Window = c.below(d.Table), c[d.Table].window; d.Below == nil {
-		return
-	}
-	for table := range c {
-		below := c.below(table)
-		if table != d.Table && slices.Contains(below, d.root()) && !slices.Contains(below, d.Table) && !slices.Contains(d.Below, table) {
-			d.Beside = append(d.Beside, table)
-		}
-	}
-	slices.Sort(d.Beside)
+	return append([]string{d.Table}, d.Below...)
 }
 
 // deletes returns those that the source lacks, in the order in which they were first saved. An order may be the
@@ -227,40 +173,4 @@ func (p *past) deletes() []Delete {
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b Delete) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) })
-}
-
-// deletesInOrders returns, by id, the deletes among the later orders, each with the tables that were then below its own.
-func (p *past) deletesInOrders() map[string]Delete {
-	// Below level 3, a delete on a rollup did not wait for the raw rows to go. Later levels record an erasure for each.
-	recorded := map[string]*logpb.Erasure{}
-	for erasure := range p.latest.Jobs().Erasures() {
-		recorded[model.ID(erasure.Delete.Id).String()] = erasure
-	}
-	found, tiers, last := map[string]Delete{}, chainsOf(p.source), chainsOf(p.latest)
-	if p.latest.Roster().Epoch != p.source.Roster().Epoch {
-		for table := range tiers { // The source may be on another branch.
-			tiers.letLapse(table)
-		}
-		maps.Copy(tiers, last)
-	}
-	for i, order := range p.orders {
-		d, is := deleteIn(order)
-		if _, again := found[d.ID]; is && !again {
-			droppedLater := func(o *logpb.Order) bool { return o.GetDrop() != nil && o.Table == d.Table }
-			erasure := recorded[d.ID]
-			_, stays := last[d.Table]
-			linked := !tiers[d.Table].lapses || stays || slices.ContainsFunc(p.orders[i:], droppedLater)
-			if recordsChain(erasure, order) {
-				linked = len(erasure.Below) > 0
-			}
-			if linked && (erasure != nil || p.source.Level() >= level.Three) {
-				tiers.lower(&d)
-			}
-			found[d.ID] = d
-		}
-		if tiers.follow(order); order.Index > p.latest.Position().Index {
-			last.follow(order)
-		}
-	}
-	return found
 }

@@ -1,13 +1,14 @@
 package recovery_test
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,15 +35,10 @@ func TestACopyAsksAboutAnOldDeleteFromWhatMayHaveBeenARollup(t *testing.T) {
 	atBothLevels(t, func(t *testing.T, r ruin) {
 		r.save(t, at(1))
 		source := r.sourceOf("wind")
-		index := r.eraseFromAFormerTarget(t)
+		r.eraseFromAFormerTarget(t)
 		r.drop(t, "spare")
-		if got, err := source.LaterDeletes(r.State.View()); model.ReasonOf(err) != model.Precondition || !strings.Contains(err.Error(), fmt.Sprint("--undo ", index)) {
-			t.Errorf("it repeats %v, and fails with %v", got, err)
-		}
-		source.Undo = []uint64{index}
-		if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
-			t.Errorf("with --undo it repeats %v", got)
-		}
+		r.Upgrade()
+		r.expectRefusal(t, source)
 	})
 }
 
@@ -57,8 +53,8 @@ func TestACopyRepeatsAnOldDeleteFromAClearedRollupThatStays(t *testing.T) {
 	})
 }
 
-// checkDeleteFromRetiredRollup goes back to before a rollup that has since lost its rows to a delete, and been forgotten.
-func checkDeleteFromRetiredRollup(t *testing.T, at level.Level, clearedFirst bool) error {
+// retireRollup returns a backup from before a rollup that has since lost its rows to a delete, and been forgotten.
+func retireRollup(t *testing.T, at level.Level, clearedFirst bool) (ruin, *state.State) {
 	r := newRuinAt(t, at)
 	raw := r.save(t, firstHour)
 	backup := r.backUp(t)
@@ -74,23 +70,45 @@ func checkDeleteFromRetiredRollup(t *testing.T, at level.Level, clearedFirst boo
 	if r.State.View().Jobs().Table("hours").Rollup != nil {
 		t.Fatal("the rollup is not forgotten")
 	}
+	r.Upgrade()
 	r.checkpoint(t)
-	h := r.restore(t, from(backup))
-	if h.rollUp(t, "hours", firstHour); h.counted("hours") != 0 || !h.report.Deletes[0].Stands {
-		return errors.New("the deleted window is back")
-	}
-	return nil
+	return r, backup
 }
 
 func TestARestoreRepeatsADeleteFromARollupThatWasThenForgotten(t *testing.T) {
-	check(t, checkDeleteFromRetiredRollup(t, level.Newest, true))
-	for _, at := range []level.Level{level.Four, level.Five, level.Newest} {
-		check(t, checkDeleteFromRetiredRollup(t, at, false))
+	for at, clearedFirst := range map[level.Level][]bool{level.Four: {false}, level.Five: {false}, level.Six: {false, true}, level.Newest: {false, true}} {
+		for _, first := range clearedFirst {
+			r, backup := retireRollup(t, at, first)
+			h := r.restore(t, from(backup))
+			if at >= level.Seven {
+				h.shows(t)
+			} else if h.rollUp(t, "hours", firstHour); h.counted("hours") != 0 || !h.report.Deletes[0].Stands {
+				t.Errorf("the window that was deleted at level %d is back", at)
+			}
+		}
 	}
 }
 
-func TestARestoreRepeatsADeleteFromAClearedRollupThatWasThenForgottenAtLevel5(t *testing.T) {
-	known.Bug(t, checkDeleteFromRetiredRollup(t, level.Five, true))
+func TestARestoreNamesAConvertedDeleteFromAClearedRollupThatWasThenForgotten(t *testing.T) {
+	r, backup := retireRollup(t, level.Five, true)
+	if d := r.restore(t, from(backup)).report.Deletes[0]; !strings.Contains(d.NotApplied, `"hours" was then a rollup of "wind"`) {
+		t.Errorf("it reports %+v", d)
+	}
+}
+
+func TestARestoreTakesNoRawRowsForAConvertedDeleteFromAFormerTarget(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	r.save(t, firstHour)
+	backup := r.backUp(t)
+	r.eraseFromAFormerTarget(t)
+	r.drop(t, "spare")
+	r.Upgrade()
+	r.checkpoint(t)
+	h := r.restore(t, from(backup))
+	h.shows(t, firstHour.Min, firstHour.Max)
+	if d := h.report.Deletes[0]; d.Stands || d.NotApplied == "" {
+		t.Errorf("it reports %+v", d)
+	}
 }
 
 func TestARestoreTakesADeleteFromAFormerTargetForNoRollups(t *testing.T) {
@@ -106,7 +124,7 @@ func TestARestoreTakesADeleteFromAFormerTargetForNoRollups(t *testing.T) {
 }
 
 func TestARestoreReportsTheRawRowsBelowFrozenWindowsOnlyIfTheyAreBack(t *testing.T) {
-	r := newRuin(t)
+	r := newRuinAt(t, level.Six)
 	raw := r.save(t, firstHour)
 	r.rollUp(t, "hours", firstHour)
 	withRows := r.backUp(t)
@@ -119,7 +137,8 @@ func TestARestoreReportsTheRawRowsBelowFrozenWindowsOnlyIfTheyAreBack(t *testing
 	}
 }
 
-func checkCopyAfterAStandingDeleteHasEnded(t *testing.T, at level.Level, dropped string) error {
+// goBackAndDrop repeats a delete from a rollup on a backup that lacks the rollup, and then drops a table.
+func goBackAndDrop(t *testing.T, at level.Level, dropped string) (ruin, recovery.CopySource) {
 	r := newRuinAt(t, at)
 	raw := r.save(t, firstHour)
 	backup, source := r.backUp(t), r.sourceOf("wind")
@@ -129,17 +148,31 @@ func checkCopyAfterAStandingDeleteHasEnded(t *testing.T, at level.Level, dropped
 	r.checkpoint(t)
 	h := r.restoreInPlace(t, from(backup))
 	h.drop(t, dropped)
-	if got := must(source.LaterDeletes(h.State.View())); len(got) != 1 || got[0].Span != firstHour {
-		return fmt.Errorf("after a drop of %s it repeats %v", dropped, got)
-	}
-	return nil
+	h.Upgrade()
+	return h, source
 }
 
 func TestACopyRepeatsADeleteThatStoodUntilADrop(t *testing.T) {
-	check(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Newest, "hours"))
-	check(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Newest, "wind"))
+	for _, at := range []level.Level{level.Six, level.Newest} {
+		for _, dropped := range []string{"hours", "wind"} {
+			r, source := goBackAndDrop(t, at, dropped)
+			if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
+				t.Errorf("after a drop of %s at level %d it repeats %v", dropped, at, got)
+			}
+		}
+	}
 }
 
-func TestACopyRepeatsADeleteThatStoodUntilADropAtLevel5(t *testing.T) {
-	known.Bug(t, checkCopyAfterAStandingDeleteHasEnded(t, level.Five, "hours"))
+func TestACopyAsksAboutAConvertedDeleteThatStoodUntilADrop(t *testing.T) {
+	r := newRuinAt(t, level.Five)
+	r.save(t, firstHour)
+	source := r.sourceOf("wind")
+	r.State.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1000, Term: r.Term}, Began: r.Now}, nil)
+	order := &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: firstHour.Max}}}
+	r.State.Repeat(func() { r.State.Stand(order, time.Hour, []string{"wind"}) })
+	r.State.ExtendFork(1000)
+	r.Pass(time.Second)
+	r.drop(t, "hours")
+	r.Upgrade()
+	r.expectRefusal(t, source)
 }

@@ -79,6 +79,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		}
 		r.Undone = append(r.Undone, r.past.dropUndone()...)
 		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.past.deletes())
+		r.fitToLevel()
 		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}
 	for _, index := range undo {

@@ -37,22 +37,39 @@ func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
 	}
 }
 
-// The raw rows had gone when their rollup's were deleted, and the backup still has them.
-func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
-	for _, stage := range []string{"made", "due", "not set"} {
-		r, backups := newRuin(t), map[string]*state.State{}
-		raw := r.save(t, firstHour)
-		r.rollUp(t, "beside", firstHour)
-		backups["not set"] = r.backUp(t)
-		r.setRollup(t, "hours")
-		backups["due"] = r.backUp(t)
-		r.rollUp(t, "hours", firstHour)
-		backups["made"] = r.backUp(t)
-		r.expire(t, raw)
-		r.erase(t, "hours", firstHour)
-		r.checkpoint(t)
+// stagesOfARollup are those at which goBackToRawRows has a backup.
+var stagesOfARollup = []string{"made", "due", "not set"}
 
-		h := r.restore(t, from(backups[stage]))
+// goBackToRawRows restores a backup with raw rows, which had gone when those of the rollup hours were deleted.
+func goBackToRawRows(t *testing.T, at level.Level, stage string) ruin {
+	r, backups := newRuinAt(t, at), map[string]*state.State{}
+	raw := r.save(t, firstHour)
+	r.rollUp(t, "beside", firstHour)
+	backups["not set"] = r.backUp(t)
+	r.setRollup(t, "hours")
+	backups["due"] = r.backUp(t)
+	r.rollUp(t, "hours", firstHour)
+	backups["made"] = r.backUp(t)
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	return r.restore(t, from(backups[stage]))
+}
+
+func TestARestoreRepeatsADeleteFromARollupOnTheRawTable(t *testing.T) {
+	for _, stage := range stagesOfARollup {
+		h := goBackToRawRows(t, level.Newest, stage)
+		h.shows(t)
+		if d := h.report.Deletes[0]; d.NotApplied != "" || d.Stands || h.counted("hours")+h.counted("beside") != 0 {
+			t.Errorf("%s: a rollup counts the deleted window: %+v", stage, d)
+		}
+		h.save(t, firstHour) // No window is closed for it.
+	}
+}
+
+func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBackAtLevel6(t *testing.T) {
+	for _, stage := range stagesOfARollup {
+		h := goBackToRawRows(t, level.Six, stage)
 		d, view := h.report.Deletes[0], h.State.View()
 		if d.NotApplied != "" || d.Stands == (stage == "made") || h.pending("wind") != 0 || h.pending("beside") != 0 {
 			t.Errorf("%s: the raw rows must stay, and the other rollup keep its own: %+v", stage, d)

@@ -80,7 +80,11 @@ func (p *past) unrecordedDeletes() (orders []*logpb.Order) {
 		rows := erasure.Delete
 		mayBeDrop := len(rows.Tags) == 0 && rows.Shard == nil && spans.Of(rows) == model.AllTime()
 		if !erasure.Void && !mayBeDrop && !known[string(rows.Id)] && rows.Index > p.latest.Roster().ArchivedAfter() {
-			orders = append(orders, &logpb.Order{Index: rows.Index, At: rows.At, By: "unknown", Table: erasure.Table, Action: &logpb.Order_Delete{Delete: rows}})
+			order := &logpb.Order{Index: rows.Index, At: rows.At, By: "unknown", Table: erasure.Table, Action: &logpb.Order_Delete{Delete: rows}}
+			if record := erasure.Record; len(record.GetOnlyThrough()) == 0 && !record.GetMaybeRollup() {
+				order.Record = record
+			}
+			orders = append(orders, order)
 		}
 	}
 	return orders

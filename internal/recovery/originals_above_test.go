@@ -18,7 +18,7 @@ func (r ruin) newestDeletion() *api.Deletion {
 }
 
 func TestAnOldDeleteOnARollupAsksForNoOriginalThatAnUndoNeeds(t *testing.T) {
-	r := newRuin(t)
+	r := newRuinAt(t, level.Six)
 	original, _ := r.adopt(t, "first")
 	windows := r.rollUp(t, "hours", firstHour)
 	var old uint64
@@ -50,7 +50,7 @@ func (r ruin) awaitsTheOriginal(t *testing.T, original model.File) {
 }
 
 func TestARestoreRemembersTheOriginalsBelowADroppedRollup(t *testing.T) {
-	for _, at := range []level.Level{level.Five, level.Six} {
+	for _, at := range []level.Level{level.Five, level.Six, level.Newest} {
 		r := newRuinAt(t, at)
 		r.checkpoint(t)
 		backup := r.backUp(t)
@@ -65,8 +65,8 @@ func TestARestoreRemembersTheOriginalsBelowADroppedRollup(t *testing.T) {
 	}
 }
 
-func TestASecondRestoreRemembersTheOriginalsUnderAStandingDelete(t *testing.T) {
-	for _, at := range []level.Level{level.Five, level.Six} {
+func TestASecondRestoreRemembersTheOriginalsUnderARepeatedDelete(t *testing.T) {
+	for _, at := range []level.Level{level.Five, level.Six, level.Newest} {
 		r := newRuinAt(t, at)
 		r.checkpoint(t)
 		before := r.backUp(t)
@@ -77,7 +77,7 @@ func TestASecondRestoreRemembersTheOriginalsUnderAStandingDelete(t *testing.T) {
 		r.erase(t, "hours", firstHour)
 		r.checkpoint(t)
 		r = r.restore(t, from(after))
-		if len(r.State.View().Jobs().StandingDeletes()) != 1 {
+		if at < level.Seven && len(r.State.View().Jobs().StandingDeletes()) != 1 {
 			t.Fatalf("the delete does not stand: %+v", r.report.Deletes)
 		}
 		r.checkpoint(t)

@@ -7,8 +7,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/spans"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,14 +32,18 @@ func (s repeater) repeat(d *Delete) error {
 	switch {
 	case d.Drop:
 		return s.drop(d)
-	case d.root() != "":
-		return s.deleteFromRollup(d)
+	case d.Record == nil:
+		return cmp.Or(s.repeatUnrecorded(d), d.checkSure())
 	}
-	return s.delete(d)
+	repeated, err := s.RepeatDelete(d.order(d.Cut))
+	if d.Widened = repeated.Widened; err == nil && len(repeated.Kept) > 0 {
+		err = fmt.Errorf("the table's rows are deleted, but the rollup %q still counts them: it cannot be made again, and its rows do not tell them from others", repeated.Kept[0])
+	}
+	return cmp.Or(err, d.checkSure())
 }
 
 func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {
-	return &logpb.Order{By: d.By, Table: table, Action: &logpb.Order_Delete{Delete: rows}}
+	return &logpb.Order{By: d.By, Table: table, Record: d.record(), Action: &logpb.Order_Delete{Delete: rows}}
 }
 
 func clearOrder(d *Delete, table string, kind jobs.Kind, into string) *logpb.Order {
@@ -63,73 +65,13 @@ func (s repeater) drop(d *Delete) error {
 		}
 		orders = append(orders, clearOrder(d, d.Table, jobs.Rollup, rollup.Into))
 	}
-	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
-}
-
-// delete obeys a delete as it was ordered. The restored policies may refuse what the later ones allowed. The
-// rows must go all the same, so it then deletes them in the way that the least can refuse.
-func (s repeater) delete(d *Delete) error {
-	refusal := s.obey(d.order(d.Cut))
-	if refusal == nil {
-		return nil
-	}
-	if err := s.obey(d.order(logpb.RowDelete_CUT_KEEP)); err != nil {
-		return err
-	}
-	return fmt.Errorf("the table's rows are deleted, but a rollup may still count them: %w", refusal)
+	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Record: d.record(), Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
 }
 
 func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
 	rows := d.rows(d.span(), d.Shard)
 	rows.Cut, rows.Opaque = cut, d.Opaque
 	return deleteOrder(d, d.Table, rows)
-}
-
-// deleteFromRollup leaves the raw rows. Where the restored state has yet to make the windows, or has no such rollup,
-// they would bring the series back, so the delete stands. Only if it cannot does it take the series from them.
-//
-// It also takes them where a redo meets a restore that did, since the log goes on from that.
-func (s repeater) deleteFromRollup(d *Delete) error {
-	tookBefore := d.TookBelow
-	d.TookBelow = false
-	restored := s.View().Jobs()
-	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
-		view := s.View()
-		d.Sealed = view.Jobs().ShowsAny(view, d.Below, d.windows(d.Window))
-		return nil
-	}
-	d.Stands = !tookBefore && s.Stand(d.order(d.Cut), d.Window, d.Below)
-	if d.Stands {
-		return s.checkCuts(d)
-	}
-	if windows := d.windows(d.Window); windows.Min <= windows.Max {
-		rows := d.rows(windows, nil)
-		rows.Cut, rows.Opaque = cmp.Or(d.Cut, logpb.RowDelete_CUT_KEEP), d.Opaque
-		if err := s.DeleteBelow(deleteOrder(d, d.root(), rows), d.Table, d.Below); err != nil {
-			return err
-		}
-		d.TookBelow = true
-	}
-	return s.checkCuts(d)
-}
-
-// checkCuts names the windows that a delete on a rollup could cut only because their rows had gone, if those are back.
-func (s repeater) checkCuts(d *Delete) error {
-	if d.Cut != logpb.RowDelete_CUT_UNSPECIFIED {
-		return nil
-	}
-	for _, end := range []int64{d.span().Min, d.span().Max} {
-		window := tables.WholeWindows(model.Span{Min: end, Max: end}, d.Window, true)
-		if d.span().Covers(window) {
-			continue
-		}
-		for _, table := range append([]string{d.Table}, d.Below...) {
-			for range s.View().Files(model.Selection{Table: table, Span: window}) {
-				return fmt.Errorf("it cuts the window at %s, whose rows had gone and are back in %q", spans.FormatTime(window.Min), table)
-			}
-		}
-	}
-	return nil
 }
 
 func (s repeater) obey(orders ...*logpb.Order) error {

@@ -227,7 +227,7 @@ func (r ruin) command(t *testing.T, command *logpb.JobsCommand) uint64 {
 
 func (r ruin) order(t *testing.T, order *logpb.Order) uint64 {
 	t.Helper()
-	return r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	return r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: r.AsProposed(order)}})
 }
 
 func (r ruin) erase(t *testing.T, table string, span model.Span) uint64 {

@@ -9,8 +9,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// Only a delete from below level 7 stands.
+
 // deletedBeside repeats a delete from one rollup, on a backup in which another has yet to count the same rows.
-func deletedBeside(t *testing.T) ruin { return deletedBesideAt(t, level.Newest) }
+func deletedBeside(t *testing.T) ruin { return deletedBesideAt(t, level.Six) }
 
 func deletedBesideAt(t *testing.T, at level.Level) ruin {
 	r := newRuinAt(t, at)
@@ -67,7 +69,7 @@ func TestAStandingDeleteTakesNoLaterPoint(t *testing.T) {
 
 // Listings, swaps and folds tell pending deletes apart by their ids.
 func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
-	r, both := newRuin(t), model.Span{Min: 0, Max: 2*hour - 1}
+	r, both := newRuinAt(t, level.Six), model.Span{Min: 0, Max: 2*hour - 1}
 	raw := r.save(t, both)
 	r.setRollup(t, "beside")
 	backup := r.backUp(t)
@@ -95,7 +97,7 @@ func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
 
 func TestARepeatedDeleteFromARollupTakesNoRawRows(t *testing.T) {
 	for _, deletes := range []int{1, 300} {
-		r := newRuin(t)
+		r := newRuinAt(t, level.Six)
 		raw := r.save(t, firstHour)
 		backup := r.backUp(t)
 		r.rollUp(t, "hours", firstHour)

@@ -171,14 +171,15 @@ func (r *redone) redoRestore(report Report) error {
 	for i, d := range before {
 		if slices.Contains(r.route.undo, d.Index) && !d.Earlier {
 			report.Deletes[i].NotApplied, r.unrepeated = undoneByOperator, append(r.unrepeated, d.Index)
-			r.Diverge(append([]string{d.Table}, d.Below...)...)
+			r.Diverge(d.tables()...)
 		}
 	}
 	if err := cmp.Or(checkMade(r.Redo, report), report.begin(s, 0)); err != nil {
 		return fmt.Errorf("the restore that began epoch %d cannot be made again: %w", report.Start.Epoch, err)
 	}
 	for i, d := range report.Deletes {
-		if d.NotApplied != before[i].NotApplied && d.NotApplied != undoneByOperator || d.TookBelow && !before[i].TookBelow {
+		takesMore := d.TookBelow && !before[i].TookBelow || !d.Drop && len(d.Widened) > len(before[i].Widened)
+		if d.NotApplied != before[i].NotApplied && d.NotApplied != undoneByOperator || takesMore {
 			return fmt.Errorf("the delete at index %d, which an earlier restore repeated, would now take other rows than it did", d.Index)
 		}
 	}

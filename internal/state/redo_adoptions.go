@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -15,7 +15,7 @@ type original struct{ key, etag string }
 // noteFreed remembers the kept originals that an undone order had freed for another adoption, by emptying their table or
 // by giving their file up as lost.
 func (r *Redo) noteFreed(order *logpb.Order) {
-	empties := order.GetDrop() != nil || garbage.Empties(order.GetDelete())
+	empties := order.GetDrop() != nil || erasures.Empties(order.GetDelete())
 	if r.s.jobs.LastAdoption() == 0 || !empties && order.GetLost() == nil {
 		return
 	}
@@ -31,14 +31,14 @@ func (r *Redo) noteFreed(order *logpb.Order) {
 
 // noteFreedAmongReleased is for those that had left the catalog. Their rows live on in other files, corrected and erased.
 func (r *Redo) noteFreedAmongReleased(table string) {
-	var erasures []*logpb.Erasure
+	var deletes []*logpb.Erasure
 	var emptied uint64
 	for erasure := range r.s.jobs.Erased() {
-		if erasure.Table != table {
+		if erasure = erasures.WithRecord(erasure); erasure.Record.Raw != table {
 			continue
 		}
-		erasures = append(erasures, erasure)
-		if garbage.Empties(erasure.Delete) {
+		deletes = append(deletes, erasure)
+		if erasure.Table == table && erasures.Empties(erasure.Delete) {
 			emptied = max(emptied, erasure.Delete.Index)
 		}
 	}
@@ -48,7 +48,7 @@ func (r *Redo) noteFreedAmongReleased(table string) {
 			continue
 		}
 		alias, _ := model.ParseAlias(t.Key)
-		if slices.ContainsFunc(erasures, t.MayHoldRowsOf) {
+		if slices.ContainsFunc(deletes, t.MayHoldRowsOf) {
 			alias.ETag = ""
 		}
 		r.freed[original{alias.Object, alias.ETag}] = true

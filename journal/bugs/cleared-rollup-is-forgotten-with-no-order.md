@@ -18,3 +18,5 @@ For an older delete they follow the orders that clear a rollup too. One from bef
 **Left.** A restore still guesses about a delete from below level 6 that came after the clear. To refuse would block a recovery. `TestARestoreRepeatsADeleteFromAClearedRollupThatWasThenForgottenAtLevel5` is expected to fail.
 
 **Tests.** `TestACopyRepeatsNoDeleteFromAFormerTargetOfARollup`, `TestACopyAsksAboutAnOldDeleteFromWhatMayHaveBeenARollup`, `TestARestoreRepeatsADeleteFromARollupThatWasThenForgotten` and `TestARestoreTakesADeleteFromAFormerTargetForNoRollups`. No tester has tried the fix.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. A restore that cannot tell names the delete as not applied.

@@ -15,3 +15,5 @@
 **Left.** The record does not say which of two cut windows was kept, so the copy spares both. `TestTheCopyOfARollupKeepsOnlyOneOfTwoCutWindows` is expected to fail.
 
 **Test.** `TestTheCopyOfARollupKeepsOnlyTheCutWindowsThatTheDeleteKept`.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. The record names each kept window, and the test passes.

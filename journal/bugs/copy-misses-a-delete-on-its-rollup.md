@@ -16,3 +16,5 @@ To refuse would have stopped copies of ranges that the delete does not touch.
 **Left.** A delete from below level 6 has no such record. `TestACopyRepeatsADeleteFromADroppedRollupWhoseOrderIsForgottenAtLevel5` is expected to fail. To refuse there would refuse for the deletes of any dropped table.
 
 **Tests.** `TestACopyOfARawTableRepeatsADeleteFromItsRollup`, which was an expected failure, `TestACopyOfARawTableRepeatsADeleteThatStandsAboveIt` and `TestACopyRepeatsNoDeleteFromATableThatWasNotAboveIt`.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. Where nothing shows whose rollup it was, the copy is refused.

@@ -11,3 +11,5 @@
 Narrowing only when the record says that a window was kept was not tried. It would still spare both cut windows when one was kept, [as the copy of a rollup does](copy-keeps-what-the-delete-did-not.md). An exact fix needs the delete to record which windows it kept.
 
 **Test.** `TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept` is expected to fail.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. Its span leaves out the kept windows, and the test passes.

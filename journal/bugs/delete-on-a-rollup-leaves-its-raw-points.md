@@ -29,3 +29,5 @@ An original was called free by the age of the delete. A delete on a rollup now n
 **Cost.** While one of them is needed, the others are not named either. Such a delete can go from `erased` back to `removed` when an original that it left live leaves the catalog.
 
 **Test.** `TestAnOldDeleteOnARollupAsksForNoOriginalThatAnUndoNeeds`.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. One from level 5 then becomes pending on the files below, and waits for the originals.

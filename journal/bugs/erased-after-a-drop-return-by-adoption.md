@@ -26,3 +26,5 @@ That costs a few bytes in the record of such a delete. After such a restore, the
 **Left.** A delete from below level 6 still needs the order that set its rollup, once the rollup has gone. Without it, nothing tells the delete from one on any other raw table, and to refuse for all of those would bar ordinary adoptions in every old cluster. `TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturnAtLevel5` is expected to fail.
 
 **Test.** `TestRowsThatWereErasedFromARollupDoNotReturnOnceItHasGone`, `TestRowsThatWereErasedFromARollupWhoseOrderIsForgottenDoNotReturn`, `TestRowsThatALostHistoryErasedFromARollupDoNotReturn`, `TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption`, `TestRowsThatOutlivedTheDropAndWereThenErasedDoNotReturn`. `TestADeleteAfterTheDropDoesNotTouchTheNextAdoption` demanded an adoption after that very history, and now demands it after a delete that took nothing.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. Where nothing shows whose rollup it was, the adoption is refused.

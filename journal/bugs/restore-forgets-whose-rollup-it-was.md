@@ -13,3 +13,5 @@ The restore has worked out each delete's chain for its report, and now picks by 
 
 **Tests.** `TestACopyRepeatsADeleteThatStoodUntilADrop`, `TestARestoreRemembersTheOriginalsBelowADroppedRollup` and `TestASecondRestoreRemembersTheOriginalsUnderAStandingDelete`.
 `TestRowsThatALostHistoryErasedFromADroppedRollupDoNotReturnAtLevel5` and `TestRowsUnderAStandingDeleteDoNotReturnAfterASecondRestore` were expected failures. They run no real restore, so they now hand on the chain themselves. No tester has tried the fixes.
+
+**Since.** A delete now [records what it took](../delete-records.md), and the raise to level 7 does so for older ones. One that may have stood until a drop refuses the copy.

@@ -73,6 +73,29 @@ func DrawVouched(seed uint64) History {
 	return d.history
 }
 
+// DrawCopied returns a history in which rows expire and are deleted after a backup. Its tables are then copied, and it is restored.
+func DrawCopied(seed uint64) History {
+	d := newDrawer(seed)
+	for range 1 + d.IntN(4) {
+		d.addTier()
+	}
+	for range 3 + d.IntN(6) {
+		d.write()
+	}
+	expire := func() { d.expire(raw, d.table()) }
+	d.moves = []func(){d.write, d.sleep, d.sleep, d.switchRollup, d.setAgain, d.addTier, d.reopen, d.backfill, d.delete, expire}
+	d.draw(d.IntN(6))
+	d.say("backup")
+	for range 1 + d.IntN(4) {
+		d.draw(d.IntN(4))
+		d.say("delete %s %s%s%s", d.table(), d.span(), pick(d, "", " site=north", " turbine=a"), pick(d, "", " widen", " keep", " keep"))
+	}
+	d.say("compare")
+	d.draw(d.IntN(8))
+	d.windUp()
+	return d.history
+}
+
 // DrawBehind returns a history whose backup has raw rows that its rollups have yet to count. Those rows expire, the rollups
 // are deleted from, and the backup is restored.
 func DrawBehind(seed uint64) History {

@@ -84,9 +84,27 @@ func TestHistoriesInWhichAnOperatorVouches(t *testing.T) {
 
 func TestHistoriesWhoseBackupIsBehindItsRollups(t *testing.T) {
 	need.Long(t)
-	const stands = "a restore lets a delete stand"
-	if reached := search(t, DrawBehind, *first, *seeds/2); reached[stands] == 0 && *seeds >= longSeeds && !t.Failed() {
-		t.Errorf("no seed reached %q", stands)
+	searchFor(t, DrawBehind, "a restore repeats a delete from a rollup on the raw table")
+}
+
+func TestHistoriesWhoseBackupIsBehindItsRollupsAtLevel6(t *testing.T) {
+	need.Long(t)
+	searchFor(t, func(seed uint64) History { return append(History{"level 6"}, DrawBehind(seed)...) }, "a restore lets a delete stand")
+}
+
+func TestACopyEqualsItsTableAfterGoingBack(t *testing.T) {
+	need.Long(t)
+	searchFor(t, DrawCopied, "a copy equals its restored table", "a copy keeps a window that a delete has cut", "a restore widens a delete",
+		"a restore repeats a delete from a rollup on the raw table")
+}
+
+// searchFor plays half as many seeds as usual, which must reach some things.
+func searchFor(t *testing.T, draw func(seed uint64) History, things ...string) {
+	reached := search(t, draw, *first, *seeds/2)
+	for _, what := range things {
+		if t.Logf("%7d %s", reached[what], what); reached[what] == 0 && *seeds >= longSeeds && !t.Failed() {
+			t.Errorf("no seed reached %q", what)
+		}
 	}
 }
 

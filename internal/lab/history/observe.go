@@ -42,13 +42,21 @@ func (p *player) observe() error {
 }
 
 // look queries a table around its foreign files, over which the engine rightly refuses to answer.
-func (p *player) look(table string) (sight meaning.Sight, err error) {
+func (p *player) look(table string) (meaning.Sight, error) {
+	sight, err := p.lookBy(table, max(1, p.model.Window(table)))
+	if err == nil && sight.Whole != nil {
+		sight.Whole, err = p.wholeSpans(table, sight.Whole[0])
+	}
+	return sight, err
+}
+
+// lookBy needs no model of the table, and finds only the first span in which that is whole.
+func (p *player) lookBy(table string, window time.Duration) (sight meaning.Sight, err error) {
 	listed, shown, err := p.foreignIn(table)
 	if err != nil {
 		return sight, err
 	}
 	sight.Points = shown
-	window := max(1, p.model.Window(table))
 	queries := []fields{{}}
 	for _, foreign := range listed {
 		queries[len(queries)-1]["maxTime"] = p.instant(foreign.Time - 1)
@@ -75,10 +83,7 @@ func (p *player) look(table string) (sight meaning.Sight, err error) {
 			sight.Points = append(sight.Points, points...)
 		}
 	}
-	if sight.Whole != nil {
-		sight.Whole, err = p.wholeSpans(table, sight.Whole[0])
-	}
-	return sight, err
+	return sight, nil
 }
 
 // wholeSpans asks again beyond each window that is not whole, since an answer stops at the first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/level"
 )
 
 func (p *player) order(method string, request fields) error {
@@ -29,6 +30,8 @@ type erasure struct {
 	choice string
 	drops  bool
 	index  uint64
+	// spread is that of a delete which has named a rollup from level 7 on.
+	spread meaning.Spread
 }
 
 func (e erasure) picks(series string) bool {
@@ -43,19 +46,43 @@ func (e erasure) windows(width time.Duration) meaning.Span {
 	return meaning.Span{From: meaning.WindowOf(e.span.From-1, width).To, To: meaning.WindowOf(e.span.To, width).From}
 }
 
+// spans returns those that may begin and end where the points that it takes do.
+func (e erasure) spans() []meaning.Span {
+	return append([]meaning.Span{e.span, e.spread.Sure}, e.spread.Unsure...)
+}
+
 func (e erasure) tell(m *meaning.Model) error {
 	if e.drops {
 		return m.Drop(e.table)
 	}
-	if m.Delete(e.table, e.span, e.picks); e.choice != "" {
-		m.Choose(e.table, e.span, e.picks, e.choice == "widen")
-	}
+	e.tellSpread(m)
+	e.tellOn(m, e.table, e.span)
 	return nil
+}
+
+func (e erasure) tellSpread(m *meaning.Model) {
+	if sure := e.spread.Sure; sure.From < sure.To {
+		e.tellOn(m, e.spread.Raw, sure)
+	}
+	for _, unsure := range e.spread.Unsure {
+		m.Doubt(e.spread.Raw, unsure, e.picks)
+	}
+}
+
+func (e erasure) tellOn(m *meaning.Model, table string, span meaning.Span) {
+	if m.Delete(table, span, e.picks); e.choice != "" {
+		m.Choose(table, span, e.picks, e.choice == "widen")
+	}
 }
 
 func (p *player) erase(e erasure, method string, request fields) (err error) {
 	if e.index, err = p.node.change("MaintenanceService/"+method, request); err != nil {
 		return err
+	}
+	if !e.drops && p.model.Window(e.table) > 0 && p.cluster.replica.View().Level() >= level.Seven {
+		if e.spread, err = p.model.SpreadOf(e.table, e.span, e.choice); err != nil {
+			return err
+		}
 	}
 	// A rollup that is dropped or empty may be made again from the same points.
 	lasts := e.table == raw || !e.drops && len(p.sights[e.table].Points) > 0

@@ -72,9 +72,8 @@ var plants = []plant{
 	{"a delete may cut a frozen window", undeleted, []edit{
 		{rules + "delete.go", "case !found:", "case !found || !ordered:"},
 	}},
-	{"rows that are deleted from a rollup return", undeleted, []edit{
+	{"a delete from a rollup takes the rows below it", "was accepted", []edit{
 		{rules + "delete.go", "for below := range p.chain(r.Into) {", "for below := range p.chain(\"\") {"},
-		{rules + "delete.go", "p.descend(r)", "_ = r"},
 	}},
 	{"a newer delete voids a rewrite", "others keep coming", []edit{
 		{rules + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},

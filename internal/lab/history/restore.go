@@ -56,7 +56,10 @@ func (p *player) backUp(keep time.Duration) error {
 }
 
 // restore destroys some objects first, and no other file may be lost.
-func (p *player) restore(w words) error {
+func (p *player) restore(w words) error { return p.restoreAnd(w, func() error { return nil }) }
+
+// restoreAnd runs a check on the restored cluster before its maintenance begins.
+func (p *player) restoreAnd(w words, check func() error) error {
 	if w[0] == "new" || p.backup == nil {
 		if err := p.backUp(time.Second); err != nil {
 			return err
@@ -92,7 +95,7 @@ func (p *player) restore(w words) error {
 		return err
 	}
 	clear(p.unerased)
-	if err := p.observe(); err != nil {
+	if err := inTurn(p.observe, check); err != nil {
 		return err
 	}
 	// Destructive time is that of the backup, and would take as long again to catch up.
@@ -144,6 +147,10 @@ func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
 // eraseAgain holds a restore to its report: it repeats every delete, and says where that fails.
 func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id })
+	if i >= 0 && report.Deletes[i].Record != nil && !e.drops {
+		p.eraseByRecord(e, report.Deletes[i])
+		return nil
+	}
 	if i >= 0 && report.Deletes[i].Stands {
 		d := report.Deletes[i]
 		p.model.Stand(e.table, d.Below[len(d.Below)-1], d.Window, e.windows(d.Window), e.picks)
@@ -177,6 +184,27 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 		return e.tell(p.model)
 	}
 	return nil
+}
+
+// eraseByRecord takes the delete's points from their raw table, whichever rollup it named.
+func (p *player) eraseByRecord(e erasure, d recovery.Delete) {
+	e.tellSpread(p.model)
+	switch {
+	case d.NotApplied != "":
+		p.note("%s", d.NotApplied)
+		p.model.Doubt(e.table, e.span, e.picks)
+	case d.Record.Raw == e.table:
+		e.tellOn(p.model, e.table, e.span)
+	default:
+		p.Reached["a restore repeats a delete from a rollup on the raw table"] = true
+	}
+	for _, rollup := range d.Widened {
+		for _, span := range e.spans() {
+			p.model.Widen(rollup, span, e.picks)
+		}
+		p.Reached["a restore widens a delete"] = true
+	}
+	p.Reached["a restore repeats a delete"] = true
 }
 
 func (p *player) pickVictims(w words) (keys []string, err error) {

@@ -103,15 +103,6 @@ func (o *operator) live() error {
 	return inTurn(append(steps, o.release, o.judge)...)
 }
 
-func inTurn(steps ...func() error) error {
-	for _, step := range steps {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 const recoveryCode = "internal/recovery/"
 
 var restorePlants = []plant{
@@ -120,7 +111,7 @@ var restorePlants = []plant{
 	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
 	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
 	{"an undo forgets an earlier one", "should have", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
-	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
+	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{rules + "repeat.go", "if points.Min <= points.Max {", "if false {"}}},
 	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "history.go", "case err != nil && !isGone(err):", "case false:"}}},
 	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "begin.go", "if r.DoubtsAll {", "if true {"}}},
 }

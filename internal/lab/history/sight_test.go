@@ -47,11 +47,23 @@ func TestARestoreThatLosesNoPointLeavesThePastWhole(t *testing.T) {
 }
 
 // The model would let the other rollup go without the series, if the restore took it from the raw rows and said so.
-func TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountIt(t *testing.T) {
+func TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountItAtLevel6(t *testing.T) {
 	eachKnown(t, "testdata/restore-lets-a-delete-stand-*.txt", func(t *testing.T, h History) {
-		afterPlaying(t, h.String(), func(p *player) {
+		afterPlaying(t, "level 6\n"+h.String(), func(p *player) {
 			if deleted, other := p.sights["t1"].Points, p.sights["t3"].Points; len(deleted) != 1 || len(other) != 2 {
 				t.Errorf("the delete's rollup counts %v, and the other %v", deleted, other)
+			}
+		})
+	})
+}
+
+func TestARepeatedDeleteFromARollupTakesItsSeriesFromEveryTable(t *testing.T) {
+	eachKnown(t, "testdata/restore-lets-a-delete-stand-*.txt", func(t *testing.T, h History) {
+		afterPlaying(t, h.String(), func(p *player) {
+			for _, table := range []string{"t1", "t3"} {
+				if points := p.sights[table].Points; len(points) == 0 || slices.ContainsFunc(points, func(p meaning.Point) bool { return p.Serial == 1 }) {
+					t.Errorf("%s counts %v", table, points)
+				}
 			}
 		})
 	})

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -39,6 +41,9 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 	if err := s.fitToCopy(ctx, order); err != nil {
 		return nil, err
 	}
+	if err := s.askForRecord(ctx, req.Msg.Id, order); err != nil {
+		return nil, err
+	}
 	if req.Msg.DryRun {
 		return respond(dryRun(ctx, s, order, s.dryRunDelete))
 	}
@@ -51,6 +56,30 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
 	return connect.NewResponse(res), nil
+}
+
+// askForRecord gives a delete or a drop the rules of level 7, once the cluster is there. A retry must have the same
+// body as its first attempt, which may have been saved before the raise or after this node's view.
+func (s Maintenance) askForRecord(ctx context.Context, idText string, order *logpb.Order) (err error) {
+	view := s.node.Replica().View()
+	if view == nil || view.Level() < level.Seven {
+		if view, err = s.beforeOrder(ctx, order); err != nil {
+			return err
+		}
+	}
+	if id, _ := api.ParseID("id", idText); view.Level() >= level.Seven && !savedWithNoRecord(view, id) {
+		order.Record = &logpb.DeleteRecord{}
+	}
+	return nil
+}
+
+func savedWithNoRecord(view *state.View, id model.ID) bool {
+	for order := range view.Jobs().Orders() {
+		if bytes.Equal(order.GetDelete().GetId(), id[:]) || bytes.Equal(order.GetDrop(), id[:]) {
+			return order.Record == nil
+		}
+	}
+	return false
 }
 
 // fitToCopy gives whole windows to a delete from the copy of a rollup. That is done before the log, so it holds at every level.
@@ -184,6 +213,9 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Drop{Drop: id}}
+	if err := s.askForRecord(ctx, req.Msg.Id, order); err != nil {
+		return nil, err
+	}
 	if !req.Msg.DryRun {
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.DropTableResponse{Index: index}, err)

@@ -65,12 +65,16 @@ func (s Maintenance) rehearseDelete(ctx context.Context, view *state.View, d *lo
 	if err := measuring.Wait(); err != nil {
 		return nil, err
 	}
-	for _, rollup := range impacts[1:] {
+	for i, rollup := range impacts[1:] {
 		// A rollup has few files, so the least delete touches much of it.
 		if rollup.Match.GetComplete() {
 			if rollup.Large = isMuch(rollup.Match.Rows, rollup.TableRows); !rollup.Large && !impacts[0].Large {
 				s.reweighMatch(ctx, view, rollup)
 			}
+		}
+		// The caller may not expect a rollup beside the named one to lose anything.
+		if mayMatch := !rollup.Match.GetComplete() || rollup.Match.Rows > 0; reaches[i+1].Beside && rollup.Files > 0 && mayMatch {
+			rollup.Large = true
 		}
 		impacts[0].Large = impacts[0].Large || rollup.Large
 	}

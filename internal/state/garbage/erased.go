@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -37,6 +38,11 @@ func (s *State) ForgetFinish(erasures []*logpb.Erasure) {
 		indexes[erasure.Delete.Index] = true
 	}
 	s.amendErased(func(e *logpb.Erasure) bool { return !e.Void && indexes[e.Delete.GetIndex()] }, func(e *logpb.Erasure) { e.Void = true })
+}
+
+// AddRecords gives the finished deletes from below level 7 their records, by index.
+func (s *State) AddRecords(records map[uint64]*logpb.DeleteRecord) {
+	s.amendErased(func(e *logpb.Erasure) bool { return !e.Void && e.Record == nil }, func(e *logpb.Erasure) { e.Record = records[e.Delete.GetIndex()] })
 }
 
 // Erased yields the latest deletes that have finished, newest first.
@@ -119,7 +125,9 @@ func (v *Bin) HeldByUndeleted(erasure *logpb.Erasure) bool {
 
 // collectedFor is Collected, less regard for objects of other tables that the bucket will not delete.
 func (v *Bin) collectedFor(erasure *logpb.Erasure) uint64 {
-	mayHoldRows := func(table string) bool { return PartOf(erasure, table) >= 0 || slices.Contains(erasure.Below, table) }
+	mayHoldRows := func(table string) bool {
+		return PartOf(erasure, table) >= 0 || slices.Contains(erasures.WithRecord(erasure).Record.OnlyThrough, table)
+	}
 	if tables := v.requeued.GetTables(); len(tables) > 0 && !slices.ContainsFunc(tables, mayHoldRows) {
 		return v.tombstones.First()
 	}

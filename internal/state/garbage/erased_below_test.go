@@ -7,7 +7,7 @@ import (
 )
 
 func TestADeleteFromARollupWaitsForAnUndeletedObjectOfATableBelow(t *testing.T) {
-	erasure := &logpb.Erasure{Table: "hours", Parts: []*logpb.Erasure_Part{{Table: "hours"}}, Below: []string{"wind"}, Tombstones: 1}
+	erasure := &logpb.Erasure{Table: "hours", Delete: &logpb.RowDelete{}, Parts: []*logpb.Erasure_Part{{Table: "hours"}}, Below: []string{"wind"}, Tombstones: 1}
 	for table, waits := range map[string]bool{"wind": true, "solar": false} {
 		bin := Bin{requeued: &logpb.Requeued{Tables: []string{table}}}
 		bin.tombstones.Push([]byte{1})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -68,11 +69,6 @@ func (v *Bin) Sweepable(key string) bool {
 	return err == nil
 }
 
-// Empties reports whether a delete takes all of its table, as that of a drop does. The table's kept originals may then be adopted again.
-func Empties(d *logpb.RowDelete) bool {
-	return spans.Of(d) == model.AllTime() && len(d.Tags) == 0 && d.Shard == nil
-}
-
 // Adopt records a change if it adopts files, or refuses it. The catalog has no index by key, so that none of the objects has
 // been adopted before is a writer's finding, in the state at the change's AsOf. It stands if no adoption has come since.
 func (s *State) Adopt(change *model.Change, env jobs.Env) error {
@@ -114,21 +110,25 @@ func (s *State) rememberOriginal(t Tombstone) {
 
 // MayHoldRowsOf reports whether a kept original may hold rows that a delete has taken.
 func (t Tombstone) MayHoldRowsOf(erasure *logpb.Erasure) bool {
-	d, original := erasure.Delete, t.Burial.GetOriginal()
-	span, shard := spans.Of(d), ""
-	if len(erasure.Below) > 0 {
-		span, shard = spans.Align(span, erasure.Window), model.RollupShard
+	original := t.Burial.GetOriginal()
+	if original == nil || original.Seen >= erasure.Delete.Index {
+		return false
 	}
-	reachesAdopted := d.Shard == nil || *d.Shard == shard
-	return original != nil && original.Seen < d.Index && spans.Of(original).Overlaps(span) && rawTableOf(erasure) == t.Burial.GetTable() && reachesAdopted
+	erasure = erasures.WithRecord(erasure)
+	taken, finding := erasures.TakenFrom(erasure, erasures.Raw(t.Burial.Table))
+	reachesAdopted := erasure.Record.GetShard() == "" || finding == erasures.Unsure
+	return finding != erasures.Untouched && reachesAdopted && taken.Overlaps(spans.Of(original))
 }
 
-// rawTableOf returns the table whose originals hold a delete's points, as far as its record tells.
+// anyTable stands for that of a delete whose record does not show whose points it took.
+const anyTable = ""
+
+// rawTableOf returns the table whose originals hold the points of a delete that has a record.
 func rawTableOf(erasure *logpb.Erasure) string {
-	if len(erasure.Below) == 0 {
-		return erasure.Table
+	if erasure.Record.MaybeRollup {
+		return anyTable
 	}
-	return erasure.Below[len(erasure.Below)-1]
+	return erasure.Record.Raw
 }
 
 // Holders are the aliases of kept originals that may hold the rows of a delete.
@@ -143,42 +143,50 @@ type Holders struct {
 }
 
 // KeptFor returns the holders of those of some deletes that have any.
-func (v *Bin) KeptFor(erasures []*logpb.Erasure, few int) map[*logpb.Erasure]Holders {
+func (v *Bin) KeptFor(deletes []*logpb.Erasure, few int) map[*logpb.Erasure]Holders {
 	found, open, lastRanks := map[*logpb.Erasure]Holders{}, map[string][]*logpb.Erasure{}, v.lastRanks()
-	for _, erasure := range erasures {
-		table := rawTableOf(erasure)
+	recorded := map[*logpb.Erasure]*logpb.Erasure{}
+	for _, erasure := range deletes {
+		recorded[erasure] = erasures.WithRecord(erasure)
+		table := rawTableOf(recorded[erasure])
 		open[table] = append(open[table], erasure)
 	}
 	for t, collected := range v.outliving() {
-		table := t.Burial.GetTable()
-		open[table] = slices.DeleteFunc(open[table], func(erasure *logpb.Erasure) (enough bool) {
-			if !t.MayHoldRowsOf(erasure) {
-				return false
-			}
-			alias, _ := model.ParseAlias(t.Key)
-			holders, last := found[erasure], lastRanks[alias.Original()]
-			switch {
-			case alias.VersionID != "" && lastRanks[alias.Object] > alias.Rank: // The bucket has lost its versions since.
-				holders.Readopted = t.Key
-			case last <= alias.Rank:
-				holders.Unused = append(holders.Unused, t.Key)
-				holders.Uncollected = holders.Uncollected || !collected && len(erasure.Below) > 0
-			case last > erasure.Delete.Index:
-				holders.Readopted = t.Key
-			default: // The delete has met the later file.
+		hasEnough := func(erasure *logpb.Erasure) bool {
+			holders := found[erasure]
+			if !t.MayHoldRowsOf(recorded[erasure]) || !holders.add(t, collected, recorded[erasure], lastRanks) {
 				return false
 			}
 			found[erasure] = holders
 			return len(holders.Unused) == few
-		})
-		if len(open[table]) == 0 {
-			delete(open, table)
+		}
+		for _, table := range []string{t.Burial.GetTable(), anyTable} {
+			if open[table] = slices.DeleteFunc(open[table], hasEnough); len(open[table]) == 0 {
+				delete(open, table)
+			}
 		}
 		if len(open) == 0 {
 			break
 		}
 	}
 	return found
+}
+
+// add reports false if the original has been adopted again, and the delete has met that file.
+func (h *Holders) add(t Tombstone, collected bool, erasure *logpb.Erasure, lastRanks map[string]uint64) bool {
+	alias, _ := model.ParseAlias(t.Key)
+	switch last := lastRanks[alias.Original()]; {
+	case alias.VersionID != "" && lastRanks[alias.Object] > alias.Rank: // The bucket has lost its versions since.
+		h.Readopted = t.Key
+	case last <= alias.Rank:
+		h.Unused = append(h.Unused, t.Key)
+		h.Uncollected = h.Uncollected || !collected && erasure.Table != t.Burial.Table
+	case last > erasure.Delete.Index:
+		h.Readopted = t.Key
+	default:
+		return false
+	}
+	return true
 }
 
 // outliving yields the originals that no collection is going to delete, and whether each one's tombstone has been collected.
@@ -257,9 +265,9 @@ func (s *State) InheritCondemned(later *Bin) {
 
 // InheritErased remembers, in a restored state, the originals that the history which it ends has adopted and then deleted
 // rows from. The restore repeats those deletes, which must wait for them. Their other rows are lost, so they may be adopted
-// again unless they are condemned. The files are each state's adopted ones, and the erasures are the later one's.
+// again unless they are condemned. The files are each state's adopted ones, and the deletes are the later one's.
 // isHidden reports whether a file of this state has no row left to show.
-func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.File) bool, later *Bin, laterFiles iter.Seq[model.File], erasures iter.Seq[*logpb.Erasure]) {
+func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.File) bool, later *Bin, laterFiles iter.Seq[model.File], deletes iter.Seq[*logpb.Erasure]) {
 	type use struct{ table, original string }
 	known, live, byTable := map[model.ID]bool{}, map[use]bool{}, map[string][]*logpb.Erasure{}
 	for alias := range s.originalsAmong(files) {
@@ -270,13 +278,17 @@ func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.F
 			live[use{file.Table, alias.Original()}] = true
 		}
 	}
-	for erasure := range erasures {
+	for erasure := range deletes {
+		erasure = erasures.WithRecord(erasure)
 		table := rawTableOf(erasure)
 		byTable[table] = append(byTable[table], erasure)
 	}
 	for alias, burial := range later.originalsAmong(laterFiles) {
 		t := Tombstone{Key: alias.Key(), Burial: burial}
-		if !known[alias.ID] && !live[use{burial.Table, alias.Original()}] && slices.ContainsFunc(byTable[burial.Table], t.MayHoldRowsOf) {
+		if known[alias.ID] || live[use{burial.Table, alias.Original()}] {
+			continue
+		}
+		if slices.ContainsFunc(byTable[burial.Table], t.MayHoldRowsOf) || slices.ContainsFunc(byTable[anyTable], t.MayHoldRowsOf) {
 			known[alias.ID], burial.Original.Lost = true, true
 			s.pushTombstone(&s.kept, t)
 			s.adoptions = &logpb.Adoptions{Last: max(s.LastAdoption(), 1), Count: s.adoptions.GetCount() + 1}

@@ -186,7 +186,7 @@ func (x PendingUndo_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PendingUndo_Phase.Descriptor instead.
 func (PendingUndo_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type JobsCommand struct {
@@ -411,8 +411,10 @@ type Order struct {
 	// Destructive time at that moment, from level 6. No later tombstone has an earlier stamp.
 	Stamp int64 `protobuf:"varint,210,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// From level 6, of a delete that a restore lets stand: as in an Erasure, which it may not have.
-	Below         []string `protobuf:"bytes,480,rep,name=below,proto3" json:"below,omitempty"`
-	Window        int64    `protobuf:"varint,481,opt,name=window,proto3" json:"window,omitempty"`
+	Below  []string `protobuf:"bytes,480,rep,name=below,proto3" json:"below,omitempty"`
+	Window int64    `protobuf:"varint,481,opt,name=window,proto3" json:"window,omitempty"`
+	// From level 7, of a delete or a drop. Its writer proposes an empty one, which is filled in at apply.
+	Record        *DeleteRecord `protobuf:"bytes,482,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *Order) GetWindow() int64 {
 		return x.Window
 	}
 	return 0
+}
+
+func (x *Order) GetRecord() *DeleteRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 type isOrder_Action interface {
@@ -1304,8 +1313,10 @@ type Erasure struct {
 	Void bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
 	// From level 6, of a delete that names a rollup: the tables that it was made from, down to the raw one, and the length
 	// of its windows. The rollup may be forgotten before the delete is.
-	Below         []string `protobuf:"bytes,470,rep,name=below,proto3" json:"below,omitempty"`
-	Window        int64    `protobuf:"varint,471,opt,name=window,proto3" json:"window,omitempty"`
+	Below  []string `protobuf:"bytes,470,rep,name=below,proto3" json:"below,omitempty"`
+	Window int64    `protobuf:"varint,471,opt,name=window,proto3" json:"window,omitempty"`
+	// From level 7, in place of those two.
+	Record        *DeleteRecord `protobuf:"bytes,472,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1428,146 @@ func (x *Erasure) GetWindow() int64 {
 	return 0
 }
 
+func (x *Erasure) GetRecord() *DeleteRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// DeleteRecord says whose points a delete or a drop took. It never changes, and a restore that repeats the delete passes it on.
+type DeleteRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The table that the order named, and the raw table at the foot of its chain.
+	Named string `protobuf:"bytes,1,opt,name=named,proto3" json:"named,omitempty"`
+	Raw   string `protobuf:"bytes,2,opt,name=raw,proto3" json:"raw,omitempty"`
+	// The raw table's points that it took, if they carry its tags. min_time is above max_time if there are none.
+	MinTime int64   `protobuf:"varint,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime int64   `protobuf:"varint,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Shard   *string `protobuf:"bytes,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// It dropped the named table, and reached no other.
+	Drop bool `protobuf:"varint,6,opt,name=drop,proto3" json:"drop,omitempty"`
+	// Each rollup that it reached.
+	Rollups []*DeleteRecord_Rollup `protobuf:"bytes,7,rep,name=rollups,proto3" json:"rollups,omitempty"`
+	// Only the record of a delete from below level 7 has the rest.
+	// It named a rollup that was made through these tables, down to the raw one, and it spared the rollups beside that.
+	OnlyThrough []string `protobuf:"bytes,8,rep,name=only_through,json=onlyThrough,proto3" json:"only_through,omitempty"`
+	// Nothing shows any more whether it was a drop.
+	MaybeDrop bool `protobuf:"varint,9,opt,name=maybe_drop,json=maybeDrop,proto3" json:"maybe_drop,omitempty"`
+	// Nothing shows any more whether the named table was a rollup. If so, it was made through maybe_through, where that is known.
+	MaybeRollup   bool     `protobuf:"varint,10,opt,name=maybe_rollup,json=maybeRollup,proto3" json:"maybe_rollup,omitempty"`
+	MaybeThrough  []string `protobuf:"bytes,11,rep,name=maybe_through,json=maybeThrough,proto3" json:"maybe_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRecord) Reset() {
+	*x = DeleteRecord{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRecord) ProtoMessage() {}
+
+func (x *DeleteRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRecord.ProtoReflect.Descriptor instead.
+func (*DeleteRecord) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteRecord) GetNamed() string {
+	if x != nil {
+		return x.Named
+	}
+	return ""
+}
+
+func (x *DeleteRecord) GetRaw() string {
+	if x != nil {
+		return x.Raw
+	}
+	return ""
+}
+
+func (x *DeleteRecord) GetMinTime() int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return 0
+}
+
+func (x *DeleteRecord) GetMaxTime() int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return 0
+}
+
+func (x *DeleteRecord) GetShard() string {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return ""
+}
+
+func (x *DeleteRecord) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
+func (x *DeleteRecord) GetRollups() []*DeleteRecord_Rollup {
+	if x != nil {
+		return x.Rollups
+	}
+	return nil
+}
+
+func (x *DeleteRecord) GetOnlyThrough() []string {
+	if x != nil {
+		return x.OnlyThrough
+	}
+	return nil
+}
+
+func (x *DeleteRecord) GetMaybeDrop() bool {
+	if x != nil {
+		return x.MaybeDrop
+	}
+	return false
+}
+
+func (x *DeleteRecord) GetMaybeRollup() bool {
+	if x != nil {
+		return x.MaybeRollup
+	}
+	return false
+}
+
+func (x *DeleteRecord) GetMaybeThrough() []string {
+	if x != nil {
+		return x.MaybeThrough
+	}
+	return nil
+}
+
 // Intent opens a leader's jobs.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1432,7 +1583,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1595,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1608,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetTerm() uint64 {
@@ -1529,7 +1680,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1692,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1705,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Job) GetId() []byte {
@@ -1731,7 +1882,7 @@ type JobEnd struct {
 
 func (x *JobEnd) Reset() {
 	*x = JobEnd{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1894,7 @@ func (x *JobEnd) String() string {
 func (*JobEnd) ProtoMessage() {}
 
 func (x *JobEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1907,7 @@ func (x *JobEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEnd.ProtoReflect.Descriptor instead.
 func (*JobEnd) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobEnd) GetId() []byte {
@@ -1848,7 +1999,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2011,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2024,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobResult) GetReadIndex() uint64 {
@@ -2023,7 +2174,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2186,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2199,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2116,7 +2267,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2279,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2292,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Setback) GetJob() *Job {
@@ -2213,7 +2364,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2376,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2389,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetTable() string {
@@ -2358,7 +2509,7 @@ type LastIntent struct {
 
 func (x *LastIntent) Reset() {
 	*x = LastIntent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2521,7 @@ func (x *LastIntent) String() string {
 func (*LastIntent) ProtoMessage() {}
 
 func (x *LastIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2534,7 @@ func (x *LastIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIntent.ProtoReflect.Descriptor instead.
 func (*LastIntent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LastIntent) GetTerm() uint64 {
@@ -2432,7 +2583,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2595,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2608,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sweep) GetHeld() bool {
@@ -2582,7 +2733,7 @@ type JobsState struct {
 
 func (x *JobsState) Reset() {
 	*x = JobsState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2745,7 @@ func (x *JobsState) String() string {
 func (*JobsState) ProtoMessage() {}
 
 func (x *JobsState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2758,7 @@ func (x *JobsState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState.ProtoReflect.Descriptor instead.
 func (*JobsState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JobsState) GetTables() []*TableState {
@@ -2815,7 +2966,7 @@ type TableChunk struct {
 
 func (x *TableChunk) Reset() {
 	*x = TableChunk{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2978,7 @@ func (x *TableChunk) String() string {
 func (*TableChunk) ProtoMessage() {}
 
 func (x *TableChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2991,7 @@ func (x *TableChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChunk.ProtoReflect.Descriptor instead.
 func (*TableChunk) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TableChunk) GetTables() []*TableRecord {
@@ -2893,7 +3044,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3056,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3069,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableRecord) GetName() string {
@@ -3105,7 +3256,7 @@ type TableSchema struct {
 
 func (x *TableSchema) Reset() {
 	*x = TableSchema{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3268,7 @@ func (x *TableSchema) String() string {
 func (*TableSchema) ProtoMessage() {}
 
 func (x *TableSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3281,7 @@ func (x *TableSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSchema.ProtoReflect.Descriptor instead.
 func (*TableSchema) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableSchema) GetColumns() []byte {
@@ -3189,7 +3340,7 @@ type StandingDelete struct {
 
 func (x *StandingDelete) Reset() {
 	*x = StandingDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3352,7 @@ func (x *StandingDelete) String() string {
 func (*StandingDelete) ProtoMessage() {}
 
 func (x *StandingDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3365,7 @@ func (x *StandingDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingDelete.ProtoReflect.Descriptor instead.
 func (*StandingDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StandingDelete) GetTable() string {
@@ -3257,7 +3408,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3420,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3433,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reservation) GetInto() string {
@@ -3333,7 +3484,7 @@ type RollupRecord struct {
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3496,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3509,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -3473,7 +3624,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3636,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3649,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -3562,7 +3713,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3725,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3738,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TableState) GetName() string {
@@ -3682,7 +3833,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3845,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3858,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UndoStep) GetUndo() uint64 {
@@ -3875,7 +4026,7 @@ type PendingUndo struct {
 
 func (x *PendingUndo) Reset() {
 	*x = PendingUndo{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +4038,7 @@ func (x *PendingUndo) String() string {
 func (*PendingUndo) ProtoMessage() {}
 
 func (x *PendingUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +4051,7 @@ func (x *PendingUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUndo.ProtoReflect.Descriptor instead.
 func (*PendingUndo) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PendingUndo) GetIndex() uint64 {
@@ -3997,7 +4148,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4160,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4173,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Undone) GetId() []byte {
@@ -4082,7 +4233,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4245,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4299,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4311,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4345,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4357,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4397,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4409,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4455,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4467,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,6 +4525,68 @@ func (x *Erasure_Part) GetBytes() uint64 {
 	return 0
 }
 
+type DeleteRecord_Rollup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The windows that it left as they were, as the caller chose.
+	Kept []*Span `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	// No span and tags say what it took here, as when the rollup's rows do not tell its shard or its tags from others.
+	Inexact       bool `protobuf:"varint,3,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRecord_Rollup) Reset() {
+	*x = DeleteRecord_Rollup{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRecord_Rollup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRecord_Rollup) ProtoMessage() {}
+
+func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRecord_Rollup.ProtoReflect.Descriptor instead.
+func (*DeleteRecord_Rollup) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *DeleteRecord_Rollup) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DeleteRecord_Rollup) GetKept() []*Span {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *DeleteRecord_Rollup) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
+}
+
 type JobResult_Windows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
@@ -4384,7 +4597,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4609,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4622,7 @@ func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Windows.ProtoReflect.Descriptor instead.
 func (*JobResult_Windows) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *JobResult_Windows) GetMinTime() int64 {
@@ -4436,7 +4649,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4661,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +4674,7 @@ func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Removal.ProtoReflect.Descriptor instead.
 func (*JobResult_Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *JobResult_Removal) GetDelete() uint64 {
@@ -4490,7 +4703,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4715,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4728,7 @@ func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Pass.ProtoReflect.Descriptor instead.
 func (*JobResult_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *JobResult_Pass) GetDelete() uint64 {
@@ -4543,7 +4756,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4768,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4781,7 @@ func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Input.ProtoReflect.Descriptor instead.
 func (*JobResult_Input) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 3}
 }
 
 func (x *JobResult_Input) GetId() []byte {
@@ -4608,7 +4821,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4833,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4846,7 @@ func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Output.ProtoReflect.Descriptor instead.
 func (*JobResult_Output) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 4}
 }
 
 func (x *JobResult_Output) GetKey() string {
@@ -4703,7 +4916,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4928,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4941,7 @@ func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep_Pass.ProtoReflect.Descriptor instead.
 func (*Sweep_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Sweep_Pass) GetHorizon() int64 {
@@ -4755,7 +4968,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4980,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4993,7 @@ func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState_Queue.ProtoReflect.Descriptor instead.
 func (*JobsState_Queue) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *JobsState_Queue) GetFirst() uint64 {
@@ -4807,7 +5020,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +5032,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +5045,7 @@ func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Extend.ProtoReflect.Descriptor instead.
 func (*UndoStep_Extend) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *UndoStep_Extend) GetOrders() []uint64 {
@@ -4851,7 +5064,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +5076,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +5089,7 @@ func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Freeze.ProtoReflect.Descriptor instead.
 func (*UndoStep_Freeze) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *UndoStep_Freeze) GetTables() []string {
@@ -4898,7 +5111,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +5123,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5136,7 @@ func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Stage.ProtoReflect.Descriptor instead.
 func (*UndoStep_Stage) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 2}
 }
 
 func (x *UndoStep_Stage) GetFiles() []byte {
@@ -4959,7 +5172,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5184,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5197,7 @@ func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Switch.ProtoReflect.Descriptor instead.
 func (*UndoStep_Switch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 3}
 }
 
 func (x *UndoStep_Switch) GetFirst() uint64 {
@@ -5051,7 +5264,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5276,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5289,7 @@ func (x *Undone_Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Table.ProtoReflect.Descriptor instead.
 func (*Undone_Table) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Undone_Table) GetName() string {
@@ -5132,7 +5345,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5357,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5370,7 @@ func (x *Undone_Files) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Files.ProtoReflect.Descriptor instead.
 func (*Undone_Files) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Undone_Files) GetFiles() uint64 {
@@ -5194,7 +5407,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5419,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5432,7 @@ func (x *Undone_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Write.ProtoReflect.Descriptor instead.
 func (*Undone_Write) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *Undone_Write) GetIndex() uint64 {
@@ -5274,7 +5487,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xdd\t\n" +
+	"\x06change\"\x94\n" +
+	"\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -5312,7 +5526,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05grace\x18\x83\x01 \x01(\x03R\x05grace\x12\x15\n" +
 	"\x05stamp\x18\xd2\x01 \x01(\x03R\x05stamp\x12\x15\n" +
 	"\x05below\x18\xe0\x03 \x03(\tR\x05below\x12\x17\n" +
-	"\x06window\x18\xe1\x03 \x01(\x03R\x06windowB\b\n" +
+	"\x06window\x18\xe1\x03 \x01(\x03R\x06window\x125\n" +
+	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06recordB\b\n" +
 	"\x06actionB\v\n" +
 	"\t_if_index\"<\n" +
 	"\x04Span\x12\x19\n" +
@@ -5358,7 +5573,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\xe8\x03\n" +
+	"\x06_shard\"\x9f\x04\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -5374,14 +5589,34 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"rows_until\x18\b \x01(\x03R\trowsUntil\x12\x13\n" +
 	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12\x15\n" +
 	"\x05below\x18\xd6\x03 \x03(\tR\x05below\x12\x17\n" +
-	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x1a\x88\x01\n" +
+	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x125\n" +
+	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x1a\x88\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +
 	"\x04kept\x18\x03 \x01(\bR\x04kept\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"o\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"\xd2\x03\n" +
+	"\fDeleteRecord\x12\x14\n" +
+	"\x05named\x18\x01 \x01(\tR\x05named\x12\x10\n" +
+	"\x03raw\x18\x02 \x01(\tR\x03raw\x12\x19\n" +
+	"\bmin_time\x18\x03 \x01(\x03R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x04 \x01(\x03R\amaxTime\x12\x19\n" +
+	"\x05shard\x18\x05 \x01(\tH\x00R\x05shard\x88\x01\x01\x12\x12\n" +
+	"\x04drop\x18\x06 \x01(\bR\x04drop\x12=\n" +
+	"\arollups\x18\a \x03(\v2#.keelson.log.v1.DeleteRecord.RollupR\arollups\x12!\n" +
+	"\fonly_through\x18\b \x03(\tR\vonlyThrough\x12\x1d\n" +
+	"\n" +
+	"maybe_drop\x18\t \x01(\bR\tmaybeDrop\x12!\n" +
+	"\fmaybe_rollup\x18\n" +
+	" \x01(\bR\vmaybeRollup\x12#\n" +
+	"\rmaybe_through\x18\v \x03(\tR\fmaybeThrough\x1ab\n" +
+	"\x06Rollup\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12(\n" +
+	"\x04kept\x18\x02 \x03(\v2\x14.keelson.log.v1.SpanR\x04kept\x12\x18\n" +
+	"\ainexact\x18\x03 \x01(\bR\ainexactB\b\n" +
+	"\x06_shard\"o\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
@@ -5737,183 +5972,189 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
-	(JobKind)(0),              // 0: keelson.log.v1.JobKind
-	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
-	(PendingUndo_Phase)(0),    // 2: keelson.log.v1.PendingUndo.Phase
-	(*JobsCommand)(nil),       // 3: keelson.log.v1.JobsCommand
-	(*Order)(nil),             // 4: keelson.log.v1.Order
-	(*Span)(nil),              // 5: keelson.log.v1.Span
-	(*Striping)(nil),          // 6: keelson.log.v1.Striping
-	(*Policy)(nil),            // 7: keelson.log.v1.Policy
-	(*RowDelete)(nil),         // 8: keelson.log.v1.RowDelete
-	(*Erasure)(nil),           // 9: keelson.log.v1.Erasure
-	(*Intent)(nil),            // 10: keelson.log.v1.Intent
-	(*Job)(nil),               // 11: keelson.log.v1.Job
-	(*JobEnd)(nil),            // 12: keelson.log.v1.JobEnd
-	(*JobResult)(nil),         // 13: keelson.log.v1.JobResult
-	(*Checkpoint)(nil),        // 14: keelson.log.v1.Checkpoint
-	(*Setback)(nil),           // 15: keelson.log.v1.Setback
-	(*Run)(nil),               // 16: keelson.log.v1.Run
-	(*LastIntent)(nil),        // 17: keelson.log.v1.LastIntent
-	(*Sweep)(nil),             // 18: keelson.log.v1.Sweep
-	(*JobsState)(nil),         // 19: keelson.log.v1.JobsState
-	(*TableChunk)(nil),        // 20: keelson.log.v1.TableChunk
-	(*TableRecord)(nil),       // 21: keelson.log.v1.TableRecord
-	(*TableSchema)(nil),       // 22: keelson.log.v1.TableSchema
-	(*StandingDelete)(nil),    // 23: keelson.log.v1.StandingDelete
-	(*Reservation)(nil),       // 24: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),      // 25: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),           // 26: keelson.log.v1.Stretch
-	(*TableState)(nil),        // 27: keelson.log.v1.TableState
-	(*UndoStep)(nil),          // 28: keelson.log.v1.UndoStep
-	(*PendingUndo)(nil),       // 29: keelson.log.v1.PendingUndo
-	(*Undone)(nil),            // 30: keelson.log.v1.Undone
-	(*JobsCommand_Note)(nil),  // 31: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),  // 32: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),  // 33: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),     // 34: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),      // 35: keelson.log.v1.Erasure.Part
-	(*JobResult_Windows)(nil), // 36: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil), // 37: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 38: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 39: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 40: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 41: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 42: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),   // 43: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),   // 44: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),    // 45: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),   // 46: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),      // 47: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),      // 48: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),      // 49: keelson.log.v1.Undone.Write
-	(*Hold)(nil),              // 50: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 51: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 52: keelson.log.v1.Priority
-	(*Collection)(nil),        // 53: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 54: keelson.log.v1.Requeued
-	(*Adoptions)(nil),         // 55: keelson.log.v1.Adoptions
-	(*Revocation)(nil),        // 56: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),    // 57: keelson.log.v1.OriginalsCheck
+	(JobKind)(0),                // 0: keelson.log.v1.JobKind
+	(RowDelete_Cut)(0),          // 1: keelson.log.v1.RowDelete.Cut
+	(PendingUndo_Phase)(0),      // 2: keelson.log.v1.PendingUndo.Phase
+	(*JobsCommand)(nil),         // 3: keelson.log.v1.JobsCommand
+	(*Order)(nil),               // 4: keelson.log.v1.Order
+	(*Span)(nil),                // 5: keelson.log.v1.Span
+	(*Striping)(nil),            // 6: keelson.log.v1.Striping
+	(*Policy)(nil),              // 7: keelson.log.v1.Policy
+	(*RowDelete)(nil),           // 8: keelson.log.v1.RowDelete
+	(*Erasure)(nil),             // 9: keelson.log.v1.Erasure
+	(*DeleteRecord)(nil),        // 10: keelson.log.v1.DeleteRecord
+	(*Intent)(nil),              // 11: keelson.log.v1.Intent
+	(*Job)(nil),                 // 12: keelson.log.v1.Job
+	(*JobEnd)(nil),              // 13: keelson.log.v1.JobEnd
+	(*JobResult)(nil),           // 14: keelson.log.v1.JobResult
+	(*Checkpoint)(nil),          // 15: keelson.log.v1.Checkpoint
+	(*Setback)(nil),             // 16: keelson.log.v1.Setback
+	(*Run)(nil),                 // 17: keelson.log.v1.Run
+	(*LastIntent)(nil),          // 18: keelson.log.v1.LastIntent
+	(*Sweep)(nil),               // 19: keelson.log.v1.Sweep
+	(*JobsState)(nil),           // 20: keelson.log.v1.JobsState
+	(*TableChunk)(nil),          // 21: keelson.log.v1.TableChunk
+	(*TableRecord)(nil),         // 22: keelson.log.v1.TableRecord
+	(*TableSchema)(nil),         // 23: keelson.log.v1.TableSchema
+	(*StandingDelete)(nil),      // 24: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),         // 25: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),        // 26: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),             // 27: keelson.log.v1.Stretch
+	(*TableState)(nil),          // 28: keelson.log.v1.TableState
+	(*UndoStep)(nil),            // 29: keelson.log.v1.UndoStep
+	(*PendingUndo)(nil),         // 30: keelson.log.v1.PendingUndo
+	(*Undone)(nil),              // 31: keelson.log.v1.Undone
+	(*JobsCommand_Note)(nil),    // 32: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),    // 33: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),    // 34: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),       // 35: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),        // 36: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil), // 37: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),   // 38: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),   // 39: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),      // 40: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),     // 41: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),    // 42: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),          // 43: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),     // 44: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),     // 45: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),     // 46: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),      // 47: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),     // 48: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),        // 49: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),        // 50: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),        // 51: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                // 52: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),         // 53: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),            // 54: keelson.log.v1.Priority
+	(*Collection)(nil),          // 55: keelson.log.v1.Collection
+	(*Requeued)(nil),            // 56: keelson.log.v1.Requeued
+	(*Adoptions)(nil),           // 57: keelson.log.v1.Adoptions
+	(*Revocation)(nil),          // 58: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),      // 59: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
-	10,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
-	11,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
-	12,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	33,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	32,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	31,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
-	28,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
+	11,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
+	12,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
+	13,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
+	34,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	33,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	32,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	29,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
 	7,   // 8: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,   // 9: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,   // 10: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 11: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	8,   // 12: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	50,  // 13: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	51,  // 14: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	52,  // 13: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	53,  // 14: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	5,   // 15: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	39,  // 16: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	52,  // 17: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	41,  // 16: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	54,  // 17: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	5,   // 18: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	5,   // 19: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	30,  // 20: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	0,   // 21: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	34,  // 22: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,   // 23: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	6,   // 24: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	8,   // 25: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	35,  // 26: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	11,  // 27: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 28: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	53,  // 29: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	6,   // 30: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	13,  // 31: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	39,  // 32: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	39,  // 33: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	40,  // 34: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	14,  // 35: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	39,  // 36: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	37,  // 37: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	38,  // 38: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	36,  // 39: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	11,  // 40: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 41: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	6,   // 42: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	41,  // 43: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	27,  // 44: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	11,  // 45: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	15,  // 46: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	17,  // 47: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	18,  // 48: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	42,  // 49: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	14,  // 50: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	50,  // 51: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	54,  // 52: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	9,   // 53: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 54: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	55,  // 55: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	29,  // 56: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	56,  // 57: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	21,  // 58: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	7,   // 59: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	8,   // 60: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 61: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	25,  // 62: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	26,  // 63: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	26,  // 64: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	26,  // 65: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	24,  // 66: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	22,  // 67: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	26,  // 68: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	26,  // 69: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	5,   // 70: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 71: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	26,  // 72: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 73: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	26,  // 74: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 75: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	26,  // 76: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	26,  // 77: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	26,  // 78: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	26,  // 79: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	26,  // 80: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	26,  // 81: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	26,  // 82: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 83: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 84: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 85: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 86: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 87: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	26,  // 88: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	26,  // 89: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 90: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	44,  // 91: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	45,  // 92: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	46,  // 93: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	43,  // 94: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 95: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	47,  // 96: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	49,  // 97: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	57,  // 98: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	12,  // 99: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	6,   // 100: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	21,  // 101: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 102: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	23,  // 103: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 104: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	48,  // 105: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	48,  // 106: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	48,  // 107: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	48,  // 108: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 109: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	31,  // 20: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
+	10,  // 21: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	0,   // 22: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	35,  // 23: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,   // 24: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	6,   // 25: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	8,   // 26: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	36,  // 27: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10,  // 28: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	37,  // 29: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	12,  // 30: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 31: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	55,  // 32: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	6,   // 33: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	14,  // 34: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	41,  // 35: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	41,  // 36: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	42,  // 37: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	15,  // 38: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	41,  // 39: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	39,  // 40: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	40,  // 41: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	38,  // 42: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	12,  // 43: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 44: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	6,   // 45: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	43,  // 46: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	28,  // 47: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	12,  // 48: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	16,  // 49: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	18,  // 50: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	19,  // 51: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	44,  // 52: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	15,  // 53: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	52,  // 54: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	56,  // 55: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	9,   // 56: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 57: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	57,  // 58: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	30,  // 59: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	58,  // 60: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	22,  // 61: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	7,   // 62: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	8,   // 63: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 64: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 65: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	27,  // 66: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	27,  // 67: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	27,  // 68: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	25,  // 69: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	23,  // 70: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	27,  // 71: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	27,  // 72: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	5,   // 73: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	8,   // 74: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	27,  // 75: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	7,   // 76: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	27,  // 77: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 78: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	27,  // 79: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	27,  // 80: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	27,  // 81: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	27,  // 82: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	27,  // 83: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	27,  // 84: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	27,  // 85: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	8,   // 86: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 87: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 88: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 89: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 90: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 91: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 92: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	27,  // 93: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	46,  // 94: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	47,  // 95: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	48,  // 96: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	45,  // 97: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 98: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	49,  // 99: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	51,  // 100: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	59,  // 101: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	13,  // 102: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,   // 103: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	6,   // 104: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	22,  // 105: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 106: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 107: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 108: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	50,  // 109: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	50,  // 110: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	50,  // 111: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	50,  // 112: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 113: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -5960,9 +6201,10 @@ func file_keelson_log_v1_jobs_proto_init() {
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[10].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[16].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[25].OneofWrappers = []any{
+	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[11].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[17].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[26].OneofWrappers = []any{
 		(*UndoStep_Begin)(nil),
 		(*UndoStep_Freeze_)(nil),
 		(*UndoStep_Stage_)(nil),
@@ -5978,7 +6220,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,20 @@ func EncodeTick(at level.Level, t state.Tick) []byte {
 	return cow.Marshal(&logpb.Command{Version: level1Format, Kind: &logpb.Command_Tick{Tick: tick}})
 }
 
+// Upgrade raises the state to the newest level, by way of level 6.
+func (l *Log) Upgrade() {
+	l.Apply(state.EncodeRaise(level.Six))
+	l.Apply(state.EncodeRaise(level.Newest))
+}
+
+// AsProposed gives a delete or a drop what a writer adds at the state's level, and returns the order.
+func (l *Log) AsProposed(order *logpb.Order) *logpb.Order {
+	if l.State.Level() >= level.Seven && (order.GetDelete() != nil || order.GetDrop() != nil) {
+		order.Record = &logpb.DeleteRecord{}
+	}
+	return order
+}
+
 // ID returns a new id.
 func (l *Log) ID() model.ID {
 	l.Now = l.Now.Add(5 * time.Microsecond)

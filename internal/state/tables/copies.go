@@ -54,7 +54,7 @@ func (v *View) UnremadeDeletes(table string, span model.Span, files jobs.Lister)
 		if r == nil || garbage.PartOf(erasure, table) < 0 {
 			continue
 		}
-		if reached := r.align(spans.Of(erasure.Delete)); reached.Overlaps(span) && v.showsOwed(r, spans.Clip(reached, span), files) {
+		if reached := r.align(reachOf(erasure)); reached.Overlaps(span) && v.showsOwed(r, spans.Clip(reached, span), files) {
 			indexes = append(indexes, erasure.Delete.Index)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -28,12 +28,20 @@ type Reach struct {
 	Remade []model.Span
 	// Kept holds the windows that go on counting deleted rows, as the caller chose.
 	Kept []model.Span
-	// seals is set if a rollup's windows must freeze, or its source would bring the rows back.
-	seals bool
-	// named is set if a delete, and not a drop, was ordered on this rollup.
-	named bool
+	// Beside is set if the delete names another rollup of the same points, from which this one is not made.
+	Beside bool
+	// span is the delete's, in the table at which it has entered this chain.
+	span model.Span
+	// widened holds the cut windows from which the series go altogether.
+	widened []model.Span
+	// blind is set if the rollup's rows do not tell the delete's shard or tags from others.
+	blind bool
 	// below is set if the delete named a rollup above the table, whose files hold only hidden rows there.
 	below bool
+
+	// Only a delete with no record looks at these. named is set if it was ordered on this rollup, and seals if the
+	// windows must freeze, or the source would bring the rows back.
+	named, seals bool
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -67,21 +75,105 @@ type deletePlan struct {
 	files   jobs.Lister
 	delete  *logpb.RowDelete
 	reaches []Reach
+	// repeated is nil unless a restore repeats the delete. Its record then makes the caller's choices.
+	repeated *logpb.Erasure
 }
 
-func (v *View) planDelete(table string, d *logpb.RowDelete, files jobs.Lister) ([]Reach, error) {
-	p, span := deletePlan{View: v, files: files, delete: d}, spans.Of(d)
+// planDelete also returns the delete's record.
+func (v *View) planDelete(table string, d *logpb.RowDelete, files jobs.Lister) ([]Reach, *logpb.DeleteRecord, error) {
+	p := deletePlan{View: v, files: files, delete: d}
+	record := &logpb.DeleteRecord{Named: table, Raw: table, MinTime: d.MinTime, MaxTime: d.MaxTime, Shard: d.Shard}
 	var err error
-	if r := v.Table(table).Rollup; r == nil || v.IsMixed(table) && d.Shard != nil && *d.Shard != model.RollupShard {
-		p.reaches = []Reach{{Table: table, Hidden: p.over(span, d.Shard)}}
-		err = p.climb(table, span, d.Shard == nil)
-	} else {
-		err = p.begin(r, span)
+	if r := v.rollupToDeleteFrom(table, d); r == nil {
+		err = p.beginAtRaw(table)
+	} else if err = p.beginAtRollup(r); err == nil {
+		points := p.reaches[0].points()
+		record.Raw, record.MinTime, record.MaxTime, record.Shard = v.Root(table), points.Min, points.Max, nil
+		err = p.spread(r, points)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return p.reaches, v.checkRoomToErase(p.reaches)
+	for _, reach := range p.reaches {
+		if reach.Table != record.Raw {
+			record.Rollups = append(record.Rollups, erasures.RollupOf(reach.Table, reach.Kept, reach.blind))
+		}
+	}
+	return p.reaches, record, v.checkRoomToErase(p.reaches)
+}
+
+// rollupToDeleteFrom returns nil if a delete on a table takes raw rows.
+func (v *View) rollupToDeleteFrom(table string, d *logpb.RowDelete) *Tier {
+	if v.IsMixed(table) && !takesWindows(d) {
+		return nil
+	}
+	return v.Table(table).Rollup
+}
+
+// takesWindows reports whether a delete's shard, if it has one, is that of a rollup's rows.
+func takesWindows(d *logpb.RowDelete) bool { return d.Shard == nil || *d.Shard == model.RollupShard }
+
+func (p *deletePlan) beginAtRaw(table string) error {
+	span := spans.Of(p.delete)
+	p.reaches = []Reach{{Table: table, Hidden: p.over(span, p.delete.Shard), span: span}}
+	return p.climb(table, span, p.delete.Shard == nil)
+}
+
+func (p *deletePlan) beginAtRollup(r *Tier) error {
+	span := spans.Of(p.delete)
+	if err := p.checkNoneBelow(r, span); err != nil {
+		return err
+	}
+	return p.reach(r, span, takesWindows(p.delete))
+}
+
+// points returns the times of the raw points that a delete takes by naming this rollup.
+func (reach *Reach) points() model.Span {
+	if reach.blind {
+		return spans.Nowhere
+	}
+	points := reach.span
+	for _, widened := range reach.widened {
+		points = spans.Hull(points, widened)
+	}
+	return erasures.Without(points, reach.Kept)
+}
+
+// spread takes the points of a delete that names a rollup from the rest of its raw table's family. So every table agrees on
+// which points there are, and a restore can repeat the delete on the raw table.
+func (p *deletePlan) spread(named *Tier, points model.Span) error {
+	if points == spans.Nowhere {
+		return nil
+	}
+	for link := range p.chain(named.Into) {
+		p.reachBelow(link.Source, points)
+		first := len(p.reaches)
+		for beside := range p.RollupsOf(link.Source) {
+			if beside == link {
+				continue
+			}
+			if err := p.reach(beside, points, p.tellsSeries(beside)); err != nil {
+				return err
+			}
+		}
+		for i := first; i < len(p.reaches); i++ {
+			p.reaches[i].Beside = true
+		}
+	}
+	return nil
+}
+
+// reachBelow is for a table below the named rollup. It shows no row there, so no answer changes. But a file that lies
+// across a cutoff still holds the points, which must leave it too.
+func (p *deletePlan) reachBelow(table string, points model.Span) {
+	if r := p.Table(table).Rollup; r != nil {
+		points = r.align(points)
+	}
+	reach := Reach{Table: table, below: true}
+	if hasFiles(p.files, table, points) {
+		reach.Hidden = p.over(points, nil)
+	}
+	p.reaches = append(p.reaches, reach)
 }
 
 // over returns the delete's predicate for one table.
@@ -89,59 +181,9 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 	return &logpb.RowDelete{Id: p.delete.Id, MinTime: span.Min, MaxTime: span.Max, Shard: shard, Tags: p.delete.Tags}
 }
 
-// begin plans a delete that names a rollup. A restore may repeat one whose source has got its rows back. It then
-// freezes the windows, as the going of those rows did, unless that would lose points which they have yet to count.
-func (p *deletePlan) begin(r *Tier, span model.Span) error {
-	rowsBelow := p.checkNoneBelow(r, span)
-	if rowsBelow != nil && (!p.restoring || p.Waits(r, span) && !p.sealsForOthers(r, span)) {
-		return rowsBelow
-	}
-	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
-		return err
-	}
-	p.reaches[0].seals = rowsBelow != nil
-	if rowsBelow == nil && p.level >= level.Six {
-		p.descend(r)
-	}
-	return nil
-}
-
-// descend reaches the tables below a rollup that still have files in the windows which a delete takes. Those show no row
-// there, so no answer changes. But a file that lies across a cutoff still holds the points, which must leave it too.
-func (p *deletePlan) descend(r *Tier) {
-	taken := p.reaches[0].Hidden
-	if taken == nil {
-		return
-	}
-	for link := range p.chain(r.Into) {
-		if hasFiles(p.files, link.Source, spans.Of(taken)) {
-			p.reaches = append(p.reaches, Reach{Table: link.Source, Hidden: p.over(spans.Of(taken), nil), below: true})
-		}
-	}
-}
-
 // Waits reports whether a rollup has yet to count points in the windows that a span touches.
 func (v *View) Waits(r *Tier, span model.Span) bool {
 	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.dirty.Overlaps(r.align(span)) })
-}
-
-// sealsForOthers is for level 3, where no delete can stand. One that takes every series wants none of the points for which
-// its windows wait. So those may freeze unmade, and the rows below stay for another rollup that has yet to count them.
-// The rollup must keep some row, or a clear would forget that they are frozen.
-func (p *deletePlan) sealsForOthers(r *Tier, span model.Span) bool {
-	if !p.trusting || len(p.delete.Tags) > 0 || p.delete.Shard != nil || r.owes(r.align(span)) {
-		return false
-	}
-	var through []string
-	for link := range p.chain(r.Into) {
-		through = append(through, link.Source)
-	}
-	_, cuts := spans.Split(span, r.Window)
-	deleted, keepsRows := spans.TimelineOf(slices.Values([]model.Span{r.align(span)})), false
-	for rest := range deleted.Gaps(model.AllTime(), 1) {
-		keepsRows = keepsRows || p.shown(p.files, r.Into, rest) != spans.Nowhere
-	}
-	return keepsRows && !slices.ContainsFunc(cuts, func(cut model.Span) bool { return p.Waits(r, cut) }) && p.othersWait(r.Into, through, span)
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
@@ -175,16 +217,21 @@ func (v *View) checkTakenBack(table string, span model.Span) error {
 // so not every delete can be applied to them directly.
 func (p *deletePlan) climb(table string, span model.Span, direct bool) error {
 	for r := range p.RollupsOf(table) {
-		if err := p.reach(r, span, direct && (len(p.delete.Tags) == 0 || !p.delete.Opaque && !r.untagged)); err != nil {
+		if err := p.reach(r, span, direct && p.tellsSeries(r) || r.Into == p.repeatedOn()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// tellsSeries reports whether a rollup's rows are known to have the tags by which the delete picks.
+func (p *deletePlan) tellsSeries(r *Tier) bool {
+	return len(p.delete.Tags) == 0 || !p.delete.Opaque && !r.untagged
+}
+
 func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	ordered := len(p.reaches) == 0
-	reach := Reach{Table: r.Into, named: ordered}
+	reach := Reach{Table: r.Into, span: p.entrySpan(r, span), blind: !direct, named: ordered}
 	whole, cuts := spans.Split(span, r.Window)
 	if !direct {
 		whole, cuts = model.Span{Min: 1}, []model.Span{r.align(span)}
@@ -192,13 +239,14 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	hidden := spans.Nowhere
 	for _, cut := range cuts {
 		stuck, found := p.stuck(r, cut, ordered, direct)
-		switch {
+		switch choice := p.choose(r, cut, direct); {
 		case !found && !p.trusting && direct && (ordered || r.Cleared || r.allFrozen(cut)) && hasFiles(p.files, r.Into, cut):
 			hidden = spans.Hull(hidden, cut) // Its rows have expired, but must leave their files before the delete is finished.
 		case !found:
-		case p.delete.Cut == logpb.RowDelete_CUT_KEEP:
+		case choice == logpb.RowDelete_CUT_KEEP:
 			reach.Kept = append(reach.Kept, cut)
-		case p.delete.Cut == logpb.RowDelete_CUT_WIDEN && direct:
+		case choice == logpb.RowDelete_CUT_WIDEN && direct:
+			reach.widened = append(reach.widened, cut)
 			span = spans.Hull(span, cut)
 			whole, _ = spans.Split(span, r.Window)
 		default:
@@ -216,6 +264,16 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	}
 	p.reaches = append(p.reaches, reach)
 	return p.climb(r.Into, span, direct)
+}
+
+// entrySpan undoes what the rollups below have widened of a span that has climbed to another.
+func (p *deletePlan) entrySpan(r *Tier, span model.Span) model.Span {
+	for _, reach := range p.reaches {
+		if reach.Table == r.Source && !reach.below {
+			return reach.span
+		}
+	}
+	return span
 }
 
 // stuck returns windows of a span that hold rows, and that nothing will make again. Expired rows count
@@ -271,19 +329,18 @@ func (v *View) checkRoomToErase(reaches []Reach) error {
 	return v.checkRoom(reaches[0].Table)
 }
 
-// erase carries out a plan in one entry.
-func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
+// newErasure gives a delete its index.
+func (s *State) newErasure(table string, d *logpb.RowDelete, record *logpb.DeleteRecord, env jobs.Env) *logpb.Erasure {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
-	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d), RowsUntil: s.rowsUntil(reaches[0].Table, spans.Of(d), env)}
-	if reaches[0].named && s.level >= level.Six {
-		s.noteChain(erasure)
-	}
+	return &logpb.Erasure{Table: table, Delete: proto.CloneOf(d), Record: record, RowsUntil: s.rowsUntil(table, spans.Of(d), env)}
+}
+
+// erase carries out a plan in one entry.
+func (s *State) erase(erasure *logpb.Erasure, reaches []Reach, env jobs.Env) {
+	d := erasure.Delete
 	for _, reach := range reaches {
-		if reach.seals {
-			s.seal(s.Table(reach.Table).Rollup, spans.Of(d), env)
-		}
 		if r := s.Table(reach.Table).Rollup; r != nil && !s.trusting && !reach.below {
-			s.sealWidened(r, d)
+			s.sealWidened(r, d.Cut, reach.span)
 		}
 		if reach.Hidden != nil {
 			s.hide(reach.Table, reach.Hidden, env)
@@ -297,50 +354,19 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env jobs.Env) {
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
 	s.markThinned(erasure.Table)
-	s.sealApart(erasure, env.Catalog)
 	s.erasures = append(slices.Clip(s.erasures), erasure)
 	s.finishErasures(erasure.Table, env)
 }
 
-// seal freezes the windows of a span in which a table below has rows that would undo a delete.
-func (s *State) seal(r *Tier, span model.Span, env jobs.Env) {
-	if !s.trusting {
-		rows := spans.Nowhere
-		for below := range s.chain(r.Into) {
-			rows = spans.Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
-		}
-		span = r.align(rows)
-		s.edit(r.Into).Rollup.sealed.Add(span)
-	} else if windows, counted := r.counted(span); counted && r.dirty.Overlaps(windows) { // They lack nothing, as all of it is deleted.
-		s.edit(r.Into).Rollup.dirty.Cut(windows)
-	}
-	s.freeze(r, span, env)
-}
-
 // sealWidened is for the frozen windows that a delete cuts and may be widened to. A table below keeps their points
 // from outside its range, and a late point would have such a window made again from a part of those.
-func (s *State) sealWidened(r *Tier, d *logpb.RowDelete) {
-	if d.GetCut() != logpb.RowDelete_CUT_WIDEN {
+func (s *State) sealWidened(r *Tier, choice logpb.RowDelete_Cut, span model.Span) {
+	if choice != logpb.RowDelete_CUT_WIDEN {
 		return
 	}
-	_, cuts := spans.Split(spans.Of(d), r.Window)
+	_, cuts := spans.Split(span, r.Window)
 	for _, cut := range cuts {
 		s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(cut))
-	}
-}
-
-// sealApart is for a delete that names a rollup. One beside it keeps those points, so the two no longer stand in for each other.
-func (s *State) sealApart(erasure *logpb.Erasure, files jobs.Lister) {
-	r := s.Table(erasure.Table).Rollup
-	if r == nil || s.level < level.Six {
-		return
-	}
-	span, reached := r.align(spans.Of(erasure.Delete)), slices.AppendSeq([]*Tier{r}, s.above(r.Into))
-	for other := range s.above(s.Root(r.Into)) {
-		if !slices.Contains(reached, other) && hasFiles(files, other.Into, other.align(span)) {
-			s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(span))
-			return
-		}
 	}
 }
 

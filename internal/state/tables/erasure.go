@@ -33,10 +33,10 @@ func (v *View) Erasures() iter.Seq[*logpb.Erasure] {
 func (v *View) OpenErasures() []*logpb.Erasure { return v.erasures }
 
 // amendErasures changes one table's part in the open erasures that match.
-func (s *State) amendErasures(table string, match func(*logpb.RowDelete) bool, amend func(*logpb.Erasure_Part)) {
+func (s *State) amendErasures(table string, match func(*logpb.Erasure) bool, amend func(*logpb.Erasure_Part)) {
 	s.erasures = slices.Clone(s.erasures)
 	for i, erasure := range s.erasures {
-		if !match(erasure.Delete) {
+		if !match(erasure) {
 			continue
 		}
 		if part := garbage.PartOf(erasure, table); part >= 0 {
@@ -59,15 +59,6 @@ func (s *State) reopenErasures(erasures ...*logpb.Erasure) {
 	}
 	s.erasures = slices.Concat(s.erasures, erasures)
 	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
-}
-
-// noteChain records what a delete's rollup is made from. Once the rollup is dropped, or cleared and empty, nothing else
-// shows whose points the delete took, and a copy or an adoption would bring them back.
-func (v *View) noteChain(erasure *logpb.Erasure) {
-	erasure.Window = v.Table(erasure.Table).Rollup.Window
-	for r := range v.chain(erasure.Table) {
-		erasure.Below = append(erasure.Below, r.Source)
-	}
 }
 
 // rowsUntil bounds the times of the rows that a delete takes. Its span may have no end, and a restore that undoes it
@@ -100,7 +91,7 @@ func (s *State) noteOvertaken(add []model.File) {
 // rollups above are made from them, and so count those rows too.
 func (s *State) keepErased(table string, span model.Span, env jobs.Env) {
 	for _, r := range slices.AppendSeq([]*Tier{s.Table(table).Rollup}, s.above(table)) {
-		s.amendErasures(r.Into, func(d *logpb.RowDelete) bool { return spans.Of(d).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+		s.amendErasures(r.Into, func(e *logpb.Erasure) bool { return reachOf(e).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
 	}
 	s.finishErasures(table, env)
 }
@@ -119,12 +110,20 @@ func (s *State) finishErasures(table string, env jobs.Env) {
 	})
 }
 
+// reachOf returns a span whose windows hold all that a delete takes from any table.
+func reachOf(erasure *logpb.Erasure) model.Span {
+	if erasure.Record == nil {
+		return spans.Of(erasure.Delete)
+	}
+	return spans.Hull(spans.Of(erasure.Delete), spans.Of(erasure.Record))
+}
+
 // WaitsFor names a table in which an open erasure has work left: a pending delete, a window to make again,
 // the old rows of such a window in a file that it shares with others, an older job that may copy them, or an undo whose hidden files may hold them.
 func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 	remade := slices.ContainsFunc(erasure.Parts, (*logpb.Erasure_Part).GetRemade)
 	for _, part := range erasure.Parts {
-		t, span := v.Table(part.Table), spans.Of(erasure.Delete)
+		t, span := v.Table(part.Table), reachOf(erasure)
 		if t.Rollup != nil {
 			if span = t.Rollup.align(span); remade && t.Rollup.owes(span) {
 				return part.Table
@@ -147,7 +146,7 @@ func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 
 // WaitsForClaim reports whether a merge may copy rows that an open erasure is to remove.
 func (v *View) WaitsForClaim(erasure *logpb.Erasure, claim *logpb.Job) bool {
-	span := spans.Of(erasure.Delete)
+	span := reachOf(erasure)
 	if rollup := v.Table(claim.Table).Rollup; rollup != nil {
 		span = rollup.align(span)
 	}

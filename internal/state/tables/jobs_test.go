@@ -63,7 +63,7 @@ func (p *planner) refused(err error, reason model.Reason, phrase string) {
 }
 
 func (p *planner) order(order *logpb.Order) error {
-	return p.send(p.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	return p.send(p.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: p.AsProposed(order)}})
 }
 
 func (p *planner) retain(table string, keep time.Duration) error {

@@ -126,12 +126,12 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 	case *logpb.Order_Resume:
 		return v.planChange(order, action.Resume, func(p *logpb.Policy) *logpb.Policy { return paused(p, false) })
 	case *logpb.Order_Delete:
-		reaches, err := v.planDelete(order.Table, action.Delete, files)
+		plan, err := v.planErasure(order, files)
 		if err == nil {
 			err = cmp.Or(v.checkTakenBack(order.Table, spans.Of(action.Delete)), v.checkReserved(order.Table, action.Delete))
 		}
-		shown := slices.DeleteFunc(slices.Clone(reaches), func(reach Reach) bool { return reach.below })
-		return plan{shown, func(s *State, env jobs.Env) { s.erase(action.Delete, reaches, env) }}, err
+		plan.reaches = slices.DeleteFunc(slices.Clone(plan.reaches), func(reach Reach) bool { return reach.below })
+		return plan, err
 	case *logpb.Order_Reopen:
 		return v.planReopen(order.Table, spans.Of(action.Reopen), files, clock)
 	case *logpb.Order_Vouch:
@@ -141,7 +141,7 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 	case *logpb.Order_Lost:
 		return planLoss(order.Table, action.Lost, files)
 	case *logpb.Order_Drop:
-		return v.planDrop(order.Table, action.Drop)
+		return v.planDrop(order)
 	case *logpb.Order_TrustCompactors:
 		return v.planTrust(order.Table, action.TrustCompactors)
 	case *logpb.Order_StripeTag:
@@ -154,4 +154,18 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 		}}, v.checkRoom(order.Table)
 	}
 	return plan{}, errUnknownOrder
+}
+
+// planErasure plans a delete by the rules that its entry asks for.
+func (v *View) planErasure(order *logpb.Order, files jobs.Lister) (plan, error) {
+	d := order.GetDelete()
+	if order.Record == nil {
+		reaches, err := v.planUnrecorded(order.Table, d, files)
+		return plan{reaches, func(s *State, env jobs.Env) { s.eraseUnrecorded(d, reaches, env) }}, err
+	}
+	reaches, record, err := v.planDelete(order.Table, d, files)
+	return plan{reaches, func(s *State, env jobs.Env) {
+		order.Record = record
+		s.erase(s.newErasure(order.Table, d, record, env), reaches, env)
+	}}, err
 }

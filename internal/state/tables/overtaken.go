@@ -73,13 +73,18 @@ func (s *State) BackdateAnyway(add []model.File, asOf uint64) (left []model.File
 
 // makePending puts a user's delete back among those of its table, if it has left them.
 func (s *State) makePending(erasure *logpb.Erasure) {
-	t := s.edit(erasure.Table)
-	place, pending := slices.BinarySearchFunc(t.Deletes, erasure.Delete.Index, func(d PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
-	if !pending {
-		t.Deletes = slices.Insert(slices.Clone(t.Deletes), place, pendingDelete(erasure.Delete))
-	}
+	s.insertPending(erasure.Table, erasure.Delete)
 	if erasure.Finished != 0 {
 		s.reopenErasures(unfinished(erasure))
+	}
+}
+
+// insertPending is hide for a delete that has its index already, and may be pending.
+func (s *State) insertPending(table string, record *logpb.RowDelete) {
+	t := s.edit(table)
+	place, pending := slices.BinarySearchFunc(t.Deletes, record.Index, func(d PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	if !pending {
+		t.Deletes = slices.Insert(slices.Clone(t.Deletes), place, pendingDelete(record))
 	}
 }
 

@@ -302,7 +302,7 @@ func (m *mending) watchedFrom(r *Tier) int64 {
 func (m *mending) sealOldWidened(r *Tier) {
 	for below := range m.chain(r.Into) {
 		for _, order := range m.given[below.Source] {
-			m.sealWidened(r, order.GetDelete())
+			m.sealWidened(r, order.GetDelete().GetCut(), spans.Of(order.GetDelete()))
 		}
 	}
 }

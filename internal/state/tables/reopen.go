@@ -83,7 +83,8 @@ func errKeepsNothing(table string, cutoff int64) error {
 }
 
 // planDrop deletes a table's rows, its policies and the rollup that fills it. Its own rollups outlive it.
-func (v *View) planDrop(table string, id []byte) (plan, error) {
+func (v *View) planDrop(order *logpb.Order) (plan, error) {
+	table, id := order.Table, order.GetDrop()
 	for r := range v.RollupsOf(table) {
 		switch {
 		case v.Table(table).Rollup != nil:
@@ -102,7 +103,10 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		for r := range s.RollupsOf(table) {
 			s.markDropped(r, env.Catalog)
 		}
-		if s.erase(d, reaches, env); !s.restoring { // The lost history may have set it again.
+		if order.Record != nil {
+			order.Record = &logpb.DeleteRecord{Named: table, Raw: table, MinTime: all.Min, MaxTime: all.Max, Drop: true}
+		}
+		if s.erase(s.newErasure(table, d, order.Record, env), reaches, env); !s.restoring { // The lost history may have set it again.
 			s.endReservation(s.Root(table), table)
 		}
 		s.dropStanding(table)

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -47,36 +50,101 @@ func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
 	return slices.Values(t.expiredOf(&model.File{Span: model.AllTime(), Index: index}))
 }
 
-// DeleteBelow obeys, on a raw table, a delete that was ordered on a rollup which is made from it through some tables.
-// The other rollups of those tables never lost these rows. So their current windows freeze, and keep them.
-func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string, env jobs.Env) error {
-	d := order.GetDelete()
-	reaches, err := s.planDelete(order.Table, d, env.Catalog)
-	if err != nil {
-		return err
-	}
-	spared := map[string]bool{}
-	for _, r := range slices.Collect(s.above(order.Table)) {
-		reached := s.isReached(r, rollup, through)
-		if spared[r.Into] = !reached; reached || spared[r.Source] {
-			continue
-		}
-		var waiting spans.Timeline
-		for below := range s.chain(r.Into) {
-			waiting.AddAll(below.dirty.Spans(r.align(spans.Of(d))))
-		}
-		for current := range waiting.Gaps(r.align(spans.Of(d)), r.Window) {
-			s.freeze(r, current, env)
-		}
-	}
-	s.erase(d, slices.DeleteFunc(reaches, func(reach Reach) bool { return spared[reach.Table] }), env)
-	s.jobs.RecordOrder(order, env)
-	return nil
+// Repeated is what a restore could not repeat exactly of a delete, since a window that it cuts cannot be made again.
+type Repeated struct {
+	// Widened names the rollups that have lost its series from all of such a window, unasked.
+	Widened []string
+	// Kept names those that go on counting its points, unasked.
+	Kept []string
 }
 
-// isReached reports whether a rollup lacked the rows of a delete on another, which is made through some tables.
-func (v *View) isReached(r *Tier, rollup string, through []string) bool {
-	return slices.Contains(through, r.Into) || slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.Into == rollup })
+// RepeatDelete takes the points that the record of an order names, from the raw table and all of its rollups. The order is
+// remembered even if that is refused, since a copy or an adoption must still leave those points out.
+func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (Repeated, error) {
+	record, d, table := order.Record, proto.CloneOf(order.GetDelete()), order.Table
+	points := spans.Of(record)
+	if points.Min <= points.Max {
+		table, d.MinTime, d.MaxTime, d.Shard = record.Raw, points.Min, points.Max, record.Shard
+	}
+	erasure := s.newErasure(table, d, record, env)
+	p := deletePlan{View: &s.View, files: env.Catalog, delete: d, repeated: erasure}
+	var err error
+	switch r := s.rollupToDeleteFrom(table, d); {
+	case points.Min > points.Max:
+	case r == nil:
+		err = p.beginAtRaw(table)
+	default: // It was a rollup before it was raw. The delete never met the family of that one, and so does not spread.
+		err = p.beginAtRollup(r)
+	}
+	if len(p.reaches) == 0 {
+		p.reaches = []Reach{{Table: table, below: true}}
+	}
+	repeated := s.noteUnasked(d, p.reaches)
+	s.erase(erasure, p.reaches, env)
+	s.markKeptOutside(erasure)
+	s.jobs.RecordOrder(order, env)
+	return repeated, err
+}
+
+// repeatedOn names the table on which a repeated delete was ordered, if that had its series taken as they were picked.
+func (p *deletePlan) repeatedOn() string {
+	if p.repeated == nil || p.delete.Shard != nil {
+		return ""
+	}
+	return p.repeated.Record.Named
+}
+
+// choose says what becomes of a cut window if that cannot be made again. A repeat takes what a copy would.
+func (p *deletePlan) choose(r *Tier, cut model.Span, direct bool) logpb.RowDelete_Cut {
+	if p.repeated == nil {
+		return p.delete.Cut
+	}
+	if taken, _ := erasures.TakenFrom(p.repeated, p.SourceOf(r.Into)); direct && taken.Covers(cut) {
+		return logpb.RowDelete_CUT_WIDEN
+	}
+	return logpb.RowDelete_CUT_KEEP
+}
+
+// SourceOf describes a table's rows as they are now.
+func (v *View) SourceOf(table string) erasures.Source {
+	source := erasures.Source{Chain: []string{table}, Window: v.Table(table).Grain}
+	for r := range v.chain(table) {
+		source.Chain = append(source.Chain, r.Source)
+	}
+	return source
+}
+
+// noteUnasked finds the choices of a repeat that the caller did not make. A window that is widened so lacks points which nobody deleted.
+func (s *State) noteUnasked(d *logpb.RowDelete, reaches []Reach) (repeated Repeated) {
+	for _, reach := range reaches {
+		if len(reach.Kept) > 0 && d.Cut != logpb.RowDelete_CUT_KEEP {
+			repeated.Kept = append(repeated.Kept, reach.Table)
+		}
+		if len(reach.widened) == 0 || d.Cut == logpb.RowDelete_CUT_WIDEN {
+			continue
+		}
+		repeated.Widened = append(repeated.Widened, reach.Table)
+		for _, r := range slices.AppendSeq([]*Tier{s.Table(reach.Table).Rollup}, s.above(reach.Table)) {
+			for _, window := range reach.widened {
+				s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(window))
+				s.withhold(r, window)
+			}
+		}
+	}
+	return repeated
+}
+
+// markKeptOutside is for the windows that a delete kept in the rollup which it named. Their points are not among those
+// of its record, so a repeat does not meet them.
+func (s *State) markKeptOutside(erasure *logpb.Erasure) {
+	record := erasure.Record
+	r := s.Table(record.Named).Rollup
+	if r == nil || s.Root(record.Named) != record.Raw {
+		return
+	}
+	for window := range erasures.KeptIn(record, []string{record.Named}) {
+		s.markSurplus(r, window, seriesOf(erasure.Delete))
+	}
 }
 
 // Forgo lets a rollup be cleared before it has made its owed windows again, as its source is about to be dropped. The

@@ -201,7 +201,7 @@ func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64,
 		}
 		t.Deletes = slices.Delete(t.Deletes, i, i+1)
 		if !record.Revision {
-			s.amendErasures(job.Table, func(ordered *logpb.RowDelete) bool { return ordered.Index == d.Index }, func(part *logpb.Erasure_Part) {
+			s.amendErasures(job.Table, func(e *logpb.Erasure) bool { return e.Delete.Index == d.Index }, func(part *logpb.Erasure_Part) {
 				part.Rows, part.Files, part.Bytes = record.Rows, record.Files, record.Bytes
 			})
 		}

@@ -2,22 +2,27 @@ package state
 
 import (
 	"iter"
-
-	"google.golang.org/protobuf/proto"
+	"math"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// completeErasures yields those of a state, each with its raw table if the state knows that.
-func (v *View) completeErasures(yield func(*logpb.Erasure) bool) {
-	for erasure := range v.Jobs().Erasures() {
-		if !yield(v.withRawTable(erasure)) {
-			return
-		}
+// Deletes returns every delete and drop that the view remembers, each with its record. The caller must not change them.
+func (v *View) Deletes() []*logpb.Erasure { return v.jobs.RecordedDeletes(chainedAfter(v.roster), v) }
+
+// chainedAfter returns an index after which each delete that has no record is of level 6. A restore forgets when that was reached.
+func chainedAfter(r roster.Roster) uint64 {
+	switch {
+	case r.Level > level.Six:
+		return 0
+	case r.Level == level.Six && (r.Raised != 0 || r.Epoch <= 1):
+		return r.Raised
 	}
+	return math.MaxUint64
 }
 
 // InheritErased is garbage.State.InheritErased. InheritHolds calls it for the erasures that the later state records.
@@ -28,15 +33,4 @@ func (s *State) InheritErased(later *View, erasures iter.Seq[*logpb.Erasure]) {
 	own := garbage.Folder(later.Roster().Cluster)
 	isHidden := func(file *model.File) bool { return s.jobs.Table(file.Table).HidesAll(file) }
 	s.jobs.Garbage().InheritErased(s.catalog.Current().Outside(own, 0), isHidden, &later.jobs.Bin, later.Catalog().Outside(own, 0), erasures)
-}
-
-// withRawTable completes the record of a delete on a rollup from below level 6, while the rollup is remembered.
-func (v *View) withRawTable(erasure *logpb.Erasure) *logpb.Erasure {
-	rollup := v.jobs.Table(erasure.Table).Rollup
-	if rollup == nil || len(erasure.Below) > 0 {
-		return erasure
-	}
-	erasure = proto.CloneOf(erasure)
-	erasure.Below, erasure.Window = []string{v.jobs.Root(erasure.Table)}, rollup.Window
-	return erasure
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore may have to repeat a delete on a rollup that has yet to count the raw rows. The rollup may not freeze
-// then, and the rows must stay, since nobody deleted those. So the delete stands: it takes its series from those
-// windows whenever they land. It cannot tell a later point from the others, so the raw table takes none there.
+// A restore may have to repeat a delete from below level 7 on a rollup that has yet to count the raw rows. The rollup may
+// not freeze then, and the rows must stay, since nobody deleted those. So the delete stands: it takes its series from
+// those windows whenever they land. It cannot tell a later point from the others, so the raw table takes none there.
 
 // Stand obeys a delete on a rollup in that way, if there are rows below it. The rollup need not be set. It has some window,
 // and is made through some tables, of which the last is the raw one.
@@ -40,7 +40,7 @@ func (s *State) Stand(order *logpb.Order, window time.Duration, through []string
 		if !s.standsOn(standing, r) || plan.reach(r, spans.Of(d), true) != nil {
 			return false
 		}
-		s.erase(d, plan.reaches, env)
+		s.eraseUnrecorded(d, plan.reaches, env)
 	}
 	s.standing = append(slices.Clip(s.standing), standing)
 	if s.level >= level.Six { // A drop ends the standing delete, and a copy or an adoption must still know whose points it took.
