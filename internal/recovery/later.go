@@ -200,6 +200,7 @@ func (r *Restore) findDoubts(ctx context.Context) {
 			gone.add(loss.Table, loss.Span)
 		}
 	}
+	r.past.addReloadable(gone)
 	r.narrowToWritten(ctx, &gone, &expired)
 	for _, order := range r.past.orders {
 		if reopened := order.GetReopen(); reopened != nil {

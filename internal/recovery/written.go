@@ -3,10 +3,14 @@ package recovery
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -14,6 +18,42 @@ import (
 // has every entry from the one to the other: each point enters by a change of files, which names its table and its times.
 
 var errWritesUnknown = errors.New("the archive does not show all that was written")
+
+// addReloadable adds where a raw table had lost rows already, and could take points all the same. If those have expired in
+// turn, from its rollups too, the two states are alike there.
+func (p *past) addReloadable(to hulls) {
+	for t := range p.source.Jobs().Tables() {
+		lost := t.LostRows()
+		if len(lost) == 0 || len(t.Targets) == 0 {
+			continue
+		}
+		open, expires := p.openTimes(t)
+		for _, span := range lost {
+			if expires && span.Overlaps(open) {
+				to.add(t.Name, spans.Clip(span, open))
+			}
+		}
+	}
+}
+
+// openTimes returns those for which a table's retention may have let a point in since the source, and whether it has had any.
+func (p *past) openTimes(t *tables.Table) (open model.Span, expires bool) {
+	retentions := []*logpb.Policy{t.Retention}
+	for _, order := range p.orders {
+		if order.Table == t.Name && (order.GetSet().GetKind() == jobs.Retention || order.GetClear() == jobs.Retention) {
+			retentions = append(retentions, order.GetSet())
+		}
+	}
+	open = model.Span{Min: math.MaxInt64, Max: math.MaxInt64}
+	for _, retention := range retentions {
+		if retention == nil {
+			open.Min = math.MinInt64
+			continue
+		}
+		open.Min, expires = min(open.Min, tables.Cutoff(retention, p.source.Clock().Now)), true
+	}
+	return open, expires
+}
 
 // narrowToWritten keeps, of each of some hulls, the part in which a file was committed after the source.
 // It changes none unless it has read every commit, so any failure only leaves more in doubt.
