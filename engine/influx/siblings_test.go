@@ -62,21 +62,30 @@ func TestANameStaysWhileTheHoursBesideAWidenedDayHaveIt(t *testing.T) {
 	c.answers("SELECT count(gust) FROM wind_1h", "wind_1h [0 1]")
 }
 
-func TestADeleteFromTheDaysLeavesTheHoursToAnswer(t *testing.T) {
+func TestADeleteFromTheDaysTakesTheHoursToo(t *testing.T) {
 	c := sideBySide(t)
-	c.deleteT1("wind_1d", 2*day, "")
-	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
-	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 1]")
-	c.deleteT1("wind", day, "")
-	c.answers("SELECT count(kw) FROM wind", "wind [0 25]")
+	request := &api.DeleteRequest{Table: "wind_1d", Tags: map[string]string{"turbine": "t2"}, MinTime: api.TimeOf(0), MaxTime: api.TimeOf(int64(day) - 1), DryRun: true}
+	dry, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(request))
+	check(t, err)
+	if beside := dry.Msg.Rollups; len(beside) != 1 || beside[0].Table != "wind_1h" || !beside[0].Large || !dry.Msg.Impact.Large {
+		t.Errorf("one row of the hours does not make the command ask: %v", dry.Msg)
+	}
+	c.deleteT1("wind_1d", day, "")
+	for _, table := range []string{"wind", "wind_1h", "wind_1d"} {
+		c.answers("SELECT count(kw) FROM "+table, table+" [0 25]")
+	}
 }
 
-func TestADeleteFromTheHoursLeavesTheDaysToAnswer(t *testing.T) {
+func TestADeleteFromTheHoursTakesTheDaysToo(t *testing.T) {
 	c := sideBySide(t)
+	cutting := &api.DeleteRequest{Id: model.NewID().String(), Table: "wind_1h", MinTime: api.TimeOf(0), MaxTime: api.TimeOf(int64(time.Hour) - 1)}
+	if _, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(cutting)); err == nil || !strings.Contains(err.Error(), `rollup "wind_1d"`) {
+		t.Errorf("a delete that cuts a frozen day gets %v", err)
+	}
 	c.deleteT1("wind_1h", day, "")
-	c.answers("SELECT count(kw) FROM wind", "wind [0 49]")
-	c.refuses("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 1d GROUP BY time(12h)", "wind_1d")
-	c.answers("SELECT count(kw) FROM wind WHERE turbine = 't2' AND time >= 0 AND time < 1d GROUP BY time(12h)", "wind [0 0] [43200000 1]")
+	c.answers("SELECT count(kw) FROM wind", "wind [0 25]")
+	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 25]")
+	c.answers("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 1d GROUP BY time(12h)", "wind [0 0] [43200000 1]")
 }
 
 func TestAVouchLetsNoLaterRollupHideAnEarlierOne(t *testing.T) {

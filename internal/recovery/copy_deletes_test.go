@@ -354,7 +354,7 @@ func TestTheCopyOfARollupThatMayLackItsTagsIsRefused(t *testing.T) {
 }
 
 // cutAfterAClearedBackup goes back to a backup in which the rollup hours is cleared. A later delete cuts its window.
-func cutAfterAClearedBackup(t *testing.T, given, restored level.Level) (ruin, recovery.CopySource) {
+func cutAfterAClearedBackup(t *testing.T, given level.Level) (ruin, recovery.CopySource) {
 	r := newRuinAt(t, given)
 	r.save(t, firstHour)
 	r.rollUp(t, "hours", firstHour)
@@ -363,28 +363,26 @@ func cutAfterAClearedBackup(t *testing.T, given, restored level.Level) (ruin, re
 	source.Window = time.Hour
 	r.setRollup(t, "hours")
 	r.erase(t, "wind", at(1))
-	r.Apply(state.EncodeRaise(restored))
+	r.Upgrade()
 	r.checkpoint(t)
 	return r.restore(t, from(backup)), source
 }
 
 func TestARestoreTakesFromAWindowThatItCannotMakeAgainWhatACopyDoes(t *testing.T) {
-	for _, given := range []level.Level{level.Six, level.Newest} {
-		r, source := cutAfterAClearedBackup(t, given, level.Newest)
-		if d := r.report.Deletes[0]; d.NotApplied != "" || !slices.Equal(d.Widened, []string{"hours"}) {
-			t.Errorf("the restore reports %+v", d)
-		}
-		if r.counted("hours") != 0 || r.isWhole("hours", firstHour) {
-			t.Errorf("the window is counted %d times, or is called whole", r.counted("hours"))
-		}
-		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
-			t.Errorf("the copy repeats %v", got)
-		}
+	r, source := cutAfterAClearedBackup(t, level.Newest)
+	if d := r.report.Deletes[0]; d.NotApplied != "" || !slices.Equal(d.Widened, []string{"hours"}) {
+		t.Errorf("the restore reports %+v", d)
+	}
+	if r.counted("hours") != 0 || r.isWhole("hours", firstHour) {
+		t.Errorf("the window is counted %d times, or is called whole", r.counted("hours"))
+	}
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != firstHour {
+		t.Errorf("the copy repeats %v", got)
 	}
 }
 
 func TestACopyAsksAboutAWindowThatARestoreAtLevel6HasKept(t *testing.T) {
-	r, source := cutAfterAClearedBackup(t, level.Six, level.Six)
+	r, source := cutAfterAClearedBackup(t, level.Six)
 	if r.report.Deletes[0].NotApplied == "" {
 		t.Fatal("the delete is applied")
 	}
@@ -403,5 +401,30 @@ func TestACopyOfARawTableKeepsTheWindowsThatADeleteFromItsRollupKept(t *testing.
 		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || got[0].Span != secondHour {
 			t.Errorf("for a delete at level %d it repeats %v", at, got)
 		}
+	}
+}
+
+func TestADeleteKeepsItsPointsThroughARestoreAtLevel6AndTheWayForward(t *testing.T) {
+	r := newRuinAt(t, level.Six)
+	raw := r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.rollUp(t, "beside", firstHour)
+	backup, source := r.backUp(t), r.sourceOf("wind")
+	r.Upgrade()
+	r.checkpoint(t)
+	raised := r.State.Position().Index
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	for _, request := range []recovery.Request{from(backup), {To: raised}} {
+		r = r.restore(t, request)
+		r.shows(t)
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 || r.counted("hours")+r.counted("beside") != 0 {
+			t.Errorf("at level %d a rollup counts the window, or the copy repeats %v", r.State.Level(), got)
+		}
+		r.checkpoint(t)
+	}
+	if r.State.Level() != level.Seven || r.report.Deletes[0].Record.Named != "hours" {
+		t.Errorf("the way forward ends at level %d, with %+v", r.State.Level(), r.report.Deletes)
 	}
 }

@@ -91,7 +91,7 @@ func deleteIn(order *logpb.Order) (Delete, bool) {
 		d.Tags[tag.Name] = tag.Value
 	}
 	if order.Record != nil {
-		d.Record, d.MaybeBelow = &Record{order.Record}, order.Record.MaybeThrough
+		d.Record = &Record{order.Record}
 	}
 	return d, true
 }
@@ -150,6 +150,9 @@ func (p *past) deletes() []Delete {
 		for _, d := range report.Deletes {
 			d.NotApplied, d.TookBelow, d.Stands, d.Sealed, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, false, nil, 0, false
 			ordered, known := found[d.ID]
+			if d.Record == nil { // A restore at level 6 has dropped it.
+				d.Record = ordered.Record
+			}
 			if known && report.Format < 2 { // The earliest reports lack these.
 				d.Drop, d.Cut, d.Opaque = ordered.Drop, ordered.Cut, ordered.Opaque
 			}

@@ -13,10 +13,10 @@ import (
 )
 
 // eraseFromAFormerTarget deletes from a raw table whose name a rollup of wind has had, though never with a row.
-func (r ruin) eraseFromAFormerTarget(t *testing.T) uint64 {
+func (r ruin) eraseFromAFormerTarget(t *testing.T) {
 	r.setRollup(t, "spare")
 	r.clearRollups(t)
-	return r.erase(t, "spare", firstHour)
+	r.erase(t, "spare", firstHour)
 }
 
 func TestACopyRepeatsNoDeleteFromAFormerTargetOfARollup(t *testing.T) {
@@ -91,9 +91,12 @@ func TestARestoreRepeatsADeleteFromARollupThatWasThenForgotten(t *testing.T) {
 
 func TestARestoreNamesAConvertedDeleteFromAClearedRollupThatWasThenForgotten(t *testing.T) {
 	r, backup := retireRollup(t, level.Five, true)
-	if d := r.restore(t, from(backup)).report.Deletes[0]; !strings.Contains(d.NotApplied, `"hours" was then a rollup of "wind"`) {
+	source := recovery.CopySource{Index: backup.Position().Index, Tables: []string{"wind"}}
+	h := r.restore(t, from(backup))
+	if d := h.report.Deletes[0]; !strings.Contains(d.NotApplied, `"hours" was then a rollup of "wind"`) {
 		t.Errorf("it reports %+v", d)
 	}
+	h.expectRefusal(t, source)
 }
 
 func TestARestoreTakesNoRawRowsForAConvertedDeleteFromAFormerTarget(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -20,53 +18,29 @@ import (
 // The order of a delete from below level 7 has no record, and a state at level 6 has no place for one. A restore then works
 // out from the later orders whose rollup the delete named, and keeps its points out of that rollup alone.
 
-// fitToLevel leaves each delete with a record if the restored state can store that, and otherwise with none.
+// fitToLevel is for a restored state that has no place for records. It turns each delete that has one into the delete on
+// the raw table which takes the same points.
 func (r *Restore) fitToLevel() {
-	resolved := map[string]*logpb.DeleteRecord{}
-	for _, erasure := range r.past.latest.Deletes() {
-		resolved[model.ID(erasure.Delete.Id).String()] = erasure.Record
-	}
 	for i := range r.Deletes {
-		switch d := &r.Deletes[i]; {
-		case r.Level < level.Seven && d.Record != nil:
-			d.dropRecord()
-		case r.Level >= level.Seven && d.Record == nil && d.root() == "":
-			d.takeRecord(resolved[d.ID])
+		d := &r.Deletes[i]
+		if d.Record == nil || r.Level >= level.Seven {
+			continue
 		}
+		if points := spans.Of(d.Record); points.Min <= points.Max {
+			d.Table, d.From, d.To, d.Shard = d.Record.Raw, instant(points.Min), instant(points.Max), d.Record.Shard
+		}
+		d.Record = nil
 	}
 }
 
-// dropRecord turns a delete into the one on the raw table that takes the same points.
-func (d *Delete) dropRecord() {
-	if points := spans.Of(d.Record); points.Min <= points.Max {
-		d.Table, d.From, d.To, d.Shard = d.Record.Raw, instant(points.Min), instant(points.Max), d.Record.Shard
-	}
-	d.Record = nil
-}
-
-// takeRecord is for an old delete on a raw table. The restore has seen more orders than the state that made the record, and so
-// knows better whether that table may have been a rollup.
-func (d *Delete) takeRecord(resolved *logpb.DeleteRecord) {
-	if resolved == nil || resolved.Raw != d.Table {
-		return
-	}
-	d.Record = &Record{proto.CloneOf(resolved)}
-	d.Record.Drop, d.Record.MaybeDrop = d.Drop, false
-	d.Record.MaybeRollup, d.Record.MaybeThrough = len(d.MaybeBelow) > 0, d.MaybeBelow
-}
-
-// repeatUnrecorded is repeat for a delete that has no record.
+// repeatUnrecorded is repeat for a delete that has no record. If its table may have been a cleared rollup, it is repeated
+// as if that was raw, and is named.
 func (s repeater) repeatUnrecorded(d *Delete) error {
 	if d.root() != "" {
 		return s.deleteFromRollup(d)
 	}
-	return s.delete(d)
-}
-
-// checkSure names a delete whose table may have been a cleared rollup. It has been repeated as if that was raw.
-func (d *Delete) checkSure() error {
-	if len(d.MaybeBelow) == 0 {
-		return nil
+	if err := s.delete(d); err != nil || len(d.MaybeBelow) == 0 {
+		return err
 	}
 	return fmt.Errorf("nothing shows whether %q was then a rollup of %q; if it was, repeat the delete on that table", d.Table, d.MaybeBelow[len(d.MaybeBelow)-1])
 }

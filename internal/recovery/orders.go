@@ -81,7 +81,7 @@ func (p *past) unrecordedDeletes() (orders []*logpb.Order) {
 		mayBeDrop := len(rows.Tags) == 0 && rows.Shard == nil && spans.Of(rows) == model.AllTime()
 		if !erasure.Void && !mayBeDrop && !known[string(rows.Id)] && rows.Index > p.latest.Roster().ArchivedAfter() {
 			order := &logpb.Order{Index: rows.Index, At: rows.At, By: "unknown", Table: erasure.Table, Action: &logpb.Order_Delete{Delete: rows}}
-			if record := erasure.Record; len(record.GetOnlyThrough()) == 0 && !record.GetMaybeRollup() {
+			if record := erasure.Record; len(record.GetOnlyThrough()) == 0 && !record.GetMaybeRollup() { // The raise has made those.
 				order.Record = record
 			}
 			orders = append(orders, order)

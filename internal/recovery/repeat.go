@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -33,17 +32,17 @@ func (s repeater) repeat(d *Delete) error {
 	case d.Drop:
 		return s.drop(d)
 	case d.Record == nil:
-		return cmp.Or(s.repeatUnrecorded(d), d.checkSure())
+		return s.repeatUnrecorded(d)
 	}
 	repeated, err := s.RepeatDelete(d.order(d.Cut))
 	if d.Widened = repeated.Widened; err == nil && len(repeated.Kept) > 0 {
 		err = fmt.Errorf("the table's rows are deleted, but the rollup %q still counts them: it cannot be made again, and its rows do not tell them from others", repeated.Kept[0])
 	}
-	return cmp.Or(err, d.checkSure())
+	return err
 }
 
 func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {
-	return &logpb.Order{By: d.By, Table: table, Record: d.record(), Action: &logpb.Order_Delete{Delete: rows}}
+	return &logpb.Order{By: d.By, Table: table, Record: d.record(), Below: d.MaybeBelow, Action: &logpb.Order_Delete{Delete: rows}}
 }
 
 func clearOrder(d *Delete, table string, kind jobs.Kind, into string) *logpb.Order {

@@ -1,6 +1,6 @@
 # A listing gave a file the span of another pending delete
 
-**Found** by a tester (a model), reading the code and then DuckDB's answers. It came with [standing deletes](../../internal/state/tables/standing.go), and was in no release.
+**Found** by a tester (a model), reading the code and then DuckDB's answers. It came with [standing deletes](../../internal/state/tables/level6_standing.go), and was in no release.
 
 **How it showed.** After a restore, a delete on a rollup stood while 300 windows landed. Half of the listings gave some file the pending delete of another window, and `points.sql` showed rows of the erased turbine. Keelson's own queries were right.
 

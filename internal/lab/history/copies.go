@@ -83,7 +83,7 @@ func (p *player) compare(table string, copied []meaning.Point, later []erasure) 
 		switch {
 		case inCopy && !restored:
 			return fmt.Errorf("the copy of %s shows %v, which the restored table does not", table, point)
-		case !inCopy && !(isCut && rollup.CanRemake(model.Span{Min: at, Max: at})):
+		case !inCopy && (!isCut || !rollup.CanRemake(model.Span{Min: at, Max: at})):
 			return fmt.Errorf("the copy of %s lacks %v, which the restored table shows", table, point)
 		case inCopy && isCut:
 			p.Reached["a copy keeps a window that a delete has cut"] = true

@@ -35,21 +35,21 @@ type Past struct {
 // Resolve gives a record to each of some erasures, which must be the caller's own. One with no parts stands for an order
 // that has no erasure.
 func (p Past) Resolve(unrecorded []*logpb.Erasure) {
-	links, orders, drops := p.firstLinks(), p.Orders, p.drops()
+	links, orders, byID := p.firstLinks(), p.Orders, p.ordersByID()
 	byIndex := func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) }
 	for _, erasure := range slices.SortedFunc(slices.Values(unrecorded), byIndex) {
 		for len(orders) > 0 && orders[0].Index < erasure.Delete.Index {
 			links.Follow(orders[0])
 			orders = orders[1:]
 		}
-		isDrop, known := drops[string(erasure.Delete.Id)]
-		if isDrop {
+		order := byID[string(erasure.Delete.Id)]
+		if order.GetDrop() != nil {
 			erasure.Record = recordOf(erasure, chain{}, links)
 			erasure.Record.Drop = true
 			continue
 		}
-		erasure.Record = recordOf(erasure, p.chainOf(erasure, links), links)
-		erasure.Record.MaybeDrop = !known && Empties(erasure.Delete)
+		erasure.Record = recordOf(erasure, p.chainOf(erasure, order, links), links)
+		erasure.Record.MaybeDrop = order == nil && Empties(erasure.Delete)
 		if erasure.Delete.Index <= p.Forked { // A restore that could not repeat it in full has kept windows unasked.
 			doubtKept(erasure.Record)
 		}
@@ -77,17 +77,17 @@ func (p Past) firstLinks() Links {
 	return links
 }
 
-// drops says, by id, whether each remembered delete was a drop.
-func (p Past) drops() map[string]bool {
-	drops := map[string]bool{}
+// ordersByID returns those of the deletes and drops.
+func (p Past) ordersByID() map[string]*logpb.Order {
+	byID := map[string]*logpb.Order{}
 	for _, order := range p.Orders {
 		if id := order.GetDrop(); id != nil {
-			drops[string(id)] = true
+			byID[string(id)] = order
 		} else if d := order.GetDelete(); d != nil {
-			drops[string(d.Id)] = false
+			byID[string(d.Id)] = order
 		}
 	}
-	return drops
+	return byID
 }
 
 // chain is what a table was made from when a delete named it. It is empty for a raw table.
@@ -98,10 +98,14 @@ type chain struct {
 	unsure bool
 }
 
-func (p Past) chainOf(erasure *logpb.Erasure, links Links) chain {
+// chainOf takes the erasure's order, which is nil if that is forgotten.
+func (p Past) chainOf(erasure *logpb.Erasure, order *logpb.Order, links Links) chain {
 	d, table := erasure.Delete, erasure.Table
 	if len(erasure.Below) > 0 {
 		return chain{below: erasure.Below, window: time.Duration(erasure.Window)}
+	}
+	if len(order.GetBelow()) > 0 {
+		return chain{below: order.Below, unsure: true}
 	}
 	linked := chain{below: links.Below(table), window: links[table].Window}
 	for _, standing := range p.Standing {

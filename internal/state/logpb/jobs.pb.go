@@ -410,7 +410,8 @@ type Order struct {
 	Grace int64 `protobuf:"varint,131,opt,name=grace,proto3" json:"grace,omitempty"`
 	// Destructive time at that moment, from level 6. No later tombstone has an earlier stamp.
 	Stamp int64 `protobuf:"varint,210,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// From level 6, of a delete that a restore lets stand: as in an Erasure, which it may not have.
+	// From level 6, of a delete that a restore lets stand: as in an Erasure, which it may not have. If the Erasure lacks
+	// them, the restore could not tell whether the table was that rollup.
 	Below  []string `protobuf:"bytes,480,rep,name=below,proto3" json:"below,omitempty"`
 	Window int64    `protobuf:"varint,481,opt,name=window,proto3" json:"window,omitempty"`
 	// From level 7, of a delete or a drop. Its writer proposes an empty one, which is filled in at apply.
