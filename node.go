@@ -101,7 +101,10 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
-	n.service = service.New(service.Config{Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Applied: n.consensus.Applied, Pager: n.consensus.Pager(), Objects: n.Objects()})
+	n.service = service.New(service.Config{
+		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Applied: n.consensus.Applied, Pager: n.consensus.Pager(), Objects: n.Objects(),
+		Certify: n.consensus.Certify,
+	})
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}

@@ -1474,7 +1474,9 @@ type FinishUpgradeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Level uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
 	// The log index at which the cluster rose to it; zero if it began its epoch there.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Where the raise has doubted windows of old levels. InfluxQL refuses what depends on them, until a Vouch.
+	Doubted       []*DoubtedSpan `protobuf:"bytes,3,rep,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1525,74 @@ func (x *FinishUpgradeResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *FinishUpgradeResponse) GetDoubted() []*DoubtedSpan {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
+type DoubtedSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A raw table.
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtedSpan) Reset() {
+	*x = DoubtedSpan{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtedSpan) ProtoMessage() {}
+
+func (x *DoubtedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtedSpan.ProtoReflect.Descriptor instead.
+func (*DoubtedSpan) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DoubtedSpan) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DoubtedSpan) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *DoubtedSpan) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
 // Upgrade is what `keelson upgrade --json` prints.
 type Upgrade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1534,7 +1604,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1616,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1629,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1699,10 +1769,15 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
 	"\x14RemoveMemberResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x16\n" +
-	"\x14FinishUpgradeRequest\"C\n" +
+	"\x14FinishUpgradeRequest\"v\n" +
 	"\x15FinishUpgradeResponse\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"M\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x121\n" +
+	"\adoubted\x18\x03 \x03(\v2\x17.keelson.v1.DoubtedSpanR\adoubted\"\x91\x01\n" +
+	"\vDoubtedSpan\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"M\n" +
 	"\aUpgrade\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12,\n" +
 	"\amembers\x18\x02 \x03(\v2\x12.keelson.v1.MemberR\amembers2\xb2\x03\n" +
@@ -1725,7 +1800,7 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
@@ -1746,59 +1821,63 @@ var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),       // 16: keelson.v1.RemoveMemberResponse
 	(*FinishUpgradeRequest)(nil),       // 17: keelson.v1.FinishUpgradeRequest
 	(*FinishUpgradeResponse)(nil),      // 18: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 19: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 20: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 21: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 22: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 23: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 24: keelson.v1.Run
-	(*OrderResponse)(nil),              // 25: keelson.v1.OrderResponse
+	(*DoubtedSpan)(nil),                // 19: keelson.v1.DoubtedSpan
+	(*Upgrade)(nil),                    // 20: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 21: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 22: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 23: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 24: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 25: keelson.v1.Run
+	(*OrderResponse)(nil),              // 26: keelson.v1.OrderResponse
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	20, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	20, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	21, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	21, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
 	5,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
 	4,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	20, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	20, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	20, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
-	21, // 9: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	21, // 10: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	21, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	21, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	21, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
+	22, // 9: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	22, // 10: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
 	8,  // 11: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
-	21, // 12: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	21, // 13: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	22, // 12: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	22, // 13: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
 	0,  // 14: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
 	7,  // 15: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	20, // 16: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	21, // 16: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
 	6,  // 17: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	22, // 18: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	23, // 19: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	24, // 20: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	21, // 21: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	23, // 18: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	24, // 19: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	25, // 20: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	22, // 21: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
 	2,  // 22: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
 	3,  // 23: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
-	21, // 24: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	22, // 24: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
 	11, // 25: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	21, // 26: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	21, // 27: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	0,  // 28: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	9,  // 29: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	12, // 30: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	15, // 31: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	14, // 32: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	17, // 33: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	10, // 34: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	13, // 35: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	16, // 36: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	25, // 37: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	18, // 38: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	34, // [34:39] is the sub-list for method output_type
-	29, // [29:34] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 26: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	22, // 27: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	19, // 28: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
+	22, // 29: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
+	22, // 30: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
+	0,  // 31: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	9,  // 32: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	12, // 33: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	15, // 34: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	14, // 35: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	17, // 36: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	10, // 37: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	13, // 38: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	16, // 39: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	26, // 40: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	18, // 41: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	37, // [37:42] is the sub-list for method output_type
+	32, // [32:37] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1815,7 +1894,7 @@ func file_keelson_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

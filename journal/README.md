@@ -22,6 +22,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Trust in the epoch as a lease](epoch.md): How does a writer know that no restore has ended its cluster?
 - [Levels](levels.md): How can behaviour change during a rolling upgrade?
 - [Serving at two levels only](two-levels.md): Why must older clusters be converted?
+- [Old data is resolved once, or refused](old-data.md): What does the finish of an upgrade read, and where does it keep its place?
 - [Identity](identity.md): Why does a certificate name a role, and not a host?
 
 ## The lead and the service gap

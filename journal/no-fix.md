@@ -218,7 +218,7 @@ So [`keelson import`](import.md) now cuts the export itself, and a table that ha
 
 ## What a file or a double does not hold
 
-A file of the first two releases has no checksum of its footer, and the catalog has none of the file. If every copy of a field's name is damaged alike, the result is a valid file of another field. A merge gives it a seal, but can only seal what it reads.
+A file of the first two releases has no checksum of its footer, and the catalog has none of the file. If every copy of a field's name is damaged alike, the result is a valid file of another field. [The finish of an upgrade](old-data.md) gives it a seal, but can only seal what it reads.
 
 A window that an earlier release made has kept its sum of floats in one double, and the rest is lost.
 

@@ -1,7 +1,7 @@
 package influx_test
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -159,12 +158,18 @@ func withHalvesOfOlderCopy(t *testing.T) cluster {
 
 func TestARollupOfAnOlderCopyThatHasExpiredHidesNoWindowThatIsCut(t *testing.T) {
 	c := withHalvesOfOlderCopy(t)
-	c.expire("copy", hour(72), hour(48))
-	var wrong error
-	if c.queryFrom("halves", 12) == nil {
-		wrong = errors.New("half of a window of the copy is answered")
-	}
-	known.Bug(t, wrong)
+	c.retain("copy", hour(72))
+	eventually(t, func(ctx context.Context) error {
+		listed, err := c.Maintenance.ListJobs(ctx, connect.NewRequest(&api.ListJobsRequest{Table: "copy"}))
+		if err == nil && !strings.Contains(listed.Msg.String(), "keelson policy window") {
+			return fmt.Errorf("the retention does not wait for the window: %v", listed.Msg)
+		}
+		return err
+	})
+	check(t, c.clearPolicy("copy", "rollup", ""))
+	_, err := c.Maintenance.DropTable(t.Context(), connect.NewRequest(&api.DropTableRequest{Id: model.NewID().String(), Table: "copy"}))
+	refused(t, err, "keelson policy window")
+	refused(t, c.queryFrom("halves", 12), "keelson policy window")
 }
 
 func TestARollupOfAnOlderCopyHidesNoWindowThatIsCut(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -60,6 +63,9 @@ func (s *session) upgrade(ctx context.Context) (*api.Upgrade, error) {
 	return &api.Upgrade{Level: status.Level, Members: status.Members}, nil
 }
 
+// finishPause spaces the reports of a finish that is not done yet.
+const finishPause = time.Second
+
 type upgradeFinish struct {
 	Yes bool `short:"y" help:"Do not ask."`
 }
@@ -83,7 +89,7 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 			return unchanged(err)
 		}
 	}
-	finished, err := s.finishUpgrade(ctx, upgrade.Members)
+	finished, err := s.awaitFinish(ctx, upgrade.Members)
 	switch {
 	case api.RefusalIn(err) != nil:
 		return unchanged(err)
@@ -92,7 +98,33 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 	case finished.Level == upgrade.Level:
 		return s.showf(finished, "The cluster is already at level %d.", finished.Level)
 	}
-	return s.showf(finished, "The cluster is at level %d, from index %d.", finished.Level, finished.Index)
+	return s.show(finished, func() {
+		fmt.Fprintf(s.Out, "The cluster is at level %d, from index %d.\n", finished.Level, finished.Index)
+		s.adviseVouching(finished.Doubted)
+	})
+}
+
+func (s *session) adviseVouching(doubted []*api.DoubtedSpan) {
+	var commands []string
+	for _, d := range doubted {
+		commands = append(commands, hint.Command("policy", "vouch", d.Table, "--from", formatCell(d.MinTime.AsTime()), "--to", formatCell(d.MaxTime.AsTime())))
+	}
+	printCommands(s.Out, "Some windows of earlier releases may count strings as zeros, or deleted points, so InfluxQL refuses what depends on that.\n"+
+		"If you know that they do neither, and lack no points, run:", commands)
+}
+
+// awaitFinish repeats the finish for as long as the writer is checking old files.
+func (s *session) awaitFinish(ctx context.Context, members []*api.Member) (*api.FinishUpgradeResponse, error) {
+	for {
+		finished, err := s.finishUpgrade(ctx, members)
+		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Conflict {
+			return finished, err
+		}
+		fmt.Fprintf(s.Err, "Waiting: %v.\n", err)
+		if !machine.Sleep(ctx, finishPause) {
+			return nil, err
+		}
+	}
 }
 
 // finishUpgrade needs a writer, so it tries the voters after the given nodes, which may be readers.

@@ -29,6 +29,9 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 }
 
 func (w *worker) prepareDrops(ctx context.Context, view *state.View, record *logpb.Job, files []model.File) effects {
+	if err := view.Jobs().CheckMayLoseWindows(record.Table, view); err != nil {
+		return effects{failure: err}
+	}
 	dropped, failure := w.droppable(ctx, view, record, files)
 	if len(dropped) == 0 && failure != nil {
 		return effects{failure: failure}

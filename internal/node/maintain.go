@@ -79,6 +79,11 @@ func (m *maintainer) compact(ctx context.Context, member uint64) {
 	})
 }
 
+// Certify is maintenance.Runner.Certify, for a writer that is running.
+func (n *Node) Certify(ctx context.Context, pass *maintenance.Certification) (obstacles []string) {
+	return n.maintainer.runner.Certify(ctx, compactorLog{n}, n.Status().Self.ID, pass)
+}
+
 // start runs work whose only error is that the store is unfit.
 func (m *maintainer) start(work func() error) {
 	m.running.Go(func() {

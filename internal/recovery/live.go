@@ -45,6 +45,8 @@ type Undo struct {
 	Writer  Writer
 	// Memory is charged for the redo, unless it is nil.
 	Memory model.Memory
+	// CheckOriginal, unless it is nil, returns an error for an adopted file that must not return.
+	CheckOriginal func(context.Context, model.File) error
 	// ID is the same on each attempt, By names the caller, and Indexes are those of the orders.
 	ID      model.ID
 	By      string

@@ -80,7 +80,7 @@ func (c *comparison) account(ctx context.Context, u Undo) (*logpb.Undone, error)
 		c.countExpiring(table)
 		undone.Tables = append(undone.Tables, table)
 	}
-	if err := cmp.Or(c.checkUnlisted(ctx, u, unlisted), u.checkKept(ctx, kept)); err != nil {
+	if err := cmp.Or(c.checkUnlisted(ctx, u, unlisted), u.checkKept(ctx, kept), c.checkOriginals(ctx, u)); err != nil {
 		return nil, err
 	}
 	return undone, c.checkReplacements(ctx, u)

@@ -42,6 +42,28 @@ func (c *comparison) checkReplacements(ctx context.Context, u Undo) error {
 	return u.checkWhole(ctx, batch)
 }
 
+// checkOriginals refuses the undo if an adopted file that returns fails the Undo's check.
+func (c *comparison) checkOriginals(ctx context.Context, u Undo) error {
+	if u.CheckOriginal == nil || c.new.Jobs().LastAdoption() == 0 {
+		return nil
+	}
+	var originals []model.File
+	for _, name := range c.redo.tables {
+		for d := range c.old.Catalog().DifferencesTo(c.new.Catalog(), name) {
+			if d.Arrives && model.IsAlias(d.Key) {
+				originals = append(originals, d.File)
+			}
+		}
+	}
+	return each(u.Runtime, originals, askWidth, func(_ int, file model.File) error {
+		err := u.CheckOriginal(ctx, file)
+		if model.ReasonOf(err) == model.Invalid {
+			return model.Refuse(model.Precondition, "the undo would bring back an original whose rows queries would miss (%v): adopt the files again instead", err)
+		}
+		return err
+	})
+}
+
 // withdrawnTimes takes whole windows from a rollup's files, since those are made again from the rows below.
 func (c *comparison) withdrawnTimes() (times spans.Timeline) {
 	for _, name := range c.redo.tables {

@@ -3,7 +3,6 @@ package executor
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -163,21 +161,6 @@ func TestLaterDamageToAnOriginalIsNotReadAsData(t *testing.T) {
 			t.Errorf("with %d rows: got %v and %v", count, got, err)
 		}
 	}
-}
-
-func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.T) {
-	body := withFooter(t, []foreignRow{{Time: 1, KW: new(1.0)}, {Time: 9, KW: new(1.0)}}, 0, func(c *format.ColumnMetaData) { c.Statistics.MaxValue = c.Statistics.MinValue })
-	n, alias := newAdopter(), model.Alias{Object: "f", ID: model.NewID(), ETag: "e"}
-	n.Objects[alias.Key()] = body
-	file := model.File{ID: alias.ID, Key: alias.Key(), Table: "m", Span: model.Span{Min: 1, Max: 1}, Rows: 2, Bytes: uint64(len(body)), Meta: []byte("kpq?time=at")}
-	if err := n.Admit(model.Change{Add: []model.File{file}}); err != nil {
-		t.Fatal(err)
-	}
-	var wrong error
-	if got, err := n.Query(&api.QueryRequest{Table: "m", Field: "kw", MinTime: api.TimeOf(5)}); err == nil && len(got) == 0 {
-		wrong = errors.New("the later row is left out, with no error")
-	}
-	known.Bug(t, wrong)
 }
 
 func TestAValueThatNoPointCanHoldIsNotDroppedUnasked(t *testing.T) {

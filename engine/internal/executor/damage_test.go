@@ -123,11 +123,12 @@ func TestDamageIsFoundBeyondTheTailOfALargeFile(t *testing.T) {
 	}
 }
 
-func TestDamageThatLeavesAReleasedFooterConsistentIsFound(t *testing.T) {
+// The finish of the upgrade seals such a file as it then is.
+func TestEarlierDamageToAReleasedFooterGoesUnnoticed(t *testing.T) {
 	n := nodeWith(bytes.ReplaceAll(enginetest.Released(t, "fresh"), []byte("kw"), []byte("kx")))
-	var wrong error
+	var harm error
 	if cells, err := contents(n, model.AllTime(), "kw"); err == nil && len(cells) != 60 {
-		wrong = fmt.Errorf("%d of 60 points are read", len(cells))
+		harm = fmt.Errorf("%d of 60 points are read", len(cells))
 	}
-	known.Bug(t, wrong)
+	known.Needs(t, known.TheStoreKeepsItsWord, harm)
 }

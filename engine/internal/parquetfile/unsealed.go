@@ -12,6 +12,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// HasSeal reports whether checksums cover all of the file.
+func (r *Reader) HasSeal() bool { return r.object.seal.length > 0 }
+
 // crossCheck stands in for a seal in the files of the first two releases. They say twice whatever
 // a reader relies on, so one flipped bit makes the two copies disagree.
 func (r *Reader) crossCheck(ctx context.Context, size int64) error {

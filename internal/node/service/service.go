@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -45,6 +46,8 @@ type Config struct {
 	Pager *paging.Pager
 	// Applied is Service.Applied. It may be nil.
 	Applied func(after, through uint64) []state.Entry
+	// Certify is that of the node's maintenance. Only the finish of an upgrade needs it.
+	Certify func(context.Context, *maintenance.Certification) (obstacles []string)
 	// Budget defaults to a modest one.
 	Budget *budget.Budget
 }
@@ -69,6 +72,7 @@ type Service struct {
 	inspections *semaphore.Weighted
 	announcing  tableTurns
 	budget      *budget.Budget
+	certifying  certifying
 
 	// stopping ends when the node begins to stop.
 	stopping context.Context
@@ -79,6 +83,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, applied: cfg.Applied, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
+	s.certifying.run = cfg.Certify
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -213,6 +213,9 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Drop{Drop: id}}
+	if err := s.checkDropOfOldCopy(ctx, order.Table); err != nil {
+		return nil, err
+	}
 	if err := s.askForRecord(ctx, req.Msg.Id, order); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 		return nil, err
 	}
 	undo := recovery.Undo{
-		Runtime: machine.System(), Store: s.store, Writer: s.node, Memory: s.node.Budget().Memory(model.RewriteMemory),
+		Runtime: machine.System(), Store: s.store, Writer: s.node, Memory: s.node.Budget().Memory(model.RewriteMemory), CheckOriginal: s.checkOldOriginal,
 		ID: model.ID(id), By: access.CallerName(ctx), Indexes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Indexes))),
 	}
 	if req.Msg.DryRun {

@@ -42,3 +42,12 @@ func (s Maintenance) DeclareWindow(ctx context.Context, req *connect.Request[api
 	}
 	return ordered(at.Index, err)
 }
+
+func (s Maintenance) checkDropOfOldCopy(ctx context.Context, table string) error {
+	view := s.node.Replica().View()
+	if view == nil {
+		return nil
+	}
+	listed, failure := s.node.Fetching(ctx, view, 1)
+	return cmp.Or(listed.Jobs().CheckMayLoseWindows(table, listed), failure())
+}

@@ -1,12 +1,10 @@
 package tables_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -24,7 +22,8 @@ func TestTheCopyOfARollupTakesNoRawFileAndExpiresByItsWindows(t *testing.T) {
 
 // withEarlierPointInOlderCopy returns the copy's file of windows.
 func (p *planner) withEarlierPointInOlderCopy() model.File {
-	windows := p.File("copy", model.RollupShard, p.minuteAgo(day))
+	start := p.minuteAgo(day).Min
+	windows := p.File("copy", model.RollupShard, model.Span{Min: start, Max: start})
 	p.Commit([]model.File{windows}, nil)
 	p.add("copy", p.minuteAgo(2*day))
 	return windows
@@ -53,7 +52,7 @@ func TestTheRaiseFindsAnOlderCopyBehindAnEarlierRawPoint(t *testing.T) {
 	p.equal("with no window left, it takes writes", p.doorTakes("copy"), true)
 }
 
-func TestTheRaiseFindsAnOlderCopyBehindMoreRawFilesThanItsShare(t *testing.T) {
+func TestTheFinishFindsAnOlderCopyBehindMoreRawFilesThanTheRaiseReads(t *testing.T) {
 	p := plannerAt(t, level.Five)
 	p.withEarlierPointInOlderCopy()
 	for i := range 1000 {
@@ -61,9 +60,9 @@ func TestTheRaiseFindsAnOlderCopyBehindMoreRawFilesThanItsShare(t *testing.T) {
 		p.add(fmt.Sprint("other", i), p.minuteAgo(day))
 	}
 	p.must(p.Apply(state.EncodeRaise(level.Six)).Err())
-	var wrong error
-	if p.doorTakes("copy") {
-		wrong = errors.New("it passes for a raw table")
-	}
-	known.Bug(t, wrong)
+	p.equal("the raise has marked it", p.jobs().Lineage("copy").OldCopy, false)
+	p.equal("the finish, which asks this of every table, finds it", p.jobs().IsOldCopy("copy", p.State.View()), true)
+	p.must(p.jobs().CheckWindow("copy", time.Minute, p.State.View()))
+	p.must(p.writeFrom(tables.OriginOfCopy(time.Minute), 0, "copy"))
+	p.equal("once its window is declared, it takes writes", p.doorTakes("copy"), false)
 }

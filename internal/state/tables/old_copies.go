@@ -32,6 +32,15 @@ func (v *View) CheckWindowsKnown(table string, files jobs.Lister) error {
 	return nil
 }
 
+// CheckMayLoseWindows refuses to let the rows of an old copy go while it has a rollup. They are all that shows that the
+// rollup may cut their windows.
+func (v *View) CheckMayLoseWindows(table string, files jobs.Lister) error {
+	if t := v.Table(table); t.oldCopy && len(t.Targets) > 0 {
+		return v.CheckWindowsKnown(table, files)
+	}
+	return nil
+}
+
 // checkNoOldCopy is checkNoCopy for an old one. Every write pays for it, so it lists only a table that is marked.
 func (v *View) checkNoOldCopy(table string, files jobs.Lister) error {
 	if v.Table(table).oldCopy && v.IsOldCopy(table, files) {

@@ -1,0 +1,110 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// oldFormat takes some files for unsealed, and counts how often it is asked about each.
+type oldFormat struct {
+	spanDoubter
+
+	mu       sync.Mutex
+	unsealed map[model.ID]bool
+	asked    map[model.ID]int
+	// outage is what each read fails with, unless it is nil.
+	outage error
+}
+
+func (o *oldFormat) LacksChecksums(_ context.Context, _ model.Objects, file *model.File) (bool, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.asked[file.ID]++
+	return o.unsealed[file.ID], o.outage
+}
+
+// withOldFiles has so many files of one point in each of three tables, as old as its conversion from level 2. Every third is unsealed.
+func withOldFiles(t *testing.T, each int, play func(c *cluster, old *oldFormat, certify func() []string)) {
+	scenarioAt(t, level.Six, func(c *cluster) {
+		converted := statetest.GenesisAt(level.Two)
+		converted.Apply(state.Entry{Index: 1, Term: 1, Data: statetest.Tick(level.Two, time.Now(), 0)})
+		converted.Convert()
+		c.locked(func() { c.replica.Restore(converted) })
+		c.declare("data/", true)
+		old := &oldFormat{unsealed: map[model.ID]bool{}, asked: map[model.ID]int{}}
+		for _, table := range oldTables {
+			for i := range each {
+				c.write(table, point(-time.Hour, fmt.Sprint(i), 1))
+			}
+			for i, file := range c.files(table) {
+				old.unsealed[file.ID] = i%3 == 0
+			}
+		}
+		time.Sleep(time.Minute)
+		c.elect()
+		writer, pass := c.writer("finisher", forwarding, using(old)), new(Certification)
+		play(c, old, func() []string { return writer.runner.Certify(c.ctx, writer, writer.member, pass) })
+	})
+}
+
+var oldTables = []string{"a", "b", "c"}
+
+func (c *cluster) checkSealed(old *oldFormat, points int) {
+	c.t.Helper()
+	for _, table := range oldTables {
+		c.await(table, slices.Repeat([]int{1}, points)...)
+		for _, file := range c.files(table) {
+			c.equal("a live file is unsealed", old.unsealed[file.ID], false)
+		}
+	}
+}
+
+func TestEachOldFileIsReadOnceAndNoNewOne(t *testing.T) {
+	withOldFiles(t, 100, func(c *cluster, old *oldFormat, certify func() []string) {
+		c.write("new", point(-time.Hour, "a", 1))
+		for range 2 {
+			c.equal("obstacles", len(certify()), 0)
+		}
+		c.checkSealed(old, 100)
+		c.equal("the files that were read", len(old.asked), 300)
+		for id := range old.unsealed {
+			c.equal("the reads of an old file", old.asked[id], 1)
+		}
+	})
+}
+
+func TestThePassOverOldFilesGoesOnAfterAnOutage(t *testing.T) {
+	withOldFiles(t, 100, func(c *cluster, old *oldFormat, certify func() []string) {
+		old.outage = errors.New("the bucket is down")
+		obstacles := strings.Join(certify(), "\n")
+		c.equal("it names the cause", strings.Contains(obstacles, "the bucket is down"), true)
+		c.equal("it says that it has stopped", strings.Contains(obstacles, "not been read yet"), true)
+		c.equal("the files that were tried", len(old.asked), suspectsAtOnce)
+
+		old.outage = nil
+		c.equal("obstacles", len(certify()), 0)
+		c.checkSealed(old, 100)
+	})
+}
+
+func TestOldFilesAreSealedBesideMergesAndDeletes(t *testing.T) {
+	withOldFiles(t, 60, func(c *cluster, old *oldFormat, certify func() []string) {
+		c.compactor("compactor-1")
+		for _, table := range oldTables {
+			c.delete(table, model.AllTime(), "0")
+		}
+		c.equal("obstacles", len(certify()), 0)
+		c.checkSealed(old, 59)
+	})
+}

@@ -1,0 +1,42 @@
+# Old data is resolved once, or refused
+
+## The problem
+
+Ten rows of the known issues were marks that levels 1 to 5 had left in stored data. A conversion did not end them, since it reads no file, and some facts are in no file at all.
+Each had a guess in the code that serves, and each guess left a case.
+
+| What was left | Who can tell | Now |
+|---|---|---|
+| An original whose footer leaves out some of its times | A read of the times | The finish refuses. |
+| A file with no checksum of its footer | A read of the footer | The finish rewrites it. |
+| The copy of a rollup, with windows of unknown length | The catalog finds it, and the operator knows the length. | [Refused until it is declared](bugs/older-copy-of-a-rollup-is-cut.md#the-operator-declares-the-window) |
+| A window that took a string for zero | The operator | [Refused until a vouch](bugs/mean-of-an-old-window.md) |
+| A window that a forgotten order left wrong | The operator | [Refused until a vouch](bugs/upgrade-misses-a-write-under-a-cleared-rollup.md) |
+| A file that hides its nanoseconds from DuckDB | The user | [The script fails until it is told](bugs/points-sql-merges-points-of-one-microsecond.md) |
+
+## Where the pass keeps its progress
+
+Level 6 is frozen, and its release must be able to run beside this build. So the state has no room for a cursor or a finding before the raise.
+
+| Option | For | Against |
+|---|---|---|
+| After the raise, with a cursor in each table | It survives restarts, undos and restores by itself. | Until it has come round, a table must either refuse queries or answer as wrongly as before. Each finding needs a record, and queries would know of that record for good. |
+| Before the raise, with the findings in the raise | A wrong footer would not hold up the finish. | Queries would still know of the record. |
+| **Before the raise, in one writer's memory, and the finish refuses until nothing is found** | The state has no new field for it, and level 7 has no unsound file. A rewrite is an ordinary merge. | A restart of that writer begins the reads again, though finished rewrites stay. |
+
+The last was built. The others were only weighed. Its price is that every other way to level 7 must be closed.
+A restore keeps its source's level. An undo before the finish starts the pass again, and one after it reads the originals that it brings back.
+
+The catalog says which files can be unsound: an original's meta shows that it was adopted unread, and a file's id whether it can be from below level 3. So any other cluster pays no read at all.
+
+## What failed
+
+- **Finding the rollup of a copy that has wholly expired.** The idea was that its rows would have last points beyond the ends of their windows. It was built, and its test found nothing: a rollup stores a last point's time within whichever window holds it, so the excess is lost.
+  Instead such a copy now neither expires nor can be dropped while it has a rollup. One that an earlier release let go has left no trace.
+- **Rewriting the overlapping files that lack nanoseconds** was dropped before it was built, since it has no bound but the size of the bucket.
+
+## What is left
+
+- All of this takes effect at the finish. Until then a wrong footer, an old mean and a forgotten order give the answers of the last release.
+- `restore --undo` of a drop from just before the finish replays the raise, and so can bring back an original that the pass did not see. It was not tried.
+- The pass was run on hundreds of files, and not on millions.
