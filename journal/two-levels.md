@@ -16,7 +16,7 @@ rules are frozen: the build had to keep making the mistakes in order to agree wi
 | Apply each directory's whole log offline, and then raise it | The logs end at different places, and a tail may never have been saved. The writers would fork. | No. This was argued, and not built. |
 | Elect as usual, and make the raise the leader's first command | The old rules stay inside package `state`. Every node must stop once. | Chosen. |
 
-The conversion goes straight to the newest level. Stopping at 4 would keep a way back to 79c5c2f that a converted cluster has no use for, at the price of a second step.
+[Later](levels.md#level-7-and-serving-one-old-level) levels 4 and 5 were converted too, and the conversion came to end at level 6. At first it went straight to the newest level. Stopping at 4 would keep a way back to 79c5c2f that a converted cluster has no use for, at the price of a second step.
 
 ## Traps
 

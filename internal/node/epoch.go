@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/timers"
@@ -17,26 +16,10 @@ import (
 
 // This file does the I/O that the epoch.Machine asks for, and holds uploads to what it has concluded.
 
-var (
-	errEpochUnseen  = errors.New("cannot read " + layout.ClaimKey)
-	errNotWitnessed = errors.New("this process has yet to store its witness")
-)
+var errEpochUnseen = errors.New("cannot read " + layout.ClaimKey)
 
-// epochStatus is the last epoch.Status of a writer, with the identity to which it applies.
-type epochStatus struct {
-	epoch.Status
-	id *identity
-	// archives is set once the cluster is known to have an archive.
-	archives bool
-}
-
-// ConfirmEpoch returns nil if this node may upload an object. A writer must first have recorded any move. Without an archive
-// it must also have seen its epoch in the bucket, since a restore may have passed by the peers that vouch for it.
+// ConfirmEpoch returns nil if this node may upload an object. A writer must first have recorded any move.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
-	status := n.epoch.Load()
-	if !status.Sighted && !status.archives && n.seeEpoch(ctx, *status.id) != nil {
-		return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
-	}
 	if n.checkNotBehind(ctx) != nil { // On an older copy, keepWitness ends the process.
 		return model.Refuse(model.Unreachable, "%s has restarted, and its bucket has not yet shown that it is no older copy", n.cfg.Name)
 	}
@@ -100,7 +83,7 @@ func (w *writer) seekEpoch(ctx context.Context) error {
 		look := status.Look
 		if look.IsZero() || look == answered {
 			_ = w.looks.Wait(ctx) // The loop ends with ctx.
-		} else if _, err := w.runErrand(ctx, errand{Look: true, Epoch: true, Archives: status.archives}); err == nil {
+		} else if _, err := w.runErrand(ctx, errand{Look: true, Epoch: true}); err == nil {
 			w.tell(func(c *voter.Core) { c.Epoch.Saw(look) })
 			answered, pause = look, timers.Retry/2
 			_ = w.cfg.Runtime.Sleep(ctx, 2*timers.Tick) // The Machine's next word is published by then.
@@ -114,7 +97,7 @@ func (w *writer) seekEpoch(ctx context.Context) error {
 // publishEpoch hands the Machine's conclusions to the other tasks.
 func (w *writer) publishEpoch(core *voter.Core) {
 	before := w.node.epoch.Load()
-	status := epochStatus{core.Epoch.Status(), &w.id, w.cfg.Replica.Roster().Level >= level.Five}
+	status := core.Epoch.Status()
 	if status != *before {
 		w.node.epoch.Store(&status)
 		w.looks.Raise()

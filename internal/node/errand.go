@@ -36,8 +36,6 @@ type errand struct {
 	// Epoch makes either read fail unless the claim is read too, and still names the epoch. An ended epoch's
 	// records may remain, and the peer that reads them may have run on through the restore.
 	Epoch bool `json:"epoch,omitempty"`
-	// Archives says that the asker's cluster has an archive. A look is then no proof, and need not follow a witness.
-	Archives bool `json:"archives,omitempty"`
 	// Landing is a compactor's command. It asks, in place of either, that its merge be confirmed.
 	Landing []byte `json:"landing,omitempty"`
 }
@@ -105,8 +103,6 @@ func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err er
 		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.node.records.Eager(), w.cluster, *e.Write)
-	case e.Look && e.Epoch && !e.Archives && !w.tenured.Load():
-		err = errNotWitnessed
 	default:
 		var unconfirmed error
 		group := w.cfg.Runtime.NewGroup()

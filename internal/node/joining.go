@@ -49,7 +49,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		n.vouched.Store(id.Index)
 		n.unchecked.Store(&unchecked{lookingForObjects})
 	}
-	status := epochStatus{Status: epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}, id: new(id)}
+	status := epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}
 	if id.Role == model.Writer && n.away() {
 		status.Place = epoch.Arrived
 	}

@@ -46,7 +46,7 @@ type Node struct {
 	sharing sync.Map
 	apart   atomic.Pointer[string]
 	// epoch is never nil. On a learner it never changes.
-	epoch atomic.Pointer[epochStatus]
+	epoch atomic.Pointer[epoch.Status]
 	// uncompared is the identity of a writer that has yet to compare its bucket with what it has witnessed, or nil.
 	uncompared atomic.Pointer[identity]
 	// vouched is the index up to which the witness has shown that the bucket is no older copy. unchecked is nil once the objects have shown the rest.
@@ -96,7 +96,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.cfg.Replica.FitHistory(n.cfg.Budget.Heap())
 	n.pager, n.fileRequests = n.newPager(), cfg.Runtime.NewSemaphore(maxFileRequests)
-	n.epoch.Store(&epochStatus{Status: epoch.Status{Sighted: true}})
+	n.epoch.Store(&epoch.Status{Sighted: true})
 	if cfg.Revocations != nil {
 		n.loadRevoked()
 	}

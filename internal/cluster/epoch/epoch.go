@@ -14,9 +14,6 @@
 //
 // A writer with no lease may borrow trust from peers that have one of their own. It never lends that on, or writers that
 // restart in turn would keep an ended epoch alive for ever.
-//
-// Level 4 has no archive. Its proof is a sight of the epoch in the bucket that follows this run's first witness, which a
-// restore would notice, or that follows a new entry.
 package epoch
 
 import (
@@ -83,8 +80,6 @@ type Machine struct {
 	place   Place
 	sighted bool
 	ended   bool
-	// archives is set from level 5, where a sight proves nothing.
-	archives bool
 }
 
 // Voucher is a voter that has said that it is Trusted.
@@ -104,8 +99,7 @@ type Facts struct {
 	// Saved is the newest saved entry, and Leader is the writer that made it, or zero if that is unknown.
 	Saved  model.Position
 	Leader uint64
-	// Archives is set if the cluster's level has an archive, and Archived is the newest index that is in it.
-	Archives bool
+	// Archived is the newest index that is in the archive.
 	Archived uint64
 
 	Voters   roster.Voters
@@ -117,7 +111,6 @@ type Facts struct {
 // Tick applies the rules.
 func (m *Machine) Tick(f Facts) {
 	m.Expire(f.Now)
-	m.archives = f.Archives
 	m.timeline.mark(f.Now, f.Self, f.Last)
 	if !m.Standing().Confirms() {
 		m.doubted = f.Now.Awake
@@ -125,9 +118,7 @@ func (m *Machine) Tick(f Facts) {
 	if worked := m.timeline.saved(f.Saved, f.Leader); worked.Awake > m.doubted && !f.Outvoted {
 		m.own = worked
 	}
-	if m.archives {
-		m.proven = later(m.proven, m.timeline.before(f.Archived))
-	}
+	m.proven = later(m.proven, m.timeline.before(f.Archived))
 	if m.sighted && m.place != Arrived {
 		m.own = later(m.own, m.proven)
 	}
@@ -180,11 +171,8 @@ func (m *Machine) Witnessed() { m.timeline.noticed = true }
 // Saw says that the bucket has shown the epoch, to a read that began after Status.Look was the given one. An answer that
 // has waited in a socket through a pause names a Look that has lapsed, and counts for nothing.
 func (m *Machine) Saw(look Instant) {
-	if look.within(timers.Standstill, m.now).IsZero() {
-		return
-	}
-	if m.sighted = true; !m.archives {
-		m.proven = later(m.proven, look)
+	if !look.within(timers.Standstill, m.now).IsZero() {
+		m.sighted = true
 	}
 }
 
@@ -225,7 +213,7 @@ func (m *Machine) Standing() Standing {
 // Status returns what the Machine has concluded.
 func (m *Machine) Status() Status {
 	s := Status{Standing: m.Standing(), Place: m.place, Sighted: m.sighted}
-	if needsProof := !m.archives && m.own.IsZero() && m.proven.IsZero(); m.timeline.noticed && (needsProof || !m.sighted) {
+	if m.timeline.noticed && !m.sighted {
 		s.Look = m.timeline.active
 	}
 	return s

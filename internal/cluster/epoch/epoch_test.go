@@ -26,16 +26,16 @@ type writer struct {
 	lenders map[uint64]time.Duration
 }
 
-func start(t *testing.T, place epoch.Place, archives bool) *writer {
+func start(t *testing.T, place epoch.Place) *writer {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	return &writer{T: t, Machine: epoch.New(place, true), facts: epoch.Facts{
 		Now: epoch.Instant{Now: now, Wall: now}, Self: self, Leader: leader, Saved: model.Position{Index: 10, Term: 2},
-		Archives: archives, Archived: 10, Voters: roster.Voters{New: []uint64{1, 2, 3, 4, 5}},
+		Archived: 10, Voters: roster.Voters{New: []uint64{1, 2, 3, 4, 5}},
 	}}
 }
 
 func trusted(t *testing.T) *writer {
-	w := start(t, epoch.Settled, true)
+	w := start(t, epoch.Settled)
 	w.saving, w.archiving = true, true
 	w.is(epoch.Trusted, time.Second)
 	w.saving, w.archiving = false, false
@@ -72,7 +72,7 @@ func (w *writer) pause(d time.Duration) {
 }
 
 func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
-	w := start(t, epoch.Settled, true)
+	w := start(t, epoch.Settled)
 	w.Witnessed()
 	w.archiving = true
 	w.is(epoch.InDoubt, time.Second)
@@ -85,7 +85,7 @@ func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
 }
 
 func TestAnEmptySegmentIsProofOnlyAfterANewEntryAndOnlyFromThen(t *testing.T) {
-	w := start(t, epoch.Settled, true)
+	w := start(t, epoch.Settled)
 	if w.is(epoch.InDoubt, time.Second); !w.Unproven().IsZero() {
 		t.Fatal("a writer that can save nothing would keep a restore from ever ending")
 	}
@@ -100,7 +100,7 @@ func TestAnEmptySegmentIsProofOnlyAfterANewEntryAndOnlyFromThen(t *testing.T) {
 }
 
 func TestAnEntryFromBeforeTheStartIsNoProofHoweverLateItIsApplied(t *testing.T) {
-	w := start(t, epoch.Settled, true)
+	w := start(t, epoch.Settled)
 	w.Tick(w.facts)
 	late := model.Position{Index: 20, Term: 2}
 	w.Heard(leader, 1, late)
@@ -149,7 +149,7 @@ func TestWhoCanLend(t *testing.T) {
 		"a majority on another bucket": {map[uint64]time.Duration{2: 0, 3: 0, 4: 0}, epoch.Arrived, epoch.Borrowed},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := start(t, test.place, true)
+			w := start(t, test.place)
 			w.lenders = test.lenders
 			w.is(test.want, time.Minute)
 		})
@@ -158,7 +158,7 @@ func TestWhoCanLend(t *testing.T) {
 
 func TestALoanLapsesUnlessItIsRenewedOrWorkFollows(t *testing.T) {
 	borrow := func() *writer {
-		w := start(t, epoch.Settled, true)
+		w := start(t, epoch.Settled)
 		w.lenders = map[uint64]time.Duration{2: 0, 3: 0}
 		w.is(epoch.Borrowed, time.Second)
 		return w
@@ -175,7 +175,7 @@ func TestALoanLapsesUnlessItIsRenewedOrWorkFollows(t *testing.T) {
 }
 
 func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
-	w := start(t, epoch.Settled, true)
+	w := start(t, epoch.Settled)
 	w.is(epoch.InDoubt, time.Second)
 	w.pause(timers.Loan)
 	for id := range uint64(4) {
@@ -185,28 +185,8 @@ func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
 	w.is(epoch.InDoubt, 0)
 }
 
-func TestAtLevelFourASightProvesOnlyWhatARestoreWouldNotice(t *testing.T) {
-	w := start(t, epoch.Settled, false)
-	if w.is(epoch.InDoubt, time.Second); !w.Status().Look.IsZero() {
-		t.Fatal("it looks before it has stored its witness")
-	}
-	w.Witnessed()
-	look := w.Status().Look
-	w.Saw(look)
-	w.is(epoch.Trusted, step)
-	if w.is(epoch.InDoubt, timers.Standstill-time.Second); w.Status().Sighted || !w.Status().Look.IsZero() {
-		t.Fatalf("in a standstill its status is %+v", w.Status())
-	}
-	w.saving = true
-	w.is(epoch.InDoubt, time.Second)
-	w.Saw(look)
-	w.is(epoch.InDoubt, step)
-	w.Saw(w.Status().Look)
-	w.is(epoch.Trusted, step)
-}
-
 func TestAWriterThatHasMovedTakesNoProofUntilItHasRecordedThat(t *testing.T) {
-	w := start(t, epoch.Arrived, true)
+	w := start(t, epoch.Arrived)
 	w.saving, w.archiving, w.facts.MayGoBack = true, true, true
 	w.is(epoch.InDoubt, time.Second)
 	w.RecordedMove()
@@ -224,4 +204,18 @@ func TestNothingUndoesAFence(t *testing.T) {
 	w.Fenced()
 	w.saving, w.archiving, w.lenders = true, true, map[uint64]time.Duration{2: 0, 3: 0, 4: 0}
 	w.is(epoch.Ended, time.Minute)
+}
+
+func TestASightFromBeforeAStandstillCountsForNothing(t *testing.T) {
+	w := trusted(t)
+	look := w.facts.Now
+	w.is(epoch.InDoubt, timers.Standstill+time.Second)
+	w.saving = true
+	w.is(epoch.InDoubt, time.Second)
+	if w.Saw(look); w.Status().Sighted {
+		t.Fatal("the old sight has counted")
+	}
+	if w.Saw(w.Status().Look); !w.Status().Sighted {
+		t.Fatal("the new sight has not counted")
+	}
 }

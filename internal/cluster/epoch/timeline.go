@@ -49,7 +49,7 @@ type timeline struct {
 	worked int
 	// active is the newest mark that has an entry, or else the first of this run. It is zero in a standstill.
 	active Instant
-	// noticed is set once this run has done something after active that a restore at level 4 looks for.
+	// noticed is set once this run has stored its witness or seen an entry saved. A look at the bucket waits for that.
 	noticed bool
 	begun   bool
 }

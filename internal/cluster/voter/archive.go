@@ -80,9 +80,9 @@ func (l appliedLog) Contradicts(saved model.Position) bool { return l.contradict
 // archived returns the index up to which the applied log is known to be in the archive.
 func (c *Core) archived() uint64 { return c.archive.End().Through(appliedLog{c}) }
 
-// archives reports whether the cluster has an archive.
+// archives is false only while this writer has no state, or one that is yet to be converted.
 func (c *Core) archives() bool {
-	if c.roster.Level >= level.Five {
+	if c.roster.Level >= level.Served {
 		c.startArchive()
 	}
 	return c.archive.on
@@ -101,15 +101,16 @@ func (c *Core) startArchive() {
 // takes no room from the changes that are on their way there, which must go on while the bucket is down.
 func (c *Core) onceArchived(done requests.Done) requests.Done {
 	return func(at model.Position, err error) {
-		if err != nil || !c.archives() {
+		if err != nil {
 			done(at, err)
-		} else {
-			c.archive.Await(c.awake, appliedLog{c}, at, done)
+			return
 		}
+		c.startArchive() // This writer may have no state yet.
+		c.archive.Await(c.awake, appliedLog{c}, at, done)
 	}
 }
 
-// AwaitArchived answers once an entry that this writer has applied is in the archive, or at once if the cluster has none.
+// AwaitArchived answers once an entry that this writer has applied is in the archive.
 func (c *Core) AwaitArchived(index uint64, done requests.Done) {
 	at := c.applied // It stands for an entry that has been trimmed.
 	if term, err := c.log.Term(index); err == nil {
@@ -126,7 +127,7 @@ func (c *Core) keepArchive() {
 	a := &c.archive
 	a.schedule.Enter(c.term())
 	end := a.End()
-	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
+	if c.roster.Level < level.Served || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
 		return
 	}
 	if end.Number == 0 && !a.empty {

@@ -40,8 +40,8 @@ func (c *Core) reviewEpoch() {
 	facts := epoch.Facts{
 		Now:  epoch.Instant{Awake: c.awake, Now: c.Clock.Now, Wall: c.Clock.Wall.Round(0)},
 		Self: c.Self.ID, Last: c.last, Saved: c.applied,
-		Archives: c.archives() || c.applied.Index == 0, Archived: c.archived(), // With no state it cannot tell the level.
-		Voters: c.quorums.Voters, Vouchers: room[:0], Outvoted: c.outvoted(c.mayAnswer, doubts), MayGoBack: c.outvoted(c.mayAnswer, mayGoBack),
+		Archived: c.archived(),
+		Voters:   c.quorums.Voters, Vouchers: room[:0], Outvoted: c.outvoted(c.mayAnswer, doubts), MayGoBack: c.outvoted(c.mayAnswer, mayGoBack),
 	}
 	if c.applied.Term == c.term() {
 		facts.Leader = c.lead
@@ -142,18 +142,15 @@ func (c *Core) awaitsFirstProof() bool {
 
 func isClients(command []byte) bool { return state.IsChange(command) || state.IsOrder(command) }
 
-// checkOrder refuses an order that a restore could lose, though peers vouch for the epoch: they may be cut off from the
-// bucket, where an order is of no use anyway. With an archive an order waits for that, and needs no such check.
+// checkOrder refuses an order on a writer that may have restarted on an older copy of the bucket.
 func (c *Core) checkOrder(command []byte) error {
-	switch status := c.Epoch.Status(); {
-	case status.Place != epoch.Arrived && (status.Sighted || c.archives()), !state.IsOrder(command):
+	switch {
+	case c.Epoch.Status().Place != epoch.Arrived, !state.IsOrder(command):
 		return nil
 	case !c.quorums.Quorum(c.live): // No sight of the bucket would help.
 		return requests.ErrNoMajority
-	case status.Place == epoch.Arrived:
-		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", c.Self.Name)
 	}
-	return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", c.Self.Name)
+	return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", c.Self.Name)
 }
 
 // doubted is the outcome of a client's command that this leader has applied and may not yet confirm.

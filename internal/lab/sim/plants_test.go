@@ -13,7 +13,7 @@ var essentialPlants = []plant{
 		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
 	}},
 	{"answering before the archive has the change", Saved, []string{"OnlyWhatWaitsForTheArchiveNeedsIt"}, []edit{
-		{"cluster/voter/archive.go", "err != nil || !c.archives()", "true"},
+		{"cluster/voter/archive.go", "c.archive.Await(c.awake, appliedLog{c}, at, done)", "done(at, nil)"},
 	}},
 	{"a reader allowed to vote", Roles, nil, []edit{
 		{"state/roster/roster.go", "m.Votes() && m.Role != model.Writer", "false"},
@@ -63,9 +63,6 @@ var basicPlants = []plant{
 	}},
 	{"deleting before the intent is archived", Saved, []string{"NothingIsDeletedWhileTheArchiveLacksItsIntent"}, []edit{
 		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
-	}},
-	{"a follower that lags behind the finish answers before the archive", "", []string{"TheArchiveBeginsAtACheckpointOnceTheUpgradeIsFinished"}, []edit{
-		{"cluster/voter/requests.go", "if m.GetArchiving() {", "if false {"},
 	}},
 	{"going on after the fence", "", []string{"NoWriteIsConfirmedBehindTheFence"}, []edit{
 		{"node/archive.go", "	if s.Fence {", "	if false {"},
@@ -284,7 +281,7 @@ var restorePlants = []plant{
 		{"recovery/history.go", "if e.hash == 0 {", "if true {"},
 	}},
 	{"an answer before the archive has it is missing from a restore", Restored, nil, []edit{
-		{"cluster/voter/archive.go", "err != nil || !c.archives()", "true"},
+		{"cluster/voter/archive.go", "c.archive.Await(c.awake, appliedLog{c}, at, done)", "done(at, nil)"},
 		{"lab/sim/check_archive.go", "change.Applied.Index > end {", "false {"}, // This would catch it first.
 	}},
 	{"an object that is deleted early is missing from a restore", Restored, nil, []edit{
