@@ -34,3 +34,5 @@ That answer is right, and the manual was wrong. A reopen says that the range is 
 to refuse would refuse the reloaded range for as long as that rollup lasts. The manual now says that a reopen gives those points up.
 
 **The undo's check of freed originals misses a delete that named a rollup.** It did go by the delete's own table, but a tester (a model) could bring no erased row back that way, since the adoption refuses first. It now goes by [the delete's record](delete-records.md).
+
+**A lone `min` of an expired table named another series with the same value.** A window does not record when its minimum was reached, so two series with that value in one window tie, and the answer warns of its time. This was decided by reading.

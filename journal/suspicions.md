@@ -30,8 +30,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Audit | Read only: `audit` may call a held original "cut short" if a smaller upload has replaced its key in a versioned bucket. | `AbsentHeld` may compare with the size of the key's newest version. |
 | Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and three others each failed once. `TestTheCatalogOutlastsABucketOutage` reached its command's limit of 10 s before the writer's answer. `TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop` found its writer sick for want of CPU. `TestTheMainJobSurvivesTheLeadersDeath` waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The writer counts its 8 s for the archive only while it runs. The last failure was not traced; calls to the bucket had timed out. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
-| Queries | One of 8,677 queries that one table could answer was refused. It had steps of 20 minutes over expired points, with rollups of 15 and 20 minutes. Another tester saw the like once. Twelve variants and a replay did not repeat it. | Not traced |
-| InfluxQL | Over fields of several types, about 20 of 2,000 statements differed between the planner and raw points, also before `3471b967`: 0 or 1 against false or true, `fill(0)` as 0 or "", "explicit cast is required" on one path only, and the rounding of `::float` past 2^53. Of 4,418 more, 166 differed across that commit, and were read only for new refusals. With strings among numbers 19 of 1,640 differed, of which those that were read had a tag beside tied values, or only strings. A lone `min` of an expired table once named another series with the same value. One write on a busy machine was not answered with 204, and its status was not kept. | The planner sees only each step's end, so it finds other types than the raw points have. It also rounds after it computes, and the evaluator before. The rest was not traced. |
 | Undo | With three clients undoing at once on full cores, undos took over 15 s. A client that hung up at 15 s did not get its undo through in 100 s, in three runs. | Each loser begins its redo again. |
 | Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
 | Adoption | An `adopt` that ran across a power cut once called a file "adopted before" that its own retry seems to have saved. The rows were there. | Not traced |

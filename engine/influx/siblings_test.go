@@ -167,3 +167,16 @@ func TestAKeptWindowRefusesNoOtherSeries(t *testing.T) {
 	c.answers("SELECT count(kw) FROM wind WHERE turbine !~ /1/", "wind [0 1]")
 	c.refuses("SELECT count(kw) FROM wind", "may also count")
 }
+
+func TestAnExpiredWindowRefusesOnlyTheTimesAtWhichItMayHavePoints(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m,k=a v=1 0", "m,k=b v=2 1200000", "m,k=b v=4 1500000", "m,k=a v=8 3540000")
+	c.rollUp("m", "m_1h", time.Hour)
+	c.expire("m", hour(2), hour(1))
+	c.answers("SELECT v FROM m WHERE k = 'b' AND time > 25m", "")
+	c.answers("SELECT sum(v) FROM m WHERE k = 'b' AND time >= 0 AND time < 20m GROUP BY time(10m)", "")
+	c.refuses("SELECT v FROM m WHERE k = 'b' AND time >= 25m", "have expired")
+	c.refuses("SELECT v FROM m WHERE k = 'b' AND time <= 20m", "have expired")
+	c.refuses("SELECT v FROM m WHERE time > 25m", "have expired")
+}

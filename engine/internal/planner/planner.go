@@ -106,6 +106,17 @@ func (t *Tier) Dismiss(windows ...model.Span) {
 	t.Sole, t.Whole = spansOf(t.Sole).minus(windows), spansOf(t.Whole).minus(windows)
 }
 
+// Confine notes that some obstacles have the query's points only within some times, if that takes them out of its way.
+// The finer tables then answer for the rest of those windows, as where one overlaps an empty window of a rollup beside it.
+func Confine(q Query, tiers []Tier, windows Leg, times model.Span) (helps bool) {
+	if len(q.lacking(q.usable(tiers)).overlapping(times)) > 0 {
+		return false
+	}
+	t := &tiers[slices.IndexFunc(tiers, func(t Tier) bool { return t.Table == windows.Table })]
+	t.Sole = spansOf(t.Sole).minus(spanSet{windows.Span}.minus(spanSet{times}))
+	return true
+}
+
 // CutWindows returns those that an end of the query's span cuts, where nothing finer is left.
 func CutWindows(q Query, tiers []Tier) (cut []Leg) {
 	usable := q.usable(tiers)

@@ -70,3 +70,26 @@ func TestAPartlyExpiredWindowOfAClearedRollupHidesNoLatePoint(t *testing.T) {
 		t.Errorf("the afternoon's plan is %v, %v", legs, err)
 	}
 }
+
+// The last expired point is at minute 338, in a file that reached far beyond. So the window from 340 is empty and open.
+func TestAWindowThatOverlapsAnEmptyOneBesideItCausesNoRefusal(t *testing.T) {
+	minutes := func(from, to time.Duration) []model.Span {
+		return []model.Span{{Min: int64(from * time.Minute), Max: int64(to*time.Minute) - 1}}
+	}
+	tiers := Tiers([]Record{
+		{"raw", model.Lineage{}, model.Coverage{Whole: minutes(400, 420), Expired: minutes(300, 400)}, nil},
+		{"15m", model.Lineage{Source: "raw", Grain: 15 * time.Minute}, model.Coverage{Whole: minutes(300, 420), Frozen: minutes(300, 345)}, minutes(315, 345)},
+		{"20m", model.Lineage{Source: "raw", Grain: 20 * time.Minute}, model.Coverage{Whole: minutes(300, 420), Frozen: minutes(300, 340)}, minutes(300, 340)},
+	})
+	q := Query{Span: minutes(320, 380)[0], Step: Step{Every: 20 * time.Minute}}
+	if _, err := Plan(q, tiers); err == nil || !strings.Contains(err.Error(), "05:40:00Z to 1970-01-01T05:44:59") {
+		t.Fatalf("the catalog alone gives %v", err)
+	}
+	obstacles := Obstacles(q, tiers)
+	if len(obstacles) != 1 || Confine(q, tiers, obstacles[0], minutes(338, 341)[0]) || !Confine(q, tiers, obstacles[0], minutes(338, 339)[0]) {
+		t.Fatalf("the obstacles are %v, and should yield only to points before minute 340", obstacles)
+	}
+	if legs, err := Plan(q, tiers); err != nil || legs[0] != (Leg{"20m", 20 * time.Minute, minutes(320, 340)[0]}) {
+		t.Errorf("the plan is %v, %v", legs, err)
+	}
+}

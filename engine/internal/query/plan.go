@@ -104,17 +104,24 @@ func (s *Selector) carrying(sets []map[string]string) Selector {
 	return narrow
 }
 
-// dismissEmpty sets aside the windows that are in a query's way, up to the first that has one of its points.
+// dismissEmpty sets aside the windows that are in a query's way, up to the first that may have one of its points at an instant which no table can answer for.
 func (s *Snapshot) dismissEmpty(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) error {
 	for _, windows := range planner.Obstacles(q, tiers) {
 		counts, err := s.sumUp(ctx, selector, Totals, windows)
 		if model.ReasonOf(err) == model.Invalid { // They are too many to read, and the plan's own refusal says more.
 			return nil
 		}
-		if err != nil || len(counts) > 0 {
+		if err != nil {
 			return err
 		}
-		dismiss(tiers, windows)
+		if len(counts) == 0 {
+			dismiss(tiers, windows)
+			continue
+		}
+		times, err := s.timesIn(ctx, selector, windows)
+		if err != nil || !planner.Confine(q, tiers, windows, times) {
+			return err
+		}
 	}
 	return nil
 }
