@@ -24,7 +24,7 @@ type lastChange struct {
 // saveAndSpoil cuts the power of all writers as soon as a change is saved, and spoils the last batch of some.
 func saveAndSpoil(s *sim.Script, spoiled ...*sim.Node) lastChange {
 	change := s.NewChange()
-	saved := s.Send(s.Leader(), change).Succeeds(promptly)
+	saved := s.Send(s.Leader(), change).Succeeds(time.Second) // A bare majority also waits for the ledger.
 	for _, n := range spoiled {
 		n.SpoilLastBatch()
 	}
