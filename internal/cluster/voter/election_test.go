@@ -2,7 +2,6 @@ package voter_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -272,14 +270,18 @@ func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
 	t.Run("pauses just short of the wait", func(t *testing.T) {
 		s, first, _ := start(t, writers(5))
 		for _, pause := range []time.Duration{35 * ms, 60 * ms, 100 * ms, 180 * ms} {
-			pauseFor(s, s.Leader(), pause)
+			awaitHeartbeat(s, first)
+			pauseFor(s, first, pause)
 		}
-		if s.Leader() != first {
-			known.InSomeSeeds(t, errors.New("a pause that is shorter than the wait cost an election"))
-			return
-		}
+		equal(t, "the leader after its pauses", s.Leader().Name, first.Name)
 		failOverAfterOthersPauses(s).Succeeds(70 * ms)
 	})
+}
+
+// awaitHeartbeat returns as the leader has sent one, so that a pause which begins now is all of its silence.
+func awaitHeartbeat(s *sim.Script, leader *sim.Node) {
+	sent := count(s, raftpb.MsgHeartbeat, leader)
+	s.Await("a heartbeat", promptly, func() bool { return *sent > 0 })
 }
 
 func pauseFor(s *sim.Script, n *sim.Node, pauses ...time.Duration) {
@@ -357,13 +359,18 @@ func TestASickWriterWithTheOnlyFullLogStillStands(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	followers[0].Load = 2
 	s.Drop(raftpb.MsgApp, leader, followers[1])
-	first := s.Commit(leader)
-	first.Succeeds(38 * ms) // The wait for the straggler and a tick, a call of up to 15 ms, the sync and the hops.
-	known.InSomeSeeds(t, beyond("the time of a change", first.Took, promptly))
+	s.Commit(leader).Succeeds(38 * ms) // The wait for the straggler and a tick, a call of up to 15 ms, the sync and the hops.
 	s.Run(100 * ms)
 
 	leader.Crash()
 	equal(t, "the new leader", s.AwaitSuccessor(leader, 3*time.Second).Leader, followers[0].Name)
+}
+
+func TestAChangeWaitsForOneCallAfterAStraggler(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Manners.Even, leader.BucketLatency = true, 7*ms
+	s.Drop(raftpb.MsgApp, leader, followers[1])
+	s.Commit(leader).Succeeds(promptly)
 }
 
 // Each of two writers ranks itself first, since each hears that the other is strained.

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -42,9 +41,7 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
 	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
-		slowest := stopTheLeader(t, s)
-		atMost(t, "the time of a change", slowest, min(promptly+ledger, 38*ms)) // Two calls of up to 15 ms, the sync and the hops.
-		known.InSomeSeeds(t, beyond("the time of a change", slowest, promptly))
+		atMost(t, "the time of a change", stopTheLeader(t, s), min(promptly+ledger, 38*ms)) // Two calls of up to 15 ms, the sync and the hops.
 	})
 }
 

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // These tests give all writers one hardship, which must neither stop the service nor move the lead.
@@ -57,7 +57,7 @@ func commitOnSlowDisks(t *testing.T, seed uint64, sync time.Duration) (replies [
 
 // An election there takes up to four syncs, and a busy machine makes such pauses often.
 func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
-	s, leader, _ := start(t, writers(3))
+	s, leader, f := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.Sync = 2400 * ms })
 	s.Run(20 * time.Second)
 	for _, pause := range []time.Duration{150 * ms, 400 * ms} {
@@ -66,15 +66,17 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 		s.HoldTerm(5 * time.Second)
 	}
 	// A follower waits for a third of its usual sync, and its last few may have been quick.
-	term := leader.Status().Term
+	const pause = 700 * ms
+	term, allowed := leader.Status().Term, 0
 	leader.Pause()
-	s.After(700*ms, leader.Resume)
-	s.Run(5 * time.Second)
-	all(s, func(n *sim.Node) {
-		terms := int(n.Status().Term - term)
-		atMost(t, "new terms", terms, 1)
-		known.InSomeSeeds(t, beyond("new terms", terms, 0))
-	})
+	for range pause / ms {
+		if s.Run(ms); max(f[0].UsualSync(), f[1].UsualSync())/3 <= pause+2*timers.Heartbeat {
+			allowed = 1
+		}
+	}
+	leader.Resume()
+	s.Run(5*time.Second - pause)
+	all(s, func(n *sim.Node) { atMost(t, "new terms", int(n.Status().Term-term), allowed) })
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
@@ -295,17 +297,18 @@ func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
 	for _, pause := range []time.Duration{200 * ms, 600 * ms} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			s, _, _ := start(t, writers(5))
-			term := s.View().Position().Term
-			for range 12 {
-				all(s, func(n *sim.Node) {
-					n.Pause()
-					s.Run(pause)
-					n.Resume()
-					s.Run(time.Second)
-				})
+			// A writer learns only once it has had such a pause as a follower: see TestPausesThatFollowTheLeadSoonCostNoTerm.
+			// So the first round passes over the leader until most have.
+			term, taught := s.View().Position().Term, 0
+			for _, n := range slices.Repeat(s.Nodes, 12) {
+				if n != s.Leader() {
+					taught++
+				} else if 2*taught < len(s.Nodes) {
+					continue
+				}
+				pauseFor(s, n, pause)
 			}
-			// The lead may move on in step with the pauses. No writer then has one as a follower, and none learns.
-			known.InSomeSeeds(t, beyond("new terms", s.View().Position().Term-term, 3))
+			atMost(t, "new terms", int(s.View().Position().Term-term), 1)
 		})
 	}
 }

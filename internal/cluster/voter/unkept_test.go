@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -95,4 +98,56 @@ func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 		late = fmt.Errorf("no change was saved for %v", took)
 	}
 	known.Bug(t, late)
+}
+
+// The followers count from the last heartbeat, which may be nearly 10 ms old as the pause begins.
+func TestAPauseJustShortOfTheWaitCostsNoTerm(t *testing.T) {
+	t.Parallel()
+	var terms uint64
+	for seed := range uint64(4) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, term := s.Leader(), s.LastTerm().Term
+		awaitHeartbeat(s, leader)
+		s.Run(timers.Heartbeat - 2*ms)
+		pauseFor(s, leader, timers.MinSilence-ms)
+		terms += s.LastTerm().Term - term
+	}
+	known.Bug(t, beyond("new terms", terms, 0))
+}
+
+func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
+	s.Run(10 * time.Second)
+	term := leader.Status().Term
+	pauseFor(s, leader, 700*ms)
+	s.Run(5 * time.Second)
+	known.Bug(t, beyond("new terms", leader.Status().Term-term, 0))
+}
+
+// No writer has such a pause as a follower, so none learns from them.
+func TestPausesThatFollowTheLeadSoonCostNoTerm(t *testing.T) {
+	s, _, _ := start(t, writers(5))
+	term := s.View().Position().Term
+	for range 5 {
+		pauseFor(s, s.Leader(), 200*ms)
+	}
+	known.Bug(t, beyond("new terms", s.View().Position().Term-term, 3))
+}
+
+// The change waits for the straggler, and then for one of the bucket's slower calls. That is late in about every other seed.
+func TestAFollowerThatFallsSilentDelaysNoChangeByMoreThanAHandover(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var worst time.Duration
+	for seed := range uint64(24) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, followers := s.Writers()
+		s.Manners.Even, leader.BucketLatency = true, 15*ms
+		s.Drop(raftpb.MsgApp, leader, followers[1])
+		change := s.Commit(leader)
+		change.Succeeds(38 * ms)
+		worst = max(worst, change.Took)
+	}
+	known.Bug(t, beyond("the time of a change", worst, promptly))
 }

@@ -7,7 +7,6 @@
 package known
 
 import (
-	"os"
 	"testing"
 )
 
@@ -20,23 +19,4 @@ func Bug(t testing.TB, wrong error) {
 		return
 	}
 	t.Logf("expected to fail: %v", wrong)
-}
-
-// Missed begins what InSomeSeeds logs.
-const Missed = "expected to fail in some seeds: "
-
-// Reseeded is the variable that is set while scripts are played in other seeds than their own.
-const Reseeded = "KEELSON_TEST_RESEEDED"
-
-// InSomeSeeds takes the result of a script that the bug fails in only some seeds. Its own seeds must pass.
-// The script must be among those that sim.Reseed plays, which bounds the share of the others that fail.
-func InSomeSeeds(t testing.TB, wrong error) {
-	t.Helper()
-	switch {
-	case wrong == nil:
-	case os.Getenv(Reseeded) == "":
-		t.Error(wrong)
-	default:
-		t.Logf("%s%s: %v", Missed, t.Name(), wrong)
-	}
 }

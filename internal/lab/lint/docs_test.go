@@ -53,7 +53,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	issues := read(t, "docs/known-issues.md")
-	marked := regexp.MustCompile(`\sknown\.(Bug|InSomeSeeds)\(`)
+	marked := regexp.MustCompile(`\sknown\.Bug\(`)
 	for _, file := range files(t, "*_test.go") {
 		for _, function := range strings.Split(read(t, file), "\nfunc ")[1:] {
 			name, _, _ := strings.Cut(function, "(")

@@ -75,7 +75,9 @@ func (b bucketClient) request(ctx context.Context, what string, serve serving) (
 		defer func() { c.tracef(n.Name, "%s, since %.3f: %v", what, began.Seconds(), err) }()
 	}
 	return p.answer(ctx, func(done func(error)) {
-		n.Requests++
+		if n.Requests++; strings.Contains(what, jobs.CheckpointPrefix) {
+			n.checkpointRequests++
+		}
 		var m mishap
 		switch {
 		case n.BucketDown:

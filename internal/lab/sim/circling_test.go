@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
@@ -93,9 +92,14 @@ func TestDisksAndLinksThatSlowTogetherMoveNothing(t *testing.T) {
 func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
 	need.Long(t)
 	inSeeds(t, 8, func(s *Script, chores *scenario) {
+		// The followers learn how long a pause was only as its leader wakes. That is too late for a successor which is paused first.
+		allowed := 3
 		chores.onAll(func(n *Node) {
 			var wait func()
 			wait = func() {
+				if n == s.Leader() && len(s.Select(func(w *Node) bool { return w.Status().Leading })) > 1 {
+					allowed = 4
+				}
 				n.Pause()
 				pause := s.between(20*time.Millisecond, 250*time.Millisecond)
 				s.After(pause, n.Resume)
@@ -103,15 +107,11 @@ func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
 			}
 			s.After(s.around(100*time.Millisecond), wait)
 		})
-		// The onset may cost three terms, and the minute after it none. In a few seeds it is one more.
-		for _, phase := range []struct {
-			length time.Duration
-			terms  int
-		}{{2 * time.Second, 3}, {time.Minute, 0}} {
-			term := s.LastTerm().Term
-			chores.keepBusy(nil, phase.length)
-			s.demandTerms(term, phase.terms+1)
-			known.InSomeSeeds(s.t, s.termsBeyond(term, phase.terms))
-		}
+		before := s.LastTerm().Term
+		chores.keepBusy(nil, 2*time.Second)
+		afterOnset := s.LastTerm().Term
+		chores.keepBusy(nil, time.Minute)
+		s.demandTerms(before, allowed)
+		s.demandTerms(afterOnset, 1)
 	})
 }

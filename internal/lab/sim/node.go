@@ -73,6 +73,8 @@ type Node struct {
 	dropsData bool
 	// denied holds parts of the keys that it may not write.
 	denied []string
+	// checkpointRequests counts those of Requests that are for checkpoints.
+	checkpointRequests int
 	// unreadable, unless it is empty, begins the keys that it cannot read.
 	unreadable string
 	// mishapAt is when it last made a request to the bucket that failed, or took seconds.

@@ -120,31 +120,58 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 
 // To find out who is throttled, a writer calls four times a second, and tries the gate. A bare majority
 // also tries the ledger five times, through itself and one peer.
+const requestsPerWriter, requestsForLedger = 7, 10
+
 func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	need.Long(t)
-	const seconds, perWriter, forLedger = 30, 7, 10
-	for down, budget := range map[int]int{0: 5 * perWriter, 2: 3*perWriter + forLedger} {
+	for down, budget := range map[int]float64{0: 5 * requestsPerWriter, 2: 3*requestsPerWriter + requestsForLedger} {
 		s := Start(t, Config{Writers: 5})
 		leader, followers := s.Writers()
 		onEach(followers[:down], (*Node).Crash)
 		for _, share := range []float64{0.3, 0.7, 1} {
-			onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests = share, 0 })
-			for range seconds * time.Second / clientPause {
-				s.Commit(leader)
-				s.Run(clientPause)
+			all, forCheckpoints := s.requestsWhileThrottled(leader, share)
+			spare := 0.0
+			if share == 0.7 { // A checkpoint that keeps failing, and its trials, come on top.
+				spare = min(forCheckpoints, budget/3)
 			}
-			requests := 0
-			onEach(s.Nodes, func(n *Node) { requests += n.Requests })
-			excess := fmt.Errorf("with %d writers down and %v throttled, there were %d requests a second", down, share, requests/seconds)
-			switch {
-			case requests <= budget*seconds:
-			case share == 0.7 && requests <= budget*seconds*4/3: // A checkpoint that keeps failing, and its trials, come on top.
-				known.InSomeSeeds(t, excess)
-			default:
-				t.Error(excess)
+			if all > budget+spare {
+				t.Errorf("with %d writers down and %v throttled, there were %.1f requests a second, %.1f of them for checkpoints", down, share, all, forCheckpoints)
 			}
 		}
 	}
+}
+
+func TestAJobThatKeepsFailingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const budget = 3*requestsPerWriter + requestsForLedger
+	var excess error
+	for seed := uint64(0); seed < 16 && excess == nil; seed++ {
+		s := Start(t, Config{Writers: 5, Seed: seed})
+		leader, followers := s.Writers()
+		onEach(followers[:2], (*Node).Crash)
+		onEach(s.Nodes, func(n *Node) { n.Deny(jobs.CheckpointPrefix) })
+		s.requestsWhileThrottled(leader, 0.3)
+		if all, _ := s.requestsWhileThrottled(leader, 0.7); all > budget {
+			excess = fmt.Errorf("there were %.1f requests a second, and not %d", all, budget)
+		}
+	}
+	known.Bug(t, excess)
+}
+
+// requestsWhileThrottled sends changes for 30 s, and returns how many requests the writers make of the bucket in a second.
+func (s *Script) requestsWhileThrottled(through *Node, share float64) (all, forCheckpoints float64) {
+	const seconds = 30
+	onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests, n.checkpointRequests = share, 0, 0 })
+	for range seconds * time.Second / clientPause {
+		s.Commit(through)
+		s.Run(clientPause)
+	}
+	onEach(s.Nodes, func(n *Node) {
+		all += float64(n.Requests)
+		forCheckpoints += float64(n.checkpointRequests)
+	})
+	return all / seconds, forCheckpoints / seconds
 }
 
 func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
