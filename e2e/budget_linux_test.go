@@ -96,6 +96,7 @@ func events(table string, part int) string {
 }
 
 func TestACompactorRunsAsManyMergesAsFitItsMemory(t *testing.T) {
+	t.Parallel()
 	needSmallMemory(t)
 	c, first := start(t, local.Config{Writers: 1}), map[string]model.ID{}
 	for _, table := range []string{"a", "b", "c", "d"} {
@@ -153,6 +154,7 @@ func TestAWriterRefusesTheWritesAndQueriesThatDoNotFitItsMemory(t *testing.T) {
 }
 
 func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
+	t.Parallel()
 	needSmallMemory(t)
 	c := start(t, local.Config{Writers: 1, Flags: []string{"--memory", fmt.Sprint(smallMemory)}})
 	client := c.client()
@@ -173,6 +175,7 @@ func TestASmallWriterKeepsLittleOfItsLog(t *testing.T) {
 
 // The original holds each text once, and its copy is dozens of times as large.
 func TestTheLeastWriterDeletesFromAnOriginalWithALargeDictionary(t *testing.T) {
+	t.Parallel()
 	needSmallMemory(t)
 	type row struct {
 		At      time.Time `parquet:"at,timestamp(microsecond)"`
@@ -272,6 +275,7 @@ func TestACatalogDoesNotOutgrowAMajorityOfSmallerFollowers(t *testing.T) {
 }
 
 func TestACatalogDoesNotOutgrowOneSmallerFollower(t *testing.T) {
+	t.Parallel()
 	c, small := startUnequal(t, 1)
 	client := c.client(c.writersBut(small[0])...)
 	for range 250 {

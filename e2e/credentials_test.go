@@ -69,6 +69,7 @@ func TestATokenInUseIsNamedBeforeItExpires(t *testing.T) {
 }
 
 func TestStatusWarnsUntilEveryCertificateInUseIsRenewed(t *testing.T) {
+	t.Parallel()
 	need.Long(t)
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1, TLS: true})
 	awaitAtEachWriter := func(phrase string) {

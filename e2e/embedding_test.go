@@ -12,6 +12,7 @@ import (
 
 // The example is the last release's, with its own test. Only its module files are today's, as `go mod tidy` would leave them.
 func TestTheLastReleasesExampleDatabaseRunsOnThisTree(t *testing.T) {
+	t.Parallel()
 	need.Long(t)
 	releases := localtest.Releases()
 	example := filepath.Join(releases[len(releases)-1].Source(t), "examples", "tally")

@@ -18,6 +18,7 @@ import (
 )
 
 func TestClientsAreToldThatEveryWritersDiskIsFull(t *testing.T) {
+	t.Parallel()
 	need.Long(t)
 	disks := map[string]*fault.Disk{"writer-1": {}, "writer-2": {}, "writer-3": {}}
 	setDisks := func(state fault.DiskState) {

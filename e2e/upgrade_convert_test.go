@@ -98,6 +98,7 @@ func (c cluster) checkNothingSetAside() {
 
 // The work goes on knocking throughout, and must find all that it was ever told was saved.
 func TestAnOldClusterIsConvertedThroughCrashes(t *testing.T) {
+	t.Parallel()
 	fromEachOlderRelease(t, func(t *testing.T, b builds) {
 		c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 		w, writers := c.startWork(true), c.Nodes(model.Writer)
@@ -158,6 +159,7 @@ func TestAnOldClusterIsConvertedThroughCrashes(t *testing.T) {
 
 // The operator rolls out of habit, and leaves the old leader running to the end.
 func TestAnOldNodeThatRunsOnThroughAConversionDoesNoHarm(t *testing.T) {
+	t.Parallel()
 	fromEachOlderRelease(t, func(t *testing.T, b builds) {
 		c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 		w := c.startWork(true)

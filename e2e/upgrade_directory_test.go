@@ -17,6 +17,7 @@ import (
 
 // The writer is alone and is always killed, so each saved file can only have come from its log.
 func TestTheLogCrossesBuildsUntilItIsUpgraded(t *testing.T) {
+	t.Parallel()
 	fromEachServedRelease(t, theLogCrossesBuildsUntilItIsUpgraded)
 }
 

@@ -51,6 +51,7 @@ func (c cluster) cutPower(rig *fault.Rig) {
 
 // Each step gives one node the other build, by a restart that a fault may replace or accompany.
 func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
+	t.Parallel()
 	fromEachServedRelease(t, aRollForwardAndBackSurvivesFaults)
 }
 
@@ -112,6 +113,7 @@ func aRollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
 
 // The open jobs' uploads arrive late, when the other build has taken over.
 func TestTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T) {
+	t.Parallel()
 	fromEachServedRelease(t, theOtherBuildResumesAfterAPowerCutWithJobsOpen)
 }
 

@@ -143,6 +143,7 @@ func (c cluster) leadWith(writer *local.Node) {
 }
 
 func TestRunbookUpgradeAndRollBack(t *testing.T) {
+	t.Parallel()
 	fromEachServedRelease(t, runbookUpgradeAndRollBack)
 }
 

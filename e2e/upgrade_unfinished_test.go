@@ -163,6 +163,7 @@ func unfinishedMaintenanceSurvivesARoll(t *testing.T, b builds) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
+	t.Parallel()
 	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u := leaveUnfinished(t, b)
@@ -176,6 +177,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesBackup(t *testing.T) {
+	t.Parallel()
 	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u, backup := leaveUnfinished(t, b), filepath.Join(t.TempDir(), "backup")
@@ -186,6 +188,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesBackup(t *testing.T) {
 }
 
 func TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint(t *testing.T) {
+	t.Parallel()
 	fromEachRelease(t, anyLevel, func(t *testing.T, b builds) {
 		t.Parallel()
 		u := leaveUnfinished(t, b)
