@@ -36,6 +36,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			}
 			need.Long(t)
 			if i >= firstFewPlants && !*everyPlant {
+				t.Parallel()
 				patched.Compile()
 				t.Skip("run with -plants")
 			}

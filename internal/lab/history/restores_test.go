@@ -125,6 +125,7 @@ func TestPlantedRestoreBugsAreFound(t *testing.T) {
 			}
 			need.Long(t)
 			if i > 0 && !*everyPlant {
+				t.Parallel()
 				patched.Compile()
 				t.Skip("run with -plants")
 			}

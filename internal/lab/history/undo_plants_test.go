@@ -45,6 +45,7 @@ func TestPlantedBugsOfALiveUndoAreFound(t *testing.T) {
 			patched.Replace(filepath.Join("..", "..", p.file), p.old, p.replacement)
 			need.Long(t)
 			if i > 0 && !*everyPlant {
+				t.Parallel()
 				patched.Compile()
 				t.Skip("run with -plants")
 			}
