@@ -135,6 +135,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The fifth release beside the fourth](figures-of-the-fifth-release.md): At which commits were the present figures measured?
 - [Figures of earlier commits](figures.md): What was measured before the present figures?
 - [On separate machines](separate-machines.md): What did one machine hide?
+- [Where the time goes](where-the-time-goes.md): How far is the main job from the hardware's limit at full size, and what gives way first?
 - [The fleet's slow saves](fleet-tails.md): Why did saves slow down beside 400 readers, and with a zone lost?
 - [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
 - [The review of the code](code-review.md): What was written twice, or left over?
