@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -137,16 +139,24 @@ func TestReplay(t *testing.T) {
 
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	need.Long(t)
-	var previous uint64
-	for seed := range uint64(12) {
-		var traces [2]strings.Builder
-		a, b, untraced := Explore(seed, &traces[0], true), Explore(seed, &traces[1], true), Explore(seed, nil, false)
-		if traces[0].String() != traces[1].String() || a.Digest != b.Digest || a.Digest != untraced.Digest {
-			t.Errorf("seed %d gave different runs", seed)
+	t.Parallel()
+	var digests [12]uint64
+	t.Run("seed", func(t *testing.T) {
+		for seed := range uint64(len(digests)) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				first, second := sha256.New(), sha256.New()
+				a, b, untraced := Explore(seed, first, true), Explore(seed, second, true), Explore(seed, nil, false)
+				if !bytes.Equal(first.Sum(nil), second.Sum(nil)) || a.Digest != b.Digest || a.Digest != untraced.Digest {
+					t.Error("it gave different runs")
+				}
+				digests[seed] = a.Digest
+			})
 		}
-		if a.Digest == previous {
+	})
+	for seed := 1; seed < len(digests); seed++ {
+		if digests[seed] == digests[seed-1] {
 			t.Errorf("seeds %d and %d gave the same run", seed-1, seed)
 		}
-		previous = a.Digest
 	}
 }

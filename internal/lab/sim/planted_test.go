@@ -20,8 +20,8 @@ var (
 	plantSeeds = flag.Int("plant-seeds", 5000, "how many seeds may pass before a planted bug counts as missed")
 )
 
-// mostBuilds bounds the memory of the builds that run side by side. A search of seeds takes every core by itself.
-var mostBuilds = max(runtime.GOMAXPROCS(0)/2, 2)
+// mostBuilds bounds the memory of the builds that run side by side.
+var mostBuilds = max(runtime.GOMAXPROCS(0)/3, 2)
 
 // edit replaces text, which must occur once, in a file under internal.
 type edit struct{ file, old, replacement string }
@@ -42,13 +42,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(p.name, func(t *testing.T) {
 			patched := p.patch(t) // Even a plant that is skipped must still fit the code.
 			need.Long(t)
-			if p.promise != "" && (i < len(essentialPlants) || *everyPlant) {
-				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, patched) })
-			}
 			t.Parallel()
 			builds <- struct{}{}
 			defer func() { <-builds }()
 			patched.Compile()
+			if p.promise != "" && (i < len(essentialPlants) || *everyPlant) {
+				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, patched) })
+			}
 			if len(p.scripts) > 0 {
 				t.Run("scripts", func(t *testing.T) { p.runScripts(t, patched) })
 			}
