@@ -29,6 +29,9 @@ The planner computes eight functions from summaries. With a condition on a field
 
 The last three were the planner's own fault. A rollup keeps no first value that is a string, so `sum(v) / 2` was 4.5 from a rollup and 4 from raw points.
 
+That was not the end. Other seeds showed 4 more in 4,800. Three came of the first change: all calls on a field shared one type, so under a condition `count(v)` beside `sum(v)` skipped the strings, and `mean(v)` beside `first(v)` could cut floats to integers.
+Each call now has its own type, and the test more often gives two calls one field. The fourth was older: the planner showed a sum of -3 as 18446744073709551613 if its step began and ended with unsigned values. It had looked at a minimum that a sum does not read.
+
 To give each picked value its own type, and convert nothing, was weighed first. It would have made the values agree, but not `fill` or the refusals, which go by the column's type.
 
 **What remains.** `sum(v::float)` of integers past 2^53 is rounded once by the planner, and at each point by the evaluator, so the last digit can differ. The test has no such values.

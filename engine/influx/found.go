@@ -31,10 +31,11 @@ func (s *selection) noteKinds(r *read) error {
 		if err != nil {
 			return err
 		}
+		in.used = r.keepingIntegerType(in.field.Val, kinds)
 		r.found[in.field.Val] |= kinds
 	}
-	if r.subquery != nil {
-		r.keepIntegerTypes()
+	for name, kinds := range r.found {
+		r.found[name] = r.keepingIntegerType(name, kinds)
 	}
 	return nil
 }
@@ -145,17 +146,19 @@ func (s *selection) kindsAsPlanned(in *input) (kinds names.Kinds, _ error) {
 	return kinds, s.meter.err
 }
 
-// keepIntegerTypes gives a subquery's column of integers its own type, though some values may have outgrown it, as a negative one
+// keepingIntegerType gives a subquery's column of integers its own type, though some values may have outgrown it, as a negative one
 // among unsigned ones has. To widen the column to a float would round the others, and refuse their bits.
-func (r *read) keepIntegerTypes() {
+func (r *read) keepingIntegerType(name string, kinds names.Kinds) names.Kinds {
 	integers := kindsOf(influxql.Integer) | kindsOf(influxql.Unsigned)
-	for name, kinds := range r.found {
-		column := slices.Index(r.subquery.columnNames, name)
-		if column < 0 || kinds&integers == 0 {
-			continue
-		}
-		if t, _ := typeOf(r.subquery.written[column], r.subquery.settled); isIntegerType(t) {
-			r.found[name] = kinds&^integers | kindsOf(t)
-		}
+	if r.subquery == nil || kinds&integers == 0 {
+		return kinds
 	}
+	column := slices.Index(r.subquery.columnNames, name)
+	if column < 0 {
+		return kinds
+	}
+	if t, _ := typeOf(r.subquery.written[column], r.subquery.settled); isIntegerType(t) {
+		return kinds&^integers | kindsOf(t)
+	}
+	return kinds
 }

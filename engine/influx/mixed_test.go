@@ -129,8 +129,12 @@ func mixedLines(d draws) (lines []string) {
 
 // mixedStatement returns one with a place for a further condition.
 func mixedStatement(d draws) string {
+	field := 1 + d.IntN(31)
 	call := func() string {
-		return fmt.Sprintf("%s(f%d%s)", d.oneOf("first", "last", "first", "last", "min", "max", "sum", "spread", "mean", "count"), 1+d.IntN(31), d.maybe(8, "::float"))
+		if d.IntN(2) == 0 {
+			field = 1 + d.IntN(31)
+		}
+		return fmt.Sprintf("%s(f%d%s)", d.oneOf("first", "last", "first", "last", "min", "max", "sum", "spread", "mean", "count"), field, d.maybe(8, "::float"))
 	}
 	from := 30 * d.IntN(12)
 	where := fmt.Sprintf(" FROM m WHERE time >= %ds AND time < %ds%%s", from, from+30+30*d.IntN(12))
@@ -140,4 +144,24 @@ func mixedStatement(d draws) string {
 	}
 	where += " GROUP BY time(" + d.oneOf("30s", "1m", "2m", "4m") + ")" + d.maybe(2, ", k") + d.oneOf("", " fill(0)", " fill(1.5)", " fill(previous)", " fill(linear)", " fill(none)")
 	return d.oneOf("SELECT "+columns+where, "SELECT "+columns+where, "SELECT difference("+call()+")"+where, "SELECT last(v), count(v) FROM (SELECT "+call()+" AS v"+where+")")
+}
+
+func TestNoCallChangesTheValuesOfAnotherOnItsField(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=1i,ok=1 1", `m v="n/a",ok=1 2`, "m v=0.5,ok=1 3", `m v="off",ok=1 4`)
+	for _, from := range []string{"m", "m WHERE ok = 1", "(SELECT v FROM m)"} {
+		c.shows("SELECT count(v) FROM "+from, `[4]`)
+		c.shows("SELECT count(v), sum(v) FROM "+from, `[4,1.5]`)
+		c.shows("SELECT mean(v), first(v) FROM "+from, `[0.75,1]`)
+		c.shows("SELECT mean(v), last(v) FROM "+from, `[0.75,"off"]`)
+	}
+}
+
+func TestANegativeSumBetweenUnsignedValuesKeepsItsSign(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=1u 1", "m v=-5i 2", "m v=1u 3")
+	c.shows("SELECT sum(v) FROM m", `[-3]`)
+	c.shows("SELECT sum(v), min(v) FROM m", `[-3,-5]`)
 }

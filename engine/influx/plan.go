@@ -57,6 +57,8 @@ type input struct {
 	rowsWanted int
 
 	read *read
+	// used has the kinds of the values that decide its type. No other input of the same field does.
+	used names.Kinds
 	// valueType is the one type that the field's points are given, once they are read.
 	valueType influxql.DataType
 	// fillType differs from that only among strings. A step is filled as one of the other values, if there are any.

@@ -17,9 +17,9 @@ type sample struct {
 	column influxql.DataType
 }
 
-// converted returns the sample in the type of its column. An integer that has outgrown that must not wrap around.
+// converted returns the sample in the type of its column. A number that has outgrown a column of integers must not be cut to fit it.
 func (s sample) converted() sample {
-	if !isInteger(s.Point) || !isIntegerType(s.column) {
+	if !isNumber(dataTypes[s.Kind]) || !isIntegerType(s.column) {
 		s.Point = convert(s.Point, s.column)
 	}
 	return s

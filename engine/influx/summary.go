@@ -134,7 +134,11 @@ func tellingKinds(in *input) query.Needs {
 // integerKind tells apart the kinds that a summary counts alike. A row's own first and last points count for more than the field's other kinds.
 // Among strings they do not, since a rollup may lack them there, and the answer would depend on the table.
 func integerKind(row *query.Row, kinds names.Kinds, function string) points.Kind {
-	if own := row.Last.Kind; !kinds.Has(points.Text) && own == row.First.Kind && (own == points.Unsigned || own == points.Boolean && row.Max <= 1) && row.Min >= 0 {
+	least, most := row.Min, row.Max
+	if function == "sum" { // Its bounds may not have been read, and only its sign matters.
+		least, most = row.Total(), 0
+	}
+	if own := row.Last.Kind; !kinds.Has(points.Text) && own == row.First.Kind && (own == points.Unsigned || own == points.Boolean && most <= 1) && least >= 0 {
 		kinds = names.Kinds(0).With(own)
 	}
 	switch {

@@ -177,7 +177,7 @@ func (p *plan) settleFoundTypes() error {
 			in.valueType = in.typeFor(pooled[in.field.Val])
 			in.fillType = in.valueType
 			if in.valueType == influxql.String && !isCast(in.field.Type) {
-				in.fillType = cmp.Or(widest(in.read.found[in.field.Val]), in.valueType)
+				in.fillType = cmp.Or(widest(in.used), in.valueType)
 			}
 			if err := in.checkType(c, in.valueType); err != nil {
 				return err
@@ -208,13 +208,13 @@ func (p *plan) operandTypes() []operandType {
 // typeFor goes by the input's own source. If a function can use none of its values, the kinds of all sources decide,
 // so that one table of strings does not have a statement about many refused.
 func (in *input) typeFor(pooled names.Kinds) influxql.DataType {
-	own := cmp.Or(in.read.found[in.field.Val], in.declared[in.field.Val], pooled)
+	own := cmp.Or(in.used, in.declared[in.field.Val], pooled)
 	switch {
 	case !isField(in.field):
 		return influxql.Unknown
 	case isCast(in.field.Type):
 		return in.field.Type
-	case in.takes == anyValue && own.Has(points.Text):
+	case in.function == "count", in.takes == anyValue && own.Has(points.Text):
 		return influxql.String
 	case accepts(in.takes, widest(own)):
 		return widest(own)
