@@ -53,6 +53,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 
 - [Fields that need no level](fields-without-a-level.md): What may a build store before an upgrade is finished?
 - [The fence](fence.md): How is a former leader kept from the bucket?
+- [Uploads that arrive late](late-uploads.md): Why does each request of a job have a key of its own, and what stops the late upload of a write?
 - [The takeover](takeover.md): How does a new leader begin maintenance in few round trips?
 - [Rollup windows](rollup-windows.md): How is due work recorded?
 - [Frozen windows, and what a file has seen](rollup-records.md): What happens to a rollup when its raw rows go?

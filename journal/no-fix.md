@@ -177,6 +177,8 @@ To count them by the certificate's name too would confine a thief to the readers
 Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted
 or never applied to it, so its upload is taken when it wakes. P3 says that this cannot follow the new term's first swap of the head, and no job lands without one. A head for each table would narrow P3 to that table, and not keep it.
 
+The expiry of signatures could bound the wait at 15 minutes, if each job's uploads were signed for the time of its last gate. That would still hold up every table, and would rest P3 on the store's clock, which the check at the start does not demand. It was not built.
+
 A second model could not refute this for an absent key whose job passed the gate. It found [two cases that need no seal](bugs/needless-seals.md).
 
 ## Ids after a gap that nobody lived through

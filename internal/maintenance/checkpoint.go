@@ -82,7 +82,7 @@ func (l *leader) uploadCheckpoint(ctx context.Context, job *logpb.Job, draft che
 	for packs := range slices.Chunk(draft.Packs, checkpointWidth) {
 		var objects []object
 		for _, pack := range packs {
-			objects = append(objects, object{pack.Name(), pack.Bytes()})
+			objects = append(objects, object{key: pack.Name(), body: pack.Bytes()})
 		}
 		if err := l.uploadAll(ctx, job, objects); err != nil {
 			return err
@@ -92,7 +92,7 @@ func (l *leader) uploadCheckpoint(ctx context.Context, job *logpb.Job, draft che
 	if err != nil {
 		return err
 	}
-	return l.uploadAll(ctx, job, []object{{job.Outputs[0], manifest}})
+	return l.uploadAll(ctx, job, []object{{key: job.Outputs[0], body: manifest}})
 }
 
 func ordersOf(view *state.View) uint64 {

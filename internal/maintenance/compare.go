@@ -106,7 +106,7 @@ func (c *comparisons) compareRewrites(ctx context.Context, objects model.Objects
 
 // task returns what the executor is asked for the merge. striped is set if it plans merges by stripes.
 func (m merge) task(view *state.View, striped bool) model.RewriteTask {
-	task := model.RewriteTask{Inputs: m.inputs, Budget: model.Budget{Files: min(max(len(m.claim.Outputs), 1), model.StripeCount)}}
+	task := model.RewriteTask{Inputs: m.inputs, Budget: model.Budget{Files: min(max(jobs.PlannedOutputs(m.claim), 1), model.StripeCount)}}
 	if striped {
 		task.StripeTag = view.Jobs().Table(m.claim.Table).StripeTag
 		for _, file := range m.inputs {

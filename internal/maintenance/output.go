@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 var errSealed = errors.New("the key has been sealed")
@@ -25,13 +24,9 @@ func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object
 		}
 	})
 	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
-		w.amend(job.Id, func(own *ownedJob) { own.unsettled++ })
 		err := w.upload(ctx, store, job, o)
 		if err == nil {
 			step.advance(0)
-		}
-		if denied := transfer.NotApplied(err) && errors.Is(err, bucket.ErrDenied); denied || err == nil {
-			w.amend(job.Id, func(own *ownedJob) { own.unsettled, own.denied = own.unsettled-1, own.denied || denied })
 		}
 		return err
 	})
@@ -46,10 +41,7 @@ func sizeOf(objects []object) (size int64) {
 
 // upload creates a reserved key. Only its job writes content there, so any other object is a seal.
 func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Job, o object) error {
-	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body})
-	if reply.Unanswered {
-		w.noteUnanswered(job.Id, o.key)
-	}
+	err := w.create(ctx, store, job, o)
 	if errors.Is(err, bucket.ErrPrecondition) {
 		w.countFenced()
 		err = errSealed
@@ -73,9 +65,9 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 	return err
 }
 
-// sealOutputs returns the keys that had an object already.
-func (w *worker) sealOutputs(ctx context.Context, job *logpb.Job) (taken []string, err error) {
-	return w.keysWhere(job.Outputs, func(key string) (bool, error) { return w.seal(ctx, key) })
+// sealKeys returns those that had an object already.
+func (w *worker) sealKeys(ctx context.Context, keys []string) (taken []string, err error) {
+	return w.keysWhere(keys, func(key string) (bool, error) { return w.seal(ctx, key) })
 }
 
 // withContent returns the keys that are seen to have an object which is no seal. The sweep finds any other.
@@ -107,24 +99,4 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 		return false, fmt.Errorf("seal %s: %w", key, err)
 	}
 	return taken, nil
-}
-
-// reseal seals the deleted keys that a copy of their upload may still reach. If that has come in between, the
-// collection fails, and the next one deletes it.
-func (w *worker) reseal(ctx context.Context, deleted []string) (unsealed []string, err error) {
-	view := w.Replica.View()
-	keys := view.Jobs().Unanswered(deleted)
-	slices.Sort(keys)
-	// A key may have been buried twice, and its first seal would pass for such a copy.
-	return w.keysWhere(slices.Compact(keys), func(key string) (bool, error) {
-		id, err := model.KeyID(key)
-		if err != nil || !needsSeal(id, view) {
-			return false, nil
-		}
-		taken, err := w.seal(ctx, key)
-		if taken {
-			err = fmt.Errorf("%s was written again before it could be sealed", key)
-		}
-		return err != nil, err
-	})
 }

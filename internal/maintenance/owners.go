@@ -1,9 +1,6 @@
 package maintenance
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 // owners knows the jobs that a task of this node is responsible for.
 type owners struct {
@@ -13,11 +10,7 @@ type owners struct {
 
 type ownedJob struct {
 	stalled bool
-	// unsettled counts its uploads that may yet land, and denied is set once the bucket has denied one.
-	unsettled int
-	denied    bool
-	// unanswered holds the keys that have an object, and that another copy of its upload may still reach.
-	unanswered []string
+	sentKeys
 }
 
 func (o *owners) own(id []byte) {
@@ -56,21 +49,6 @@ func (o *owners) markStalled(id []byte) (first bool) {
 
 // onlyDenied reports whether the bucket has denied an upload of an owned job, and none can land any more.
 func (o *owners) onlyDenied(id []byte) (only bool) {
-	o.amend(id, func(job *ownedJob) { only = job.denied && job.unsettled == 0 })
+	o.amend(id, func(job *ownedJob) { only = job.denied && len(job.unsettled) == 0 })
 	return only
-}
-
-func (o *owners) noteUnanswered(id []byte, keys ...string) {
-	o.amend(id, func(job *ownedJob) {
-		for _, key := range keys {
-			if !slices.Contains(job.unanswered, key) {
-				job.unanswered = append(job.unanswered, key)
-			}
-		}
-	})
-}
-
-func (o *owners) unanswered(id []byte) (keys []string) {
-	o.amend(id, func(job *ownedJob) { keys = slices.Clone(job.unanswered) })
-	return keys
 }

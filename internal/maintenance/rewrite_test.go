@@ -115,11 +115,13 @@ func TestAMergeOfOneFileVoidsNoCopyOfAnother(t *testing.T) {
 		c.write("raw", fleet(1, 2)...)
 		c.write("raw", fleet(5*time.Hour, 2)...)
 		c.delete("raw", model.AllTime(), "t0")
-		leader := c.elect(on("create data", slowly(time.Second)))
+		var copied atomic.Int32
+		counting := streamingToy{during: func([]model.File, model.Budget) { copied.Add(1) }}
+		c.elect(using(counting), on("create data", slowly(time.Second)))
 		time.Sleep(100 * time.Millisecond)
 		c.compactor("compactor")
 		c.awaitDeletes()
-		c.equal("uploads", len(leader.answers("create data")), 3)
+		c.equal("copies of files", copied.Load(), int32(3))
 		c.equal("rows", len(c.rows("raw")), 3)
 	})
 }

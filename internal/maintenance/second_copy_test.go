@@ -3,10 +3,13 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -67,34 +70,131 @@ func TestALateDeleteRemovesNoSealThatALateCopyNeeds(t *testing.T) {
 		c.until("a delete is on its way", 5*time.Minute, func() bool { return len(deletes) > 0 })
 		old.stop()
 		c.elect()
-		c.until("its key is sealed", 5*time.Minute, func() bool { return c.size(key) == 0 })
+		c.until("its rows have left the bucket", 5*time.Minute, func() bool { return c.size(key) <= 0 })
 
 		for len(deletes) > 0 {
 			c.check((<-deletes)())
 		}
-		var stored error
-		if (<-upload)() == nil {
-			stored = errors.New("the old term's upload is stored")
-		}
-		known.Bug(t, stored)
+		c.all412("the old term's upload", []error{(<-upload)()})
 	})
 }
 
-// An undo that is given up can bury a key a second time.
-func TestAKeyThatOneBatchDeletesTwiceIsSealedOnce(t *testing.T) {
+func TestAnUnansweredUploadLandsAtLevelSix(t *testing.T) {
+	scenarioAt(t, level.Six, func(c *cluster) {
+		c.dueWindow()
+		c.elect(holdFirstUpload(make(chan func() error, 1)))
+		c.await("sums", 3)
+		c.equal("failures", len(c.setbacks()), 0)
+	})
+}
+
+func (c *cluster) objectsUnder(prefix string) int {
+	objects, _, err := c.store.List(c.ctx, prefix, "")
+	c.check(err)
+	return len(objects)
+}
+
+func TestAnUploadWhoseAnswerIsLostIsDeletedBeforeTheSweep(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
-		leader := c.elect(holdFirstUpload(make(chan func() error, 1)))
+		c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}})
+		c.elect(on("create data/sums", once(func(ctx context.Context, call func() error) error {
+			c.check(call())
+			return hang(ctx, call)
+		})))
 		c.await("sums", 3)
-		key := c.files("sums")[0].Key
-		c.write("raw", point(-10*time.Minute, "c", 4))
-		c.until("its key is sealed", 5*time.Minute, func() bool { return c.size(key) == 0 })
-		leader.stop()
-		c.check(c.store.Delete(c.ctx, []string{key}))
+		c.equal("objects", c.objectsUnder("data/sums"), 2)
+		c.until("only the live one is left", 5*time.Minute, func() bool { return c.objectsUnder("data/sums") == 1 })
+		c.equal("failures", len(c.setbacks()), 0)
+	})
+}
 
-		w := newWorker(leader.runner.deps, leader, leader.runner.calls)
-		_, err := w.reseal(c.ctx, []string{key, key})
-		c.check(err)
-		c.equal("the size of what is at the key", c.size(key), 0)
+func TestASuccessorSealsTheKeyOfEachCopy(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		held := make(chan func() error, 100)
+		old := c.elect(on("create data/sums", func(ctx context.Context, call func() error) error {
+			held <- call
+			return hang(ctx, call)
+		}))
+		c.until("three requests are on their way", time.Minute, func() bool { return len(held) >= 3 })
+		old.stop()
+		c.elect()
+		c.await("sums", 3)
+		for len(held) > 0 {
+			c.all412("an old term's copy", []error{(<-held)()})
+		}
+	})
+}
+
+// The leader seals the keys that it knows of, and the compactor reserves another before the claim is closed.
+func TestAClaimStaysOpenUntilTheKeyOfItsLatestCopyIsSealed(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		for i := range 8 {
+			c.write("raw", point(time.Duration(i), "a", 1))
+		}
+		held := make(chan func() error, 100)
+		compactor := c.compactor("compactor", on("create data/raw", func(ctx context.Context, call func() error) error {
+			held <- call
+			return hang(ctx, call)
+		}))
+		c.until("its upload is on its way", time.Minute, func() bool { return len(held) > 0 })
+		claim := c.view().Jobs().Open()[0]
+		slow := c.writer("writer", on("propose", func(_ context.Context, call func() error) error {
+			time.Sleep(time.Second)
+			return call()
+		}))
+		slow.forwards = true
+		w := newWorker(slow.runner.deps, slow, slow.runner.calls)
+		w.abandon(c.ctx, claim, nil)
+		compactor.stop()
+		c.equal("a copy was sent meanwhile", len(held) > 1, true)
+		c.equal("the claim is open", c.view().Jobs().Job(claim.Id) != nil, true)
+
+		w.abandon(c.ctx, claim, nil)
+		c.equal("the claim is open", c.view().Jobs().Job(claim.Id) != nil, false)
+		for len(held) > 0 {
+			c.all412("a copy", []error{(<-held)()})
+		}
+	})
+}
+
+func TestAMergeLandsUnderTheKeyOfItsCopy(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		for i := range 8 {
+			c.write("raw", point(time.Duration(i), "a", 1))
+		}
+		held := make(chan func() error, 1)
+		c.compactor("compactor", on("create data/raw", once(func(ctx context.Context, call func() error) error {
+			held <- call
+			return hang(ctx, call)
+		})))
+		c.until("the files are merged", time.Minute, func() bool { return len(c.files("raw")) < 8 })
+		time.Sleep(time.Second)
+		c.equal("failures", len(c.setbacks()), 0)
+		c.all412("the first request", []error{(<-held)()})
+	})
+}
+
+func TestALandingDoesNotWaitForTheSealOfACopyAndASuccessorMakesIt(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		held, requests := make(chan func() error, 1), new(atomic.Int32)
+		old := c.elect(on("create data/sums", func(ctx context.Context, call func() error) error {
+			switch requests.Add(1) {
+			case 1:
+				held <- call
+			case 2:
+				return call()
+			}
+			return hang(ctx, call)
+		}))
+		c.until("the window has landed", time.Second, func() bool { return len(c.files("sums")) == 1 })
+		old.stop()
+		c.elect()
+		time.Sleep(time.Second)
+		c.equal("open jobs", len(c.view().Jobs().Open()), 0)
+		c.all412("the first request", []error{(<-held)()})
+		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
 	})
 }

@@ -142,11 +142,11 @@ func (s *sink) take(key string, output model.Output) (due []object, err error) {
 	if s.closed {
 		return nil, errCallEnded
 	}
-	m := &s.made
-	if s.send != nil && s.send(object{key, output.Body}) {
+	m, o := &s.made, object{key, output.Body, s.shard}
+	if s.send != nil && s.send(o) {
 		m.streamed = true
 	} else {
-		m.uploads, s.held = append(m.uploads, object{key, output.Body}), s.held+len(output.Body)
+		m.uploads, s.held = append(m.uploads, o), s.held+len(output.Body)
 	}
 	m.records = append(m.records, &logpb.JobResult_Output{
 		Key: key, Shard: s.shard, MinTime: output.Span.Min, MaxTime: output.Span.Max,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -107,8 +108,7 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		taken, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
-		l.noteUnanswered(job.Id, taken...)
+		err := machine.Each(l.Runtime, job.Outputs, func(_ int, key string) error { return l.sealOrFind(ctx, key) })
 		if err == nil {
 			return true
 		}
@@ -128,16 +128,16 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 // sealOrFind is seal, and also succeeds if the bucket denies the seal, and has an object at the key.
 //
 // All maintenance waits for these seals, so their repeats must not be rationed like those of a table that fails.
-func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
+func (l *leader) sealOrFind(ctx context.Context, key string) error {
 	urgent := l.worker
 	urgent.Bucket = l.Bucket.As(transfer.Archive)
-	taken, err = urgent.seal(ctx, key)
+	_, err := urgent.seal(ctx, key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
-			return true, nil
+			return nil
 		}
 	}
-	return taken, err
+	return err
 }
 
 // ensureGate puts this term into the head even if no work is due.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -80,6 +81,8 @@ func (e effects) needless() (keys []string) {
 type object struct {
 	key  string
 	body []byte
+	// shard is that of a file.
+	shard string
 }
 
 // errNotLanded ends a job that has no result and has not failed: its plan is out of date.
@@ -113,10 +116,12 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.conclude != nil {
 		e.conclude(w.Replica.View())
 	}
-	needless := e.needless()
-	end := &logpb.JobEnd{Result: e.result, Written: needless}
-	err := w.end(ctx, job, end, e.failure)
-	written := append(keysOf(e.result), needless...)
+	end, err := w.landing(job, e)
+	if err != nil {
+		w.abandon(ctx, job, err)
+		return err
+	}
+	err = w.land(ctx, job, end, e.failure)
 	refusal, refused := errors.AsType[*model.Refusal](err)
 	switch {
 	case !refused:
@@ -124,11 +129,20 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	case refusal.Reason == model.Fenced:
 		w.countFenced()
 	case refusal.Reason == model.Conflict || refusal.Reason == model.NoMajority:
-		w.close(ctx, job, nil, written...)
+		w.closeRefused(ctx, job, end, nil)
 	default:
-		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err), written...)
+		w.closeRefused(ctx, job, end, fmt.Errorf("%w: %w", errResultRefused, err))
 	}
 	return err
+}
+
+// closeRefused closes a job whose landing has been refused.
+func (w *worker) closeRefused(ctx context.Context, job *logpb.Job, landing *logpb.JobEnd, failure error) {
+	if len(landing.Unsettled) > 0 {
+		w.abandon(ctx, job, failure)
+		return
+	}
+	w.close(ctx, job, failure, append(keysOf(landing.Result), landing.Written...)...)
 }
 
 func keysOf(result *logpb.JobResult) (keys []string) {
@@ -161,9 +175,7 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 		} else if err == nil {
 			left[i] = nil
 		}
-		unsealed, failure := w.reseal(ctx, slices.DeleteFunc(slices.Clone(batch), func(key string) bool { return slices.Contains(left[i], key) }))
-		left[i] = slices.Concat(left[i], unsealed)
-		return cmp.Or(err, failure)
+		return err
 	})
 	if err != nil {
 		return &bucket.UndeletedError{Keys: slices.Concat(left...), Err: err}
@@ -173,17 +185,27 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 
 // abandon closes a job whose writes may be under way, here or on another node.
 func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
-	if w.onlyDenied(job.Id) { // Its seals would be denied too, and a job that stays open holds up the next takeover.
+	view := w.Replica.View()
+	job = cmp.Or(view.Jobs().Job(job.Id), job) // It may have reserved keys for copies since it opened.
+	if w.onlyDenied(job.Id) {                  // Its seals would be denied too, and a job that stays open holds up the next takeover.
 		w.close(ctx, job, failure, w.withContent(ctx, job.Outputs)...)
 		return
 	}
-	taken, err := w.sealOutputs(ctx, job)
-	w.noteUnanswered(job.Id, taken...)
+	if failure != nil && job.Copies > 0 { // A store that has failed each request may take long over as many seals, and trials wait for the news.
+		step := w.progress.begin(job, anUpload, 0)
+		defer step.end()
+		step.fail(failure)
+	}
+	taken, err := w.sealKeys(ctx, job.Outputs)
 	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))
 		return
 	}
-	w.close(ctx, job, failure, w.withContent(ctx, taken)...)
+	end := closing(failure, w.withContent(ctx, taken))
+	if view.Level() >= level.Seven {
+		end.Sealed = uint32(len(job.Outputs))
+	}
+	_ = w.end(ctx, job, end, failure) // If that fails, it is settled again.
 }
 
 // errInterrupted is the failure of a merge whose process has ended. That process could report nothing, and the merge may be
@@ -213,11 +235,15 @@ func (w *worker) setBack(ctx context.Context, job *logpb.Job, failure error) {
 // close ends a job that can no longer write, and condemns the objects that it has written. If that fails,
 // the leader settles it later.
 func (w *worker) close(ctx context.Context, job *logpb.Job, failure error, written ...string) {
+	_ = w.end(ctx, job, closing(failure, written), failure)
+}
+
+func closing(failure error, written []string) *logpb.JobEnd {
 	end := &logpb.JobEnd{Written: written}
 	if left, named := errors.AsType[*bucket.UndeletedError](failure); named && len(left.Keys) <= bucket.MaxBatch {
 		end.Undeleted = left.Keys
 	}
-	_ = w.end(ctx, job, end, failure)
+	return end
 }
 
 func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, failure error) error {
@@ -225,9 +251,6 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 		return ctx.Err()
 	}
 	end.Id = job.Id
-	if job.Kind != jobs.Checkpoint { // An empty pack would pass for a damaged one.
-		end.Unanswered = w.unanswered(job.Id)
-	}
 	if failure != nil {
 		end.Failure = jobs.Brief(failure.Error())
 		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", spans.FormatTime(job.MinTime), "error", failure)

@@ -116,5 +116,5 @@ func MayPropose(role model.Role, data []byte) bool {
 	}
 	jobs := cmd.GetJobs()
 	return cmd.GetMark() != nil || jobs.GetOrder() != nil ||
-		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetEnd() != nil)
+		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetCopy() != nil || jobs.GetEnd() != nil)
 }

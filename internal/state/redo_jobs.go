@@ -42,7 +42,7 @@ func (r *Redo) skips(job *logpb.Job) bool {
 // maintain applies as much of a maintenance command as concerns the tables that have not diverged.
 func (r *Redo) maintain(e Logged, command *logpb.JobsCommand) {
 	switch change := command.Change.(type) {
-	case *logpb.JobsCommand_Note_:
+	case *logpb.JobsCommand_Note_, *logpb.JobsCommand_Copy_:
 		r.s.Apply(e.Entry)
 	case *logpb.JobsCommand_Undo:
 		r.undoStep(e, change.Undo)

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAKeyThatOneBatchDeletesTwiceIsSealedOnce`.
+
+**Since removed.** [Nothing is sealed after a delete any more](../late-uploads.md), and the test went with that code.

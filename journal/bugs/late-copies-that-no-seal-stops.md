@@ -9,7 +9,7 @@
 | The held-up first copy of a write's upload arrives after its file was deleted. | Only a job's end names keys with an unanswered copy. `Upload` drops that fact, and a commit has no place for it. |
 | An old leader's DELETE arrives after its successor has sealed the key, and then its upload does. | The seal is put at a key that an unanswered DELETE names. |
 
-**Not fixed.** A fixer (a model) built a trial fix for each, of under 50 lines. Each made its expected failure stop showing. Neither was shown to be safe, so both were left out.
+**Fixed** by [a key for each request, and signatures that expire](../late-uploads.md). Before that, a fixer (a model) had built a trial fix for each, of under 50 lines. Each made its expected failure stop showing. Neither was shown to be safe, so both were left out.
 
 ## The trial for a write's upload
 
@@ -32,4 +32,4 @@ It was left because it adds a second way to destroy data, which the checks of sa
 The checker of `keelson chaos` finds the deletion of a live file in the same way, and has "it was emptied and never deleted" as a planted violation. A fix must first teach both to judge such a swap as a delete, and then pass their seeds and plants.
 The trial also read each whole object for its ETag, where one byte would do.
 
-**Tests.** The expected failures `TestALateCopyOfAWritesUploadIsRefusedAfterItsObjectIsDeleted` and `TestALateDeleteRemovesNoSealThatALateCopyNeeds`.
+**Tests.** `TestALateCopyOfAWritesUploadIsRefusedAfterItsObjectIsDeleted` and `TestALateDeleteRemovesNoSealThatALateCopyNeeds`.

@@ -20,3 +20,5 @@
 | Swap the object for its seal in one request | It closes the round trip in which the key is free, but is the first write that can replace a data object. |
 
 The checker of `keelson chaos` then called such a seal garbage that had stayed. It now allows an empty object at a collected key if the record shows a second write to it, or an upload that met a fault. Any other seal, and any byte of data, still fails.
+
+**Since replaced.** The seal after a delete had [two holes](late-copies-that-no-seal-stops.md), and gave way to [a key for each request](../late-uploads.md). The checker's allowance went with it.

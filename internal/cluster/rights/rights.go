@@ -48,7 +48,7 @@ func LearnerID(boot uint64) uint64 {
 func (l Learner) OwnsID() bool { return !l.Certified || l.ID == LearnerID(l.Boot) }
 
 // Check refuses a request that is not the work of the learner's role. A reader may confirm reads. A
-// compactor may also claim a compaction, and end a claim that is in its own name.
+// compactor may also claim a compaction, and add to or end a claim that is in its own name.
 func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 	if !l.Certified {
 		return nil
@@ -62,6 +62,8 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 			switch work := cmd.GetJobs().GetChange().(type) {
 			case *logpb.JobsCommand_Claim:
 				return l.checkClaim(work.Claim)
+			case *logpb.JobsCommand_Copy_:
+				return l.checkEnd(view, view.Jobs().Job(work.Copy.GetJob()))
 			case *logpb.JobsCommand_End:
 				return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
 			}

@@ -79,7 +79,6 @@ func (s *Stage) End() error {
 			s.autopsy()
 		}
 	}
-	s.recordUnanswered()
 	defer s.Close()
 	return s.Err()
 }

@@ -124,10 +124,15 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 	serve := c.serveWrite(key, old, func() (err error) {
 		etag, err = bucket.Replace(context.Background(), c.store, key, body, old)
 		c.checkPut(n, key, body, err)
+		if err == nil {
+			c.countUpload(key, body, -1)
+		}
 		return err
 	})
 	if slices.ContainsFunc(n.denied, func(part string) bool { return strings.Contains(key, part) }) {
 		serve = func(reply func(error)) { reply(errDenied) }
+	} else if old == "" { // A trial's write has a condition that cannot hold.
+		c.countUpload(key, body, 1)
 	}
 	if detain, arrive := n.detain, serve; detain != nil && strings.HasPrefix(key, ledgerPrefix) {
 		serve = func(reply func(error)) { detain(func() { arrive(reply) }) }

@@ -41,6 +41,8 @@ type data struct {
 	closed, filled map[string]bool
 	// reservedAt is where the job that reserved a key was opened, unless that is a compactor's.
 	reservedAt map[string]model.Position
+	// onTheWay counts, for each key that a job has reserved for rows, the uploads that were sent and not stored.
+	onTheWay map[string]int
 	// gated is the highest index that the head has named in each term.
 	gated    map[uint64]uint64
 	headTerm uint64
@@ -57,6 +59,7 @@ func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
 		buriedAt: map[string]uint64{}, closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
+		onTheWay: map[string]int{},
 	}
 	for _, table := range writtenTables {
 		d.rows[table] = map[row]bool{}
@@ -89,6 +92,7 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 		c.violate(Saved, "the cluster has halted: %s", halt)
 	}
 	c.checkEdits()
+	c.noteJobKeys(before, after)
 	if step := command.GetUndo(); step != nil {
 		c.checkSwitch(before, after, step)
 	}
@@ -98,6 +102,10 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 		for _, key := range job.GetOutputs() {
 			c.data.reservedAt[key] = model.Position{Index: job.GetIndex(), Term: job.GetTerm()}
 		}
+	}
+
+	if copied := command.GetCopy(); after.Jobs().Reserved(copied.GetKey()) {
+		c.data.reservedAt[copied.GetKey()] = c.data.reservedAt[after.Jobs().Job(copied.GetJob()).GetOutputs()[0]]
 	}
 
 	for _, end := range endsOf(command) {
@@ -125,8 +133,9 @@ func (c *Cluster) checkEnd(before, after *state.View, end *logpb.JobEnd) {
 		return
 	}
 	for _, key := range job.GetOutputs() {
-		c.data.closed[key] = true
+		c.data.closed[key] = !after.Jobs().Reserved(key)
 	}
+	c.checkLeftShut(after, job.GetOutputs())
 	switch {
 	case end.GetResult() == nil && late:
 		c.note("saved", "an old term's job is settled")
@@ -248,7 +257,7 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	case err == nil && !d.filled[key] && reserved.Term != 0 && reserved.Term < d.headTerm:
 		c.violate(Once, "the bucket took %s, an upload of term %d, when the head had term %d", key, reserved.Term, d.headTerm)
 	case !d.closed[key] || d.filled[key]:
-		// A late copy of an upload that had landed, and was collected since, only makes an orphan again.
+		// A late copy of a write's upload that had landed, and was collected since, only makes an orphan again.
 		d.filled[key] = d.filled[key] || err == nil
 	case errors.Is(err, bucket.ErrPrecondition):
 		c.note(from.Name, "412 to an ended job's output")
@@ -294,6 +303,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		view := c.View()
 		delete(c.history.records, key)
 		c.checkReplayable(from, key)
+		c.checkStaysShut(from, key)
 		switch buried, file := c.data.buried[key]; {
 		case view == nil:
 			c.violate(Once, "%s deleted %s before there was a cluster", from.Name, key)

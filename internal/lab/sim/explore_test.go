@@ -40,7 +40,7 @@ var rarePaths = []string{
 	"the changes since the last checkpoint have outgrown this reader's memory, so writers serve its listings until the next",
 	"change in doubt", "change expired", "change refused: no_majority", "change refused: conflict", "read refused: no_majority",
 	"lands: rollup", "lands: retention", "lands: delete", "lands: compaction", "lands: collection", "lands: sweep", "lands: checkpoint",
-	"a window is revised", "an orphan is deleted", "a key is sealed", "an old term's job is settled", "an old term's landing is refused",
+	"a job lands with a copy of its upload", "a window is revised", "an orphan is deleted", "a key is sealed", "an old term's job is settled", "an old term's landing is refused",
 	"412 to an old term's gate", "412 to an ended job's output", "a term finishes an earlier term's fold",
 }
 

@@ -9,6 +9,9 @@ var essentialPlants = []plant{
 	{"skipping the seal", Once, nil, []edit{
 		{"maintenance/output.go", "return w.seal(ctx, key)", "return false, nil"},
 	}},
+	{"copies of an upload that share its key", Once, nil, []edit{
+		{"maintenance/copies.go", "if w.keepsCopiesApart(job) {", "if false {"},
+	}},
 	{"skipping the term check on landing", Once, nil, []edit{
 		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
 	}},
@@ -54,6 +57,9 @@ var basicPlants = []plant{
 	}},
 	{"a leader that trusts its lease", Reads, nil, []edit{
 		{"cluster/voter/core.go", "raft.ReadOnlySafe", "raft.ReadOnlyLeaseBased"},
+	}},
+	{"landing with no seal for a copy", Once, nil, []edit{
+		{"maintenance/copies.go", "end.Unsettled = sent.unsettled", ""},
 	}},
 	{"a gate that ignores the head", Once, nil, []edit{
 		{"maintenance/fence.go", "checkHead(head, f.term.Term(), view)", "error(nil)"},

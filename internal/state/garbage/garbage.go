@@ -39,7 +39,7 @@ type Bin struct {
 	kept, condemned cow.Queue
 	// readopted holds the aliases that have Again set, in the form of tombstones.
 	readopted cow.Queue
-	// unanswered holds the hashes of the keys that need a seal once their object is deleted.
+	// unanswered is the record of NoteUnanswered.
 	unanswered []uint64
 }
 

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -26,8 +27,8 @@ type State struct{ *Board }
 
 // IsLeaders reports whether only the leader may give a command.
 func (v *Board) IsLeaders(command *logpb.JobsCommand) bool {
-	ended := v.Job(command.GetEnd().GetId())
-	return command.GetIntent() != nil || command.GetEnds() != nil || command.GetHalt() != nil || ended != nil && ended.Kind != Compaction
+	named := cmp.Or(v.Job(command.GetEnd().GetId()), v.Job(command.GetCopy().GetJob()))
+	return command.GetIntent() != nil || command.GetEnds() != nil || command.GetHalt() != nil || named != nil && named.Kind != Compaction
 }
 
 // Halt says why the cluster refuses all changes. It is empty if it does not.

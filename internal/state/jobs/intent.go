@@ -99,7 +99,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := reserve(job, env.Catalog); err != nil {
 			return err
 		}
-		job.Term, job.Index, job.At = env.At.Term, env.At.Index, env.Clock.Wall
+		job.Term, job.Index, job.At, job.Copies = env.At.Term, env.At.Index, env.Clock.Wall, 0
 		open = append(open, job)
 	}
 	s.open = open

@@ -201,6 +201,7 @@ type JobsCommand struct {
 	//	*JobsCommand_Ends_
 	//	*JobsCommand_Note_
 	//	*JobsCommand_Undo
+	//	*JobsCommand_Copy_
 	Change        isJobsCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +316,15 @@ func (x *JobsCommand) GetUndo() *UndoStep {
 	return nil
 }
 
+func (x *JobsCommand) GetCopy() *JobsCommand_Copy {
+	if x != nil {
+		if x, ok := x.Change.(*JobsCommand_Copy_); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 type isJobsCommand_Change interface {
 	isJobsCommand_Change()
 }
@@ -352,6 +362,10 @@ type JobsCommand_Undo struct {
 	Undo *UndoStep `protobuf:"bytes,130,opt,name=undo,proto3,oneof"`
 }
 
+type JobsCommand_Copy_ struct {
+	Copy *JobsCommand_Copy `protobuf:"bytes,131,opt,name=copy,proto3,oneof"`
+}
+
 func (*JobsCommand_Order) isJobsCommand_Change() {}
 
 func (*JobsCommand_Intent) isJobsCommand_Change() {}
@@ -367,6 +381,8 @@ func (*JobsCommand_Ends_) isJobsCommand_Change() {}
 func (*JobsCommand_Note_) isJobsCommand_Change() {}
 
 func (*JobsCommand_Undo) isJobsCommand_Change() {}
+
+func (*JobsCommand_Copy_) isJobsCommand_Change() {}
 
 // Order is what an operator asks for.
 type Order struct {
@@ -1671,12 +1687,14 @@ type Job struct {
 	Inputs [][]byte `protobuf:"bytes,18,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// Of a claim: the member id of the process that made it. Unlike a name, no other can take that.
 	Member uint64 `protobuf:"fixed64,120,opt,name=member,proto3" json:"member,omitempty"`
-	// Set at apply: an undo has ended the history that it read, so it cannot land.
+	// Set at apply: it cannot land. An undo has ended the history that it read, or it is the remainder of a job that has landed.
 	Void bool `protobuf:"varint,130,opt,name=void,proto3" json:"void,omitempty"`
 	// Of a claim, from level 6: how often the usual lease is doubled.
 	LeaseDoublings uint32 `protobuf:"varint,310,opt,name=lease_doublings,json=leaseDoublings,proto3" json:"lease_doublings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set at apply: how many of the outputs are keys that a Copy has added.
+	Copies        uint32 `protobuf:"varint,311,opt,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1863,6 +1881,13 @@ func (x *Job) GetLeaseDoublings() uint32 {
 	return 0
 }
 
+func (x *Job) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
 // JobEnd closes a job. With a result it lands; with a failure it is tried again later.
 type JobEnd struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1875,8 +1900,12 @@ type JobEnd struct {
 	Written []string `protobuf:"bytes,40,rep,name=written,proto3" json:"written,omitempty"`
 	// Of a collection that has failed, if the bucket named them: the only keys that it did not delete.
 	Undeleted []string `protobuf:"bytes,70,rep,name=undeleted,proto3" json:"undeleted,omitempty"`
-	// From level 6: those of its reserved keys that hold an object, and that another copy of the upload may still reach.
-	Unanswered    []string `protobuf:"bytes,250,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// Only at level 6: those of its reserved keys that hold an object, and that another copy of the upload may still reach.
+	Unanswered []string `protobuf:"bytes,250,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// Unless it is zero: how many keys the job had when the sender sealed them all.
+	Sealed uint32 `protobuf:"varint,251,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Of a job that lands: those of its reserved keys whose request may yet be stored. They stay reserved, by a void job.
+	Unsettled     []string `protobuf:"bytes,252,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1956,6 +1985,20 @@ func (x *JobEnd) GetUndeleted() []string {
 func (x *JobEnd) GetUnanswered() []string {
 	if x != nil {
 		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *JobEnd) GetSealed() uint32 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *JobEnd) GetUnsettled() []string {
+	if x != nil {
+		return x.Unsettled
 	}
 	return nil
 }
@@ -2726,7 +2769,7 @@ type JobsState struct {
 	LastSwitch uint64 `protobuf:"varint,133,opt,name=last_switch,json=lastSwitch,proto3" json:"last_switch,omitempty"`
 	// From level 5: the index at which a restore last left the old history, by going back or by an undo.
 	Forked uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
-	// From level 6: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
+	// Only level 6 reads it: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
 	Unanswered    []uint64 `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4219,6 +4262,59 @@ func (x *Undone) GetOvertaken() []*Undone_Write {
 	return nil
 }
 
+// Copy reserves a fresh key for a further request of one of an open job's uploads.
+type JobsCommand_Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           []byte                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsCommand_Copy) Reset() {
+	*x = JobsCommand_Copy{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsCommand_Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsCommand_Copy) ProtoMessage() {}
+
+func (x *JobsCommand_Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsCommand_Copy.ProtoReflect.Descriptor instead.
+func (*JobsCommand_Copy) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *JobsCommand_Copy) GetJob() []byte {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *JobsCommand_Copy) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // Note is what a writer has found out about tables with its executor, which the state cannot ask.
 type JobsCommand_Note struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4234,7 +4330,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4342,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4355,7 @@ func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Note.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Note) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *JobsCommand_Note) GetForeign() []string {
@@ -4300,7 +4396,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4408,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4421,7 @@ func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Ends.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Ends) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *JobsCommand_Ends) GetEnds() []*JobEnd {
@@ -4346,7 +4442,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4454,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4467,7 @@ func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Halt.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Halt) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *JobsCommand_Halt) GetTerm() uint64 {
@@ -4398,7 +4494,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4506,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4552,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4564,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4635,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4647,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4694,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4706,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4746,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4758,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4800,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4812,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4853,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4865,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4918,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4930,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5013,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5025,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4969,7 +5065,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5077,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5117,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5129,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5161,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5173,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5208,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5124,7 +5220,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5269,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5281,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5361,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5277,7 +5373,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5442,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5358,7 +5454,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5408,7 +5504,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5420,7 +5516,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5564,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xab\x05\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x90\x06\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -5477,7 +5573,11 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04halt\x18\x05 \x01(\v2 .keelson.log.v1.JobsCommand.HaltH\x00R\x04halt\x126\n" +
 	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x126\n" +
 	"\x04note\x18F \x01(\v2 .keelson.log.v1.JobsCommand.NoteH\x00R\x04note\x12/\n" +
-	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x1a\x96\x01\n" +
+	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x127\n" +
+	"\x04copy\x18\x83\x01 \x01(\v2 .keelson.log.v1.JobsCommand.CopyH\x00R\x04copy\x1a*\n" +
+	"\x04Copy\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\fR\x03job\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x1a\x96\x01\n" +
 	"\x04Note\x12\x18\n" +
 	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x17\n" +
 	"\x06change\x18\x8d\x01 \x01(\fR\x06change\x12\x1c\n" +
@@ -5622,7 +5722,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04each\x18\x04 \x01(\bR\x04each\"\xfa\x04\n" +
+	"\x04each\x18\x04 \x01(\bR\x04each\"\x93\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -5649,7 +5749,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06inputs\x18\x12 \x03(\fR\x06inputs\x12\x16\n" +
 	"\x06member\x18x \x01(\x06R\x06member\x12\x13\n" +
 	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12(\n" +
-	"\x0flease_doublings\x18\xb6\x02 \x01(\rR\x0eleaseDoublings\"\xda\x01\n" +
+	"\x0flease_doublings\x18\xb6\x02 \x01(\rR\x0eleaseDoublings\x12\x17\n" +
+	"\x06copies\x18\xb7\x02 \x01(\rR\x06copies\"\x92\x02\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
@@ -5659,7 +5760,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tundeleted\x18F \x03(\tR\tundeleted\x12\x1f\n" +
 	"\n" +
 	"unanswered\x18\xfa\x01 \x03(\tR\n" +
-	"unanswered\"\xde\t\n" +
+	"unanswered\x12\x17\n" +
+	"\x06sealed\x18\xfb\x01 \x01(\rR\x06sealed\x12\x1d\n" +
+	"\tunsettled\x18\xfc\x01 \x03(\tR\tunsettled\"\xde\t\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -5973,7 +6076,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),                // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),          // 1: keelson.log.v1.RowDelete.Cut
@@ -6007,155 +6110,157 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*UndoStep)(nil),            // 29: keelson.log.v1.UndoStep
 	(*PendingUndo)(nil),         // 30: keelson.log.v1.PendingUndo
 	(*Undone)(nil),              // 31: keelson.log.v1.Undone
-	(*JobsCommand_Note)(nil),    // 32: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),    // 33: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),    // 34: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),       // 35: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),        // 36: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil), // 37: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),   // 38: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),   // 39: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),      // 40: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),     // 41: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),    // 42: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),          // 43: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),     // 44: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),     // 45: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),     // 46: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),      // 47: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),     // 48: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),        // 49: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),        // 50: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),        // 51: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                // 52: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),         // 53: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),            // 54: keelson.log.v1.Priority
-	(*Collection)(nil),          // 55: keelson.log.v1.Collection
-	(*Requeued)(nil),            // 56: keelson.log.v1.Requeued
-	(*Adoptions)(nil),           // 57: keelson.log.v1.Adoptions
-	(*Revocation)(nil),          // 58: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),      // 59: keelson.log.v1.OriginalsCheck
+	(*JobsCommand_Copy)(nil),    // 32: keelson.log.v1.JobsCommand.Copy
+	(*JobsCommand_Note)(nil),    // 33: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),    // 34: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),    // 35: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),       // 36: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),        // 37: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil), // 38: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),   // 39: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),   // 40: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),      // 41: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),     // 42: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),    // 43: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),          // 44: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),     // 45: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),     // 46: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),     // 47: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),      // 48: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),     // 49: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),        // 50: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),        // 51: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),        // 52: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                // 53: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),         // 54: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),            // 55: keelson.log.v1.Priority
+	(*Collection)(nil),          // 56: keelson.log.v1.Collection
+	(*Requeued)(nil),            // 57: keelson.log.v1.Requeued
+	(*Adoptions)(nil),           // 58: keelson.log.v1.Adoptions
+	(*Revocation)(nil),          // 59: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),      // 60: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	11,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	12,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	13,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	34,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	33,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	32,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	35,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	34,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	33,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
 	29,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
-	7,   // 8: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
-	0,   // 9: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
-	0,   // 10: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
-	0,   // 11: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	8,   // 12: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	52,  // 13: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	53,  // 14: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
-	5,   // 15: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	41,  // 16: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	54,  // 17: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
-	5,   // 18: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
-	5,   // 19: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	31,  // 20: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	10,  // 21: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
-	0,   // 22: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	35,  // 23: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,   // 24: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	6,   // 25: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	8,   // 26: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	36,  // 27: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10,  // 28: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	37,  // 29: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	12,  // 30: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 31: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	55,  // 32: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	6,   // 33: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	14,  // 34: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	41,  // 35: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	41,  // 36: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	42,  // 37: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	15,  // 38: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	41,  // 39: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	39,  // 40: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	40,  // 41: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	38,  // 42: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	12,  // 43: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 44: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	6,   // 45: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	43,  // 46: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	28,  // 47: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	12,  // 48: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	16,  // 49: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	18,  // 50: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	19,  // 51: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	44,  // 52: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	15,  // 53: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	52,  // 54: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	56,  // 55: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	9,   // 56: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 57: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	57,  // 58: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	30,  // 59: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	58,  // 60: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	22,  // 61: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	7,   // 62: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	8,   // 63: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 64: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 65: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	27,  // 66: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	27,  // 67: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	27,  // 68: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	25,  // 69: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	23,  // 70: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	27,  // 71: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	27,  // 72: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	5,   // 73: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 74: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	27,  // 75: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 76: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	27,  // 77: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 78: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	27,  // 79: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	27,  // 80: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	27,  // 81: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	27,  // 82: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	27,  // 83: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	27,  // 84: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	27,  // 85: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 86: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 87: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 88: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 89: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 90: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 91: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 92: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	27,  // 93: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	46,  // 94: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	47,  // 95: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	48,  // 96: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	45,  // 97: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 98: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	49,  // 99: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	51,  // 100: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	59,  // 101: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	13,  // 102: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,   // 103: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	6,   // 104: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	22,  // 105: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 106: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 107: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 108: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	50,  // 109: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	50,  // 110: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	50,  // 111: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	50,  // 112: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 113: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	32,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
+	7,   // 9: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
+	0,   // 10: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
+	0,   // 11: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
+	0,   // 12: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
+	8,   // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	53,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	54,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	5,   // 16: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
+	42,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	55,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	5,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
+	5,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
+	31,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
+	10,  // 22: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	0,   // 23: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	36,  // 24: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,   // 25: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	6,   // 26: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	8,   // 27: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	37,  // 28: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10,  // 29: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	38,  // 30: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	12,  // 31: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 32: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	56,  // 33: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	6,   // 34: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	14,  // 35: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	42,  // 36: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	42,  // 37: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	43,  // 38: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	15,  // 39: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	42,  // 40: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	40,  // 41: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	41,  // 42: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	39,  // 43: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	12,  // 44: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 45: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	6,   // 46: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	44,  // 47: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	28,  // 48: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	12,  // 49: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	16,  // 50: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	18,  // 51: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	19,  // 52: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	45,  // 53: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	15,  // 54: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	53,  // 55: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	57,  // 56: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	9,   // 57: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 58: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	58,  // 59: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	30,  // 60: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	59,  // 61: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	22,  // 62: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	7,   // 63: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	8,   // 64: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 65: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 66: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	27,  // 67: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	27,  // 68: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	27,  // 69: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	25,  // 70: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	23,  // 71: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	27,  // 72: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	27,  // 73: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	5,   // 74: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	8,   // 75: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	27,  // 76: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	7,   // 77: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	27,  // 78: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 79: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	27,  // 80: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	27,  // 81: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	27,  // 82: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	27,  // 83: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	27,  // 84: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	27,  // 85: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	27,  // 86: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	8,   // 87: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 88: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 89: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 90: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 91: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 92: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 93: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	27,  // 94: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	47,  // 95: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	48,  // 96: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	49,  // 97: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	46,  // 98: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 99: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	50,  // 100: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	52,  // 101: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	60,  // 102: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	13,  // 103: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,   // 104: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	6,   // 105: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	22,  // 106: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 107: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 108: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 109: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	51,  // 110: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	51,  // 111: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	51,  // 112: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	51,  // 113: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 114: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -6174,6 +6279,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*JobsCommand_Ends_)(nil),
 		(*JobsCommand_Note_)(nil),
 		(*JobsCommand_Undo)(nil),
+		(*JobsCommand_Copy_)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[1].OneofWrappers = []any{
 		(*Order_Set)(nil),
@@ -6221,7 +6327,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

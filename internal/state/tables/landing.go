@@ -20,15 +20,17 @@ func (s *State) end(end *logpb.JobEnd, env jobs.Env) error {
 		s.setBack(job, end, env)
 		return nil
 	}
+	if err := jobs.CheckSealed(job, end); err != nil {
+		return err
+	}
 	if end.Result != nil {
 		if err := s.land(job, end.Result, env); err != nil {
 			return err
 		}
 		if env.Level >= level.Four && job.Kind == jobs.Delete { // A merge may have made some of its copies needless.
-			s.garbage.BuryWritten(job, slices.DeleteFunc(slices.Clone(end.Written), func(key string) bool {
-				return slices.ContainsFunc(end.Result.Outputs, func(o *logpb.JobResult_Output) bool { return o.Key == key })
-			}), env)
+			s.garbage.BuryWritten(job, withoutOutputs(end.Written, end.Result), env)
 		}
+		s.jobs.LeaveRemainder(job, withoutOutputs(end.Unsettled, end.Result))
 		s.noteProgress(job, env)
 	} else {
 		s.garbage.BuryWritten(job, end.Written, env)
@@ -45,6 +47,12 @@ func (s *State) end(end *logpb.JobEnd, env jobs.Env) error {
 		s.jobs.Hasten(func(failed *logpb.Job) bool { return len(job.Outputs) > 0 && bytes.Equal(failed.Id, job.Id) })
 	}
 	return nil
+}
+
+func withoutOutputs(keys []string, result *logpb.JobResult) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return slices.ContainsFunc(result.Outputs, func(o *logpb.JobResult_Output) bool { return o.Key == key })
+	})
 }
 
 // setBack records a failure. A collection that keeps failing goes to the back of its queue.

@@ -52,8 +52,8 @@ type Reply struct {
 	VersionID string
 	// Modified is when that object was written, if the store says.
 	Modified time.Time
-	// Unanswered comes only from a Client that repeats writes. It is set if another request of this one may still arrive.
-	Unanswered bool
+	// Key is set if a Client that repeats writes has stored the object at another key than the request's.
+	Key string
 	// Missing comes with an error, and is how many bytes of the Body did not arrive.
 	Missing int64
 	Page    []Object

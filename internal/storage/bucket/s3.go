@@ -66,10 +66,6 @@ func (s *S3) send(ctx context.Context, r Request) (reply Reply, err error) {
 	return reply, err
 }
 
-// UnansweredLine is logged for each request of an upload that ends with no known outcome. It is the only trace of one
-// that was given up before it reached the store.
-const UnansweredLine = "a request of an upload has ended, and may yet be stored"
-
 func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 	in := &s3.PutObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(r.Key), Body: bytes.NewReader(r.Body)}
 	if r.Op == Create {
@@ -84,11 +80,7 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 		}
 	})
 	if err != nil {
-		err = classify(err)
-		if !IsRefusal(err) {
-			s.traffic.logger.Debug(UnansweredLine, "key", r.Key, "bytes", len(r.Body), "error", err)
-		}
-		return Reply{}, fmt.Errorf("put %s: %w", r.Key, err)
+		return Reply{}, fmt.Errorf("put %s: %w", r.Key, classify(err))
 	}
 	return Reply{ETag: *out.ETag}, nil
 }

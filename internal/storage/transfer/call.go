@@ -201,7 +201,8 @@ func (c *call) leave() {
 func (c *call) send(ctx context.Context, now time.Time) {
 	t, a := c.waiting, new(attempt)
 	c.metrics.sent(c.class, t, now.Sub(c.queued))
-	if c.waiting = nil; c.began.IsZero() {
+	isFirst := c.began.IsZero()
+	if c.waiting = nil; isFirst {
 		c.began = now
 	}
 	if c.request.Op == bucket.Create && c.request.Since.IsZero() { // A copy that follows a long pause must not outlive the first.
@@ -219,8 +220,18 @@ func (c *call) send(ctx context.Context, now time.Time) {
 	c.underWay = append(c.underWay, a)
 	waited, policy := now.Sub(c.began), c.attempts.policy
 	c.runtime.NewGroup().Go(func() {
-		a.reply, a.err = c.exchangeWithin(ctx, policy.timeout)
-		c.finish(ctx, t, a.err, c.runtime.Now().Sub(now), waited, policy.bytesTime)
+		request, sent := c.request, now
+		if c.newKey != nil && !isFirst {
+			request.Key, a.err = c.newKey(ctx)
+			sent = c.runtime.Now()
+		}
+		if a.err == nil {
+			a.reply, a.err = c.exchangeWithin(ctx, request, policy.timeout)
+		}
+		if request.Key != c.request.Key {
+			a.reply.Key = request.Key
+		}
+		c.finish(ctx, t, a.err, c.runtime.Now().Sub(sent), waited, policy.bytesTime)
 		c.ended.Offer(a)
 	})
 }
@@ -232,13 +243,13 @@ func (c *call) giveUp(i int) {
 	c.attempts.replace()
 }
 
-func (c *call) exchangeWithin(ctx context.Context, timeout time.Duration) (bucket.Reply, error) {
+func (c *call) exchangeWithin(ctx context.Context, request bucket.Request, timeout time.Duration) (bucket.Reply, error) {
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = c.runtime.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	return exchange(ctx, c.client, c.request)
+	return exchange(ctx, c.client, request)
 }
 
 // finish frees a request's slot, and learns from its end unless the call had given it up.

@@ -39,6 +39,7 @@ type view struct {
 	steady time.Duration
 	limit  time.Duration
 	watch  func(error)
+	newKey func(context.Context) (string, error)
 }
 
 func (v view) store() Store { return Store{bucket.Methods{Client: v}, v} }
@@ -84,6 +85,13 @@ func (s Store) Within(limit time.Duration) Store {
 	return s.view.store()
 }
 
+// Apart returns a Store that sends only the first request of a write to its key. It asks for a new key for each further one, from
+// that request's task, and the reply says which was answered.
+func (s Store) Apart(newKey func(context.Context) (string, error)) Store {
+	s.view.newKey = newKey
+	return s.view.store()
+}
+
 // Watch returns a Store that also tells how each of its requests ends, from that request's task.
 func (s Store) Watch(ended func(error)) Store {
 	earlier := s.view.watch
@@ -108,7 +116,7 @@ func (o objects) GetRange(ctx context.Context, key string, offset, length int64)
 	return body, NameMissing(key, err)
 }
 
-// isSeal reports whether a key holds an empty object, as it may once its own has been deleted.
+// isSeal reports whether a key holds an empty object, as a late seal leaves it once its own has been deleted.
 func (o objects) isSeal(ctx context.Context, key string) bool {
 	_, err := o.store.GetRange(ctx, key, 0, 1)
 	return errors.Is(err, bucket.ErrRange)
@@ -192,12 +200,11 @@ func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
 		return v.rehearse(ctx, r)
 	}
 	reply, doubt, err := v.call(ctx, r)
-	reply.Unanswered = doubt
 	switch {
 	case err == nil || r.Op != bucket.Create && r.Op != bucket.Swap:
 	case !doubt && bucket.IsRefusal(err):
 		err = notApplied{err}
-	case v.class != Control && r.ETag != bucket.NoETag && errors.Is(err, bucket.ErrPrecondition):
+	case v.class != Control && v.newKey == nil && r.ETag != bucket.NoETag && errors.Is(err, bucket.ErrPrecondition):
 		return v.recognize(ctx, r, err)
 	}
 	return reply, err
@@ -212,7 +219,7 @@ func (v view) recognize(ctx context.Context, r bucket.Request, refusal error) (b
 	case err != nil:
 		return bucket.Reply{}, fmt.Errorf("put %s: cannot tell whether it has landed: %w", r.Key, err)
 	}
-	return bucket.Reply{ETag: stored.ETag, Unanswered: true}, nil
+	return bucket.Reply{ETag: stored.ETag}, nil
 }
 
 // rehearse sends a write that changes nothing. The store answers it as it would the real one, if this node lacks the

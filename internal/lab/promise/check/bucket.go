@@ -129,44 +129,15 @@ func garbageGoes(h *history, v *Verdict) {
 	}
 }
 
-// mayBeSealed reports whether the record shows a seal that followed the key's deletion, and a reason for it.
-// Either the seal was sent before the deletion, or a copy of the key's upload may still have been on its way.
+// mayBeSealed reports whether the record shows a seal that was sent before the key's deletion, and stored after it.
 func (h *history) mayBeSealed(key string) bool {
 	calls := h.ops[record.Call]
 	deletion := slices.IndexFunc(calls, func(op *record.Op) bool { return slices.Contains(op.Call.Deletes, key) })
 	if deletion < 0 {
 		return false
 	}
-	reachable := h.mayHaveACopy(writesOf(key, calls[:deletion]))
-	return slices.ContainsFunc(writesOf(key, calls[deletion:]), func(op *record.Op) bool {
-		return op.Call.Size == 0 && op.Call.Succeeded() && (reachable || op.Call.Left < calls[deletion].Got)
-	})
-}
-
-func writesOf(key string, calls []*record.Op) []*record.Op {
-	return slices.DeleteFunc(slices.Clone(calls), func(op *record.Op) bool { return op.Call.Key != key })
-}
-
-// answerLag is how long after a write a fault may still keep its answer from the sender.
-const answerLag = 100 * time.Millisecond
-
-// mayHaveACopy reports whether the writes of one key may have had a copy that nobody saw answered. The bucket has
-// seen a second write, or the sender has logged one, or the upload met a fault of its sender or of the whole cluster.
-func (h *history) mayHaveACopy(writes []*record.Op) bool {
-	if len(writes) != 1 {
-		return len(writes) > 1
-	}
-	upload := writes[0]
-	isCopy := func(op *record.Op) bool {
-		return op.Node == upload.Node && op.ID == upload.Call.Key && op.Size == int64(upload.Call.Size)
-	}
-	if slices.ContainsFunc(h.ops[record.Unanswered], isCopy) {
-		return true
-	}
-	isSender := func(url string) bool { return h.names[url] == upload.Node }
-	return slices.ContainsFunc(h.ops[record.Fault], func(fault *record.Op) bool {
-		during := fault.Sent <= upload.Got+answerLag && upload.Call.Left <= fault.Got
-		return during && (len(fault.Targets) == 0 || slices.ContainsFunc(fault.Targets, isSender))
+	return slices.ContainsFunc(calls[deletion:], func(op *record.Op) bool {
+		return op.Call.Key == key && op.Call.Size == 0 && op.Call.Succeeded() && op.Call.Left < calls[deletion].Got
 	})
 }
 

@@ -105,14 +105,7 @@ var plants = map[string]map[string]func(script){
 		"garbage stays":                    func(o script) { o["garbage"].Fail, o["garbage"].Size = nil, 9 },
 		"a dead key is sealed":             func(o script) { o["late seal"].Call.Left = 14400 * time.Millisecond },
 		"nobody has sealed it":             func(o script) { delete(o, "late seal") },
-		"it was emptied and never deleted": func(o script) { o["collection"].Call.Deletes = []string{"old", "sealed", "faulted", "logged"} },
-		"an upload with no copy is sealed": func(o script) { delete(o, "copy") },
-		"no copy was logged":               func(o script) { delete(o, "logged copy") },
-		"the logged copy is another key's": func(o script) { o["logged copy"].ID = "copied" },
-		"another node logged it":           func(o script) { o["logged copy"].Node = "reader" },
-		"what was logged is the seal":      func(o script) { o["logged copy"].Size = 0 },
-		"the fault was another node's":     func(o script) { o["upload's fault"].Targets = []string{"r"} },
-		"the fault had ended":              func(o script) { o["upload's fault"].Got = 6 * s },
+		"it was emptied and never deleted": func(o script) { o["collection"].Call.Deletes = []string{"old"} },
 	},
 	"lands work": {
 		"a follower does":                       func(o script) { o["last runs"].Runs[0].Node = "reader" },
@@ -185,11 +178,11 @@ var plants = map[string]map[string]func(script){
 		"it fails one in faults of two followers of five":  func(o script) { o.refuseBeside(5, "w2", "w3") },
 		"it fails one with a writer to spare, as the bucket stalls": func(o script) {
 			o.refuseBeside(5, "w2")
-			o["upload copied"].Sent = 3 * s
+			o["slow upload"].Sent = 3 * s
 		},
 		"it fails one as only a faulty writer's way to the bucket is slow": func(o script) {
 			o.refuseBeside(3, "w2")
-			o["upload copied"].Node, o["upload copied"].Call.Left = "w2", 3*s
+			o["slow upload"].Node, o["slow upload"].Call.Left = "w2", 3*s
 		},
 		"it fails one with a majority beside a starved follower": func(o script) {
 			o.refuseBeside(5, "w2")
@@ -289,8 +282,8 @@ func TestALeaderMayRefuseAReadThatFaultsKeepItFromConfirming(t *testing.T) {
 		"no majority":        func(o script) { o.refuseBeside(3, "w2", "w3") },
 		"half of them":       func(o script) { o.refuseBeside(4, "w2", "w3") },
 		"a doubtful one":     func(o script) { o.refuseBeside(3, "w2"); o["upload's fault"].Majority = Doubtful },
-		"a stalled store":    func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Sent = 3 * s },
-		"a slow way to it":   func(o script) { o.refuseBeside(3, "w2"); o["upload copied"].Call.Left = 3 * s },
+		"a stalled store":    func(o script) { o.refuseBeside(3, "w2"); o["slow upload"].Sent = 3 * s },
+		"a slow way to it":   func(o script) { o.refuseBeside(3, "w2"); o["slow upload"].Call.Left = 3 * s },
 		"a starved follower": func(o script) { o.refuseBeside(3, "w2"); o.holdUpThird(3*s, 4500*time.Millisecond) },
 	} {
 		ops := honest()

@@ -96,14 +96,8 @@ func honest() script {
 	}
 	add("all series", 8, Op{Kind: Query, Table: "e", Block: Block{Last: Series - 1}, Labels: confirmed(45), Rows: []Row{{Count: 2, Sum: 20, Min: 4, Max: 16}}})
 	add("files", 8, Op{Kind: Files, Table: "l", Labels: confirmed(45), Objects: []File{{Key: "old"}, {Key: "live"}}})
-	add("collection", 14, Op{Kind: Call, Node: "writer", Call: &BucketCall{Left: 14 * s, Status: 200, Deletes: []string{"old", "sealed", "copied", "faulted", "logged"}}})
-	for key, at := range map[string]float64{"copied": 4, "faulted": 7, "logged": 4} {
-		add("upload "+key, at, Op{Kind: Call, Node: "writer", Call: put(key, 0, at)})
-		add("seal "+key, 14.5, Op{Kind: Call, Node: "writer", Call: put(key, 0, 14.5)}).Call.Size = 0
-		add("garbage "+key, 50, Op{Kind: Garbage, ID: key})
-	}
-	add("copy", 7.5, Op{Kind: Call, Node: "writer", Call: put("copied", 0, 7.5)}).Call.Status = 412
-	add("logged copy", 50, Op{Kind: Unanswered, Node: "writer", ID: "logged", Size: 1})
+	add("collection", 14, Op{Kind: Call, Node: "writer", Call: &BucketCall{Left: 14 * s, Status: 200, Deletes: []string{"old", "sealed"}}})
+	add("slow upload", 4, Op{Kind: Call, Node: "writer", Call: put("slow", 0, 4)})
 	add("upload's fault", 5, Op{Kind: Fault, Majority: Kept, Targets: []string{"w"}}).Got = 8 * s
 	add("late seal", 14.5, Op{Kind: Call, Node: "writer", Call: put("sealed", 0, 13)}).Call.Size = 0
 	add("kept", 8, Op{Kind: Query, Table: "e", Labels: confirmed(45), Rows: []Row{point(0, 4)}})

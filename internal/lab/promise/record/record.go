@@ -133,9 +133,6 @@ const (
 	Started Kind = "started" // a node's process: ID is its name, Text its role
 	Fault   Kind = "fault"   // from Sent to Got: Text is its kind; Majority, Targets, Spared
 	Call    Kind = "call"    // a write that took effect in the bucket from Sent to Got: Node is a name; Call
-	// Unanswered is a request of an upload that ended with no known outcome, by its sender's log. Node is a name, ID the key; Size.
-	// Its time is when the log was read.
-	Unanswered Kind = "unanswered"
 )
 
 // Majority says what a fault leaves of the writers' majority.
