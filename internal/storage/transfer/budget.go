@@ -11,6 +11,9 @@ const (
 	answerReward = 0.1
 	// A repeat that works earns its cost so many times over.
 	repeatReward = 3
+	// A repeat gets this part of its cost back if it was refused by a store that is known to refuse a share. A run
+	// of such bad luck would otherwise empty the budget several times a minute.
+	luckRefund = 0.75
 	// The copy of an upload fills the link whether or not it is answered, so it costs more than other repeats.
 	repeatCost, uploadCopyCost = 1, 4
 )

@@ -10,6 +10,8 @@ const (
 	// The limiter judges the answers of shortestSample. With no limit it waits up to longestSample for manyRefusals.
 	shortestSample, longestSample = 500 * time.Millisecond, 2 * time.Second
 	manyRefusals                  = 10
+	// The usual share is that of about so many samples.
+	remembered = 8
 	// A few answers may all succeed by luck on a store that refuses most. It takes manyAnswers to cast doubt on a limit.
 	manyAnswers = 10
 	// It sets a limit once the store refuses more than the share bearable, beyond chance, and keeps it while that is not negligible.
@@ -57,10 +59,13 @@ type limiter struct {
 	// cause is the sample that set the limit, which was sent at causeRate. since sums the samples that have followed.
 	cause, since sample
 	causeRate    float64
-	// background sums the samples under a limit that proved futile.
-	background sample
-	// doubted is set while the limit may be needless.
-	doubted bool
+	// usual sums the latest samples that had no limit, for as long as they agree. Its time is that of the last.
+	usual sample
+	// futile is when a limit proved futile against that share.
+	futile time.Time
+	// doubted is set while the limit may be needless. It began to be so at doubtedRate.
+	doubted     bool
+	doubtedRate float64
 	// outage is set if the store refused all of the last sample.
 	outage bool
 	// refusing is when the store last refused enough to set the limit, or to keep it.
@@ -80,10 +85,27 @@ func (s sample) share() float64 { return float64(s.refused) / float64(max(s.answ
 // chance returns how far its share may lie from the true one, p, by luck alone.
 func (s sample) chance(p float64) float64 { return 2 * math.Sqrt(p*(1-p)/float64(max(s.answers, 1))) }
 
+func (s sample) unbearable() bool { return s.share() > bearable+s.chance(bearable) }
+
+func (s sample) plus(other sample) sample {
+	return sample{s.began, s.answers + other.answers, s.refused + other.refused}
+}
+
+// faded leaves room for a new sample in a sum of the latest few.
+func (s sample) faded() sample {
+	answers := s.answers - s.answers/remembered
+	return sample{s.began, answers, int(math.Round(s.share() * float64(answers)))}
+}
+
 // resembles reports whether the two may have the same true share.
-func (s sample) resembles(other sample) bool {
-	p := float64(s.refused+other.refused) / float64(s.answers+other.answers)
-	return math.Abs(s.share()-other.share()) <= negligible+1.25*math.Hypot(s.chance(p), other.chance(p))
+func (s sample) resembles(other sample) bool { return s.isWithin(1.25, other) }
+
+// differs reports whether luck cannot explain the difference, even once in a day of samples.
+func (s sample) differs(other sample) bool { return !s.isWithin(2, other) }
+
+func (s sample) isWithin(chances float64, other sample) bool {
+	p := s.plus(other).share()
+	return math.Abs(s.share()-other.share()) <= negligible+chances*math.Hypot(s.chance(p), other.chance(p))
 }
 
 // limit returns the requests that may go in a second, or zero for any number.
@@ -97,6 +119,12 @@ func (l *limiter) limit(now time.Time) float64 {
 // pace returns how many requests can be expected to succeed in a second, or zero for any number. It errs upward, or
 // callers that go by it would never find out that the store takes more.
 func (l *limiter) pace(now time.Time) float64 { return min(l.limit(now), max(l.taken*5/4, minRate)) }
+
+// expectsRefusals reports whether the store is known to work, and yet to refuse a share of requests.
+func (l *limiter) expectsRefusals(now time.Time) bool {
+	known := l.limit(now) > 0 || now.Sub(l.futile) <= lifetime && now.Sub(l.usual.began) <= calm
+	return known && !l.outage
+}
 
 // throttled reports whether the store has lately refused enough requests to hold work up.
 func (l *limiter) throttled(now time.Time) bool { return now.Sub(l.refusing) <= calm }
@@ -141,7 +169,7 @@ func (l *limiter) answer(now, sent time.Time, refused bool) {
 }
 
 func (l *limiter) judge(now time.Time, s sample) {
-	sent, unbearable := float64(s.answers)/now.Sub(s.began).Seconds(), s.share() > bearable+s.chance(bearable)
+	sent, unbearable := float64(s.answers)/now.Sub(s.began).Seconds(), s.unbearable()
 	if unbearable || l.rate > 0 && s.share() > negligible {
 		l.refusing = now
 	}
@@ -153,11 +181,26 @@ func (l *limiter) judge(now time.Time, s sample) {
 		l.test(now, s, sent)
 	case l.rate > 0:
 		l.adjust(now, s, sent)
-	case unbearable && (now.Sub(l.background.began) > lifetime || !s.resembles(l.background)):
-		// The first cut at most halves the rate, since an outage may be beginning.
-		l.rate, l.taken = max(sent*max(1-s.share(), 0.5), minRate), max(sent*(1-s.share()), minRate)
-		l.cause, l.causeRate, l.since, l.background, l.doubted = s, sent, sample{began: now}, sample{}, false
+	default:
+		l.watch(now, s, sent)
 	}
+}
+
+// watch takes a sample that had no limit. It goes by the usual share, and not by that sample alone: of the many that it
+// sees, some lie far from the truth by luck. No later share would resemble such a cause, so its limit would never prove futile.
+func (l *limiter) watch(now time.Time, s sample, sent float64) {
+	if now.Sub(l.usual.began) > calm || s.differs(l.usual) {
+		l.usual, l.futile = sample{}, time.Time{}
+	}
+	l.usual = l.usual.faded().plus(s)
+	l.usual.began = now
+	if !l.usual.unbearable() || now.Sub(l.futile) <= lifetime {
+		return
+	}
+	// The first cut at most halves the rate, since an outage may be beginning.
+	l.rate, l.taken = max(sent*max(1-s.share(), 0.5), minRate), max(sent*(1-s.share()), minRate)
+	l.cause, l.causeRate, l.since, l.doubted = l.usual, sent, sample{began: now}, false
+	l.usual, l.refusing = sample{}, now
 }
 
 // test doubles a limit that is in doubt until it holds nothing back, or the store refuses a larger share. To lift it at
@@ -168,7 +211,10 @@ func (l *limiter) test(now time.Time, s sample, sent float64) {
 		l.rate, l.since, l.doubted = max(min(l.rate, sent*(1-s.share())), minRate), sample{began: now}, false
 		l.taken = l.rate
 	case sent < l.rate/4:
-		l.rate = 0
+		l.lift(now, l.since)
+		if sent > futileCut*l.doubtedRate && l.since.refused >= manyRefusals && s.resembles(l.since) { // The same proof, upward.
+			l.futile = now
+		}
 	case l.refusing.After(l.since.began):
 		l.rate, l.taken = 2*l.rate, 2*l.taken
 	default: // Nothing has been refused under this limit, so its cause has probably passed.
@@ -176,24 +222,34 @@ func (l *limiter) test(now time.Time, s sample, sent float64) {
 	}
 }
 
+// lift ends the limit, and keeps what the store has shown under it.
+func (l *limiter) lift(now time.Time, shown sample) {
+	l.rate, l.usual = 0, sample{now, shown.answers, shown.refused}
+}
+
 func (l *limiter) adjust(now time.Time, s sample, sent float64) {
 	tried := now.Sub(l.since.began)
 	if tried > settling {
-		l.since.answers, l.since.refused = l.since.answers+s.answers, l.since.refused+s.refused
+		l.since = l.since.plus(s)
+	} else if !s.differs(l.cause) { // The cause may be a single sample, and a fluke.
+		l.cause = l.cause.plus(s)
 	}
 	unchanged := l.since.refused >= manyRefusals && l.since.resembles(l.cause)
+	// Even so the cause may be off. A limit that has sunk with little to show for it is therefore tested.
+	fruitless := l.rate < l.causeRate/futileCut && l.since.share() >= l.cause.share()/2
 	// On a crowded store each node that slows down makes room for another, until all have had their turn.
 	early := l.since.share() > crowded && tried < futileTime
 	switch {
 	case unchanged && !early && l.rate < l.causeRate/futileCut && l.since.share() >= 0.8*l.cause.share():
-		l.rate, l.background = 0, sample{now, l.cause.answers + l.since.answers, l.cause.refused + l.since.refused}
+		l.lift(now, l.cause.plus(l.since))
+		l.futile = now
 		return
-	case unchanged && tried >= futileTime, l.since.answers >= manyAnswers && !l.refusing.After(l.since.began):
+	case (unchanged || fruitless) && tried >= futileTime, l.since.answers >= manyAnswers && !l.refusing.After(l.since.began):
 		// The limit may have been set by chance, or for a short outage. That is too little for a background, since a
 		// node that wrongly ignores refusals crowds the others out.
-		l.doubted = true
+		l.doubted, l.doubtedRate = true, l.rate
 	case now.Sub(l.refusing) > calm, tried > lifetime:
-		l.doubted = true
+		l.doubted, l.doubtedRate = true, l.rate
 	}
 	taken, raise := min(l.rate, sent*(1-s.share())), l.stepUp(s)
 	if s.refused > 0 || taken > l.taken {

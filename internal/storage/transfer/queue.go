@@ -266,6 +266,9 @@ func (q *queue) learn(now time.Time, t *ticket, o outcome) {
 		q.budget.earn(repeatReward * t.cost)
 	case o.answered:
 		q.budget.earn(answerReward)
+	case o.throttled && q.limiters[l.direction].expectsRefusals(now):
+		f.vain = max(0, f.vain-luckRefund*t.cost)
+		q.budget.earn(luckRefund * t.cost)
 	}
 	if l.class == Maintenance && o.took > 0 {
 		l.window.answer(o.took, t.beside, t.alone)

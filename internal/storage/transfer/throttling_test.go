@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
@@ -135,18 +135,34 @@ func TestTheLimitIsShownAndIsLiftedSoonAfterTheThrottlingEnds(t *testing.T) {
 	})
 }
 
+// refusingByChance is like throttling. A read's offset names its reader, and a hash of that reader's count of requests decides
+// the refusal, so the order of the goroutines does not.
+func refusingByChance(share float64, seed uint64, readers int) *fake {
+	counts := make([]atomic.Uint64, readers)
+	return &fake{serve: func(ctx context.Context, _ int64, r bucket.Request) error {
+		hash := xxhash.Sum64(fmt.Append(nil, seed, r.Offset, counts[r.Offset].Add(1)))
+		dice := rand.New(rand.NewPCG(hash, 1))
+		way := time.Duration(dice.Int64N(int64(10 * time.Millisecond)))
+		if machine.Sleep(ctx, way); dice.Float64() < share {
+			return bucket.ErrThrottled
+		}
+		return after(ctx, 30*time.Millisecond-way, nil)
+	}}
+}
+
 // readWithRefusals returns an error if a store that refuses a share of all requests serves too few reads, or fails too many.
 func readWithRefusals(t *testing.T, share float64, seed uint64) (poor error) {
 	const readers, seconds = 30, 60
 	synctest.Test(t, func(t *testing.T) {
-		var mu sync.Mutex
-		random := rand.New(rand.NewPCG(seed, 2))
 		var reads tally
-		reads.press(t, readers, read, throttling(func() bool {
-			mu.Lock()
-			defer mu.Unlock()
-			return random.Float64() < share
-		}).behind(plenty).As(transfer.Query), "table")
+		store := refusingByChance(share, seed, readers).behind(plenty).As(transfer.Query)
+		for reader := range readers {
+			numbered := func(ctx context.Context, store bucket.Store, key string) error {
+				_, err := store.GetRange(ctx, key, int64(reader), 1)
+				return err
+			}
+			reads.press(t, 1, numbered, store, "table")
+		}
 		time.Sleep(seconds * time.Second)
 		// Each read takes 30 ms, and the pauses after its refusals.
 		each, chance := 0.03, share
@@ -163,28 +179,16 @@ func readWithRefusals(t *testing.T, share float64, seed uint64) (poor error) {
 
 func TestAStoreThatRefusesAShareAtAnyRateIsStillUsed(t *testing.T) {
 	need.Long(t)
-	for _, share := range []float64{0.02, 0.1, 0.25} {
-		if err := readWithRefusals(t, share, 1); err != nil {
-			t.Error(err)
-		}
+	for _, share := range []float64{0.02, 0.1, 0.25, 0.5} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(60) {
+				if err := readWithRefusals(t, share, seed); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+		})
 	}
-}
-
-// The order of the goroutines decides which request is refused, so no seed gives the same play twice. About one in five is poor.
-// It is beyond chance that none of these is, or that most are.
-func TestAStoreThatRefusesHalfOfAllRequestsIsStillUsed(t *testing.T) {
-	need.Long(t)
-	const plays = 60
-	var poor []error
-	for seed := range uint64(plays) {
-		if err := readWithRefusals(t, 0.5, seed); err != nil {
-			poor = append(poor, err)
-		}
-	}
-	if len(poor) > plays/2 {
-		t.Errorf("%d plays of %d are poor", len(poor), plays)
-	}
-	known.Bug(t, errors.Join(poor...))
 }
 
 func TestAShortOutageFailsNoUploadAndLeavesNoLowLimit(t *testing.T) {
