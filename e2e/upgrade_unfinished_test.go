@@ -31,6 +31,8 @@ type unfinished struct {
 	// deleted is the index of the pending delete.
 	deleted uint64
 	release func()
+	// unsealed is set if the release's files have no checksums, so that the finish must rewrite them.
+	unsealed bool
 	// sealsPass is set where a checkpoint is needed, since a cluster that changed its leader could otherwise never
 	// write one. A restore ends the release's jobs anyway.
 	sealsPass atomic.Bool
@@ -42,6 +44,7 @@ func leaveUnfinished(t *testing.T, b builds) *unfinished {
 	rig := fault.Attach(&config, fault.Layers{Bucket: true})
 	t.Cleanup(rig.Close)
 	u := &unfinished{cluster: start(t, config), expired: readings(hoursAgo(100), 90), raw: readings(hoursAgo(3), 90)}
+	u.unsealed = b.level < level.Three
 	hold := func(part string) func() {
 		return rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
 			passes := len(r.Body) == 0 && u.sealsPass.Load()
@@ -109,6 +112,17 @@ func (u *unfinished) finish() {
 	u.awaitLevel(level.Served)
 	u.check(holdsExactly(u.ctx(), u.client(), "wind", time.Second, u.raw))
 	u.awaitOpenJobs("rollup", "delete")
+	if u.unsealed { // The conversion has met the work undone. The finish waits for uploads of its own.
+		u.eventually("the finish says that it waits", func(ctx context.Context) error {
+			_, answer, err := u.post(ctx, u.leader().URL()+api.ClusterServiceFinishUpgradeProcedure, "application/json", strings.NewReader("{}"))
+			if err == nil && !strings.Contains(answer, "is checking the files of earlier releases") {
+				err = fmt.Errorf("it says %s", answer)
+			}
+			return err
+		})
+		u.awaitLevel(level.Served)
+		u.release()
+	}
 	// The held uploads hold up a new leader's seals, and with them the checkpoint that a first archive begins with.
 	u.eventually("the level has risen", func(context.Context) error {
 		u.try("upgrade", "finish", "--yes", "--timeout", "6s")
