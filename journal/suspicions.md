@@ -23,7 +23,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Status | `keelson_maintenance_late_seconds` was under 10 s while `wholeUntil` of a one-minute rollup was 87 s old. | That may be right for the width. |
 | Status | Read only: nothing names readers that keep crashing and return within 10 s, or a compactor that always dies before its first claim. | [A member that a namesake replaces is not lost](bugs/compactor-that-dies-at-each-merge.md) |
 | Memory | A writer with `--memory 384MiB` once peaked at 385 MiB, with 240,000 series. | Not traced |
-| Restore | `restore --undo` refused a restored epoch whose only checkpoint was lost, with "the state at index ... has the hash ...", though its seed and log were whole. It offered only `--to` the seed. One run. | Not traced |
 | Restore | A SIGTERM just after `delete --wait` left the job's outputs unarchived. The restore named them as unaccounted, "whose rows are left out". One run. | Not traced |
 | Restore | `restore --undo` said "too late", and that the delete grace had ended, for an object that was merely lost. | Not traced |
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |

@@ -1,34 +1,60 @@
 package recovery_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 )
 
-// refound gives a restored state its founder, and saves a change of members that the seed's would refuse.
-func refound(t *testing.T, r ruin) {
+// refound gives a restored state its founder, and saves a change of members that the seed's would refuse. It returns the first members.
+func refound(t *testing.T, r ruin) roster.Roster {
 	old := r.State.View().Roster()
 	founder := old.Members[0]
 	founder.ID++
 	r.State.Refound(roster.Found(old.Cluster, old.Epoch, founder, 1))
+	founded := r.State.View().Roster()
 	move := &logpb.RosterCommand_Move{Move: &logpb.Member{Id: founder.ID, Address: "127.0.0.1:1"}}
 	check(t, r.Apply(state.EncodeRoster(&logpb.RosterCommand{Change: move})).Err())
+	return founded
 }
 
-// mistakenAfterARestore returns a mistake from before an epoch's first checkpoint. The epoch's archive lacks the first entries.
-func mistakenAfterARestore(t *testing.T, unformed bool) (r ruin, mistake uint64) {
+// archivedByItsFounder returns a restored cluster with a mistake and no checkpoint.
+func archivedByItsFounder(t *testing.T) (r ruin, mistake uint64) {
 	r = newRuin(t)
 	r.save(t, at(1))
 	r.checkpoint(t)
 	r = r.restore(t, toTheEnd)
 	r.recorder.Drop()
-	r.recorder.Unformed = unformed
+	r.State = must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, r.report.Seed))
+	r.recorder.Founded = new(refound(t, r))
+	r.Pass(0)
+	r.save(t, at(2))
+	return r, r.erase(t, "wind", at(1))
+}
+
+func TestARestoredEpochReplaysFromItsSeed(t *testing.T) {
+	r, _ := archivedByItsFounder(t)
+	r.restore(t, toTheEnd).shows(t, 2)
+}
+
+func TestAnUndoReplaysARestoredEpochFromItsSeed(t *testing.T) {
+	r, mistake := archivedByItsFounder(t)
+	r.restore(t, undoing(mistake)).shows(t, 1, 2)
+}
+
+// mistakenAfterARestore returns a mistake from before an epoch's first checkpoint, as earlier releases took one. The epoch's archive lacks the first entries.
+func mistakenAfterARestore(t *testing.T) (r ruin, mistake uint64) {
+	r = newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	r = r.restore(t, toTheEnd)
+	r.recorder.Drop()
+	r.recorder.Unformed = true
 	refound(t, r)
 	r.save(t, at(2))
 	mistake = r.erase(t, "wind", at(1))
@@ -37,34 +63,26 @@ func mistakenAfterARestore(t *testing.T, unformed bool) (r ruin, mistake uint64)
 }
 
 func TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone(t *testing.T) {
-	r, mistake := mistakenAfterARestore(t, true)
+	r, mistake := mistakenAfterARestore(t)
 	r.undo(t, mistake)
 	r.shows(t, 1, 2)
 }
 
 func TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint(t *testing.T) {
-	r, mistake := mistakenAfterARestore(t, true)
+	r, mistake := mistakenAfterARestore(t)
 	r.restore(t, undoing(mistake)).shows(t, 1, 2)
 }
 
 func TestARestoreGoesBackToBeforeARestoredClustersFirstCheckpoint(t *testing.T) {
-	r, mistake := mistakenAfterARestore(t, true)
-	_, err := r.plan(t, recovery.Request{To: mistake - 1})
-	if _, broken := errors.AsType[*recovery.BrokenError](err); err != nil && !broken {
-		t.Fatal(err)
-	}
-	known.Bug(t, err)
+	r, mistake := archivedByItsFounder(t)
+	r.checkpoint(t)
+	back := r.restore(t, recovery.Request{To: mistake - 1, Undo: []uint64{mistake}})
+	back.shows(t, 1, 2)
 }
 
 func TestNoEntryOfAClustersFoundingIsUndone(t *testing.T) {
-	r, _ := mistakenAfterARestore(t, true)
+	r, _ := mistakenAfterARestore(t)
 	if _, err := r.plan(t, undoing(r.report.SeedIndex+1)); err == nil {
 		t.Error("the restore goes ahead, and undoes nothing")
 	}
-}
-
-// The writer that begins the archive has loaded a snapshot from after the cluster formed.
-func TestAnOrderCanBeUndoneThoughTheArchiveBeginsAfterTheFounding(t *testing.T) {
-	r, mistake := mistakenAfterARestore(t, false)
-	known.Bug(t, failureOf(t, r.undoOf(t, nil, mistake), "hole"))
 }

@@ -109,7 +109,7 @@ func (h *history) load(ctx context.Context, epoch, through uint64, held *state.V
 	h.say("Loading a checkpoint.")
 	s, err := h.loadCheckpoint(ctx, epoch, through, held)
 	if errors.Is(err, snapshot.ErrNone) {
-		s, err = h.loadSeed(ctx, epoch)
+		s, err = h.loadFounded(ctx, epoch)
 	}
 	switch {
 	case err != nil && !isGone(err):
@@ -144,6 +144,31 @@ func (h *history) loadCheckpoint(ctx context.Context, epoch, through uint64, hel
 func isFork(at model.Position, members roster.Roster, end archive.Cursor) bool {
 	outline := trust.HistoryOf(at, members)
 	return outline.Contradicts(end.Last)
+}
+
+// loadFounded returns the seed of an epoch, with the members that its founder gave it if the archive has those.
+func (h *history) loadFounded(ctx context.Context, epoch uint64) (*state.State, error) {
+	seed, err := h.loadSeed(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	start, err := h.chainStart(ctx, epoch)
+	if start.Founded != nil && start.Position.Index == seed.Position().Index {
+		seed.Refound(*start.Founded)
+	}
+	return seed, err
+}
+
+// chainStart returns what an epoch's archive resumes from at its start, or zero if that is not there.
+func (h *history) chainStart(ctx context.Context, epoch uint64) (archive.Checkpoint, error) {
+	first, err := h.found.chain(h.Config, epoch).Read(ctx, 1)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, archive.ErrDamaged): // If it is needed, its reader meets the hole.
+		return archive.Checkpoint{}, nil
+	case err != nil || first.Resume == nil:
+		return archive.Checkpoint{}, err
+	}
+	return *first.Resume, nil
 }
 
 // loadSeed returns the state with which a restore began an epoch.

@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/archive"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -89,16 +87,19 @@ func (h *history) redo(ctx context.Context, to uint64, undo []uint64, held *stat
 	return r, nil
 }
 
-// approach takes a state that load has returned toward the index at which a redo begins. No log can be replayed on a seed, since that
+// approach takes a state that load has returned toward the index at which a redo begins. No log can be replayed on a seed that
 // still has the members of the cluster that ended. The redo then begins at the seed, as it does when it has passed through a restore.
 func (h *history) approach(ctx context.Context, s *state.State, first uint64) error {
 	epoch := s.View().Roster().Epoch
 	if report := h.reports[epoch]; report == nil || s.Position().Index != report.SeedIndex {
 		return h.replay(ctx, s, first-1)
 	}
-	founded, err := h.foundingEnd(ctx, epoch)
-	if err != nil || founded.Index >= first {
+	start, err := h.chainStart(ctx, epoch)
+	switch {
+	case err != nil, start.Unformed && start.Position.Index >= first:
 		return err
+	case start.Founded != nil:
+		return h.replay(ctx, s, first-1)
 	}
 	return h.skipFounding(ctx, s)
 }
@@ -204,14 +205,11 @@ func (h *history) skipFounding(ctx context.Context, s *state.State) error {
 // foundingEnd returns where an epoch's archive begins if the cluster had not formed by then, and otherwise zero. A writer
 // that joined by a snapshot lacks the entries before that, and none of them is a client's or a job's.
 func (h *history) foundingEnd(ctx context.Context, epoch uint64) (model.Position, error) {
-	first, err := h.found.chain(h.Config, epoch).Read(ctx, 1)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, archive.ErrDamaged): // If it is needed, its reader meets the hole.
-		return model.Position{}, nil
-	case err == nil && first.Resume != nil && first.Resume.Unformed:
-		return first.Start(), nil
+	start, err := h.chainStart(ctx, epoch)
+	if !start.Unformed {
+		return model.Position{}, err
 	}
-	return model.Position{}, err
+	return start.Position, nil
 }
 
 // checkMade is for the rows that a restore has taken with no delete that reaches their rollups.

@@ -24,9 +24,10 @@ const segmentBytes = 4 << 20
 // Extension is a segment that a writer is to offer.
 type Extension struct {
 	After chain.Cursor
-	// Resumes is set if Start is not where After ends. Checkpoint and Unformed are then those of an archive.Checkpoint.
+	// Resumes is set if Start is not where After ends. Checkpoint, Unformed and Founded are then those of an archive.Checkpoint.
 	Resumes, Unformed bool
 	Checkpoint        string
+	Founded           *roster.Roster
 	// Entries follow Start.
 	Start   model.Position
 	Entries []*raftpb.Entry
@@ -62,6 +63,8 @@ type archiver struct {
 	shown model.Position
 	// unformed is the index of the last snapshot that this writer has loaded from before the cluster formed.
 	unformed uint64
+	// founding is set if this run has loaded the first state of its epoch.
+	founding *founding
 	// needsCheckpoint is set while the chain can go on neither from this log nor from the newest checkpoint.
 	needsCheckpoint bool
 	// leftTo names the peer that is to continue the chain, since its log reaches the end and this one does not.
@@ -221,7 +224,7 @@ func (c *Core) extension(end chain.Cursor) (_ Extension, possible bool) {
 	// The chain must still never end before that checkpoint, or no replay could begin.
 	if end.Number == 0 && c.roster.Epoch > 1 && base >= c.roster.ArchivedAfter() {
 		if e := c.extensionFrom(end, base); base+uint64(len(e.Entries)) >= checkpoint.Index {
-			e.Unformed = base <= c.archive.unformed
+			e.Unformed, e.Founded = base <= c.archive.unformed, c.foundedAt(base)
 			return e, true
 		}
 	}

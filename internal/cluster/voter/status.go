@@ -78,6 +78,8 @@ func (c *Core) hindrance() string {
 		return "catching up with the leader"
 	case self.Seat != roster.Voter, !c.changes.lasts(c.changes.seated):
 		return "catching up before it votes"
+	case c.awaitsFirstCheckpoint():
+		return noCheckpoint
 	case c.awaitsFirstProof():
 		return "catching up with the archive, which must show that no restore has begun"
 	}

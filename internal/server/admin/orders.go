@@ -59,11 +59,6 @@ func (s *operator) order(ctx context.Context, idText string, order *logpb.Order)
 	if err != nil {
 		return 0, err
 	}
-	if state.IsUndoable(order) {
-		if err := s.awaitFirstCheckpoint(ctx); err != nil {
-			return 0, err
-		}
-	}
 	at, err := s.node.Propose(ctx, command)
 	if err == nil {
 		s.leaveSpareReceipt(ctx, at.Index)

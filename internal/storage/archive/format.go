@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive/archivepb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -53,8 +54,8 @@ func (s *Segment) encode(key string, created int64) ([]byte, error) {
 		After:   &archivepb.Cursor{Number: after.Number, Index: after.Last.Index, Term: after.Last.Term, Sum: after.Sum, Created: after.Created},
 		Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
 	}
-	if r := s.Resume; r != nil {
-		stored.Resume = &archivepb.Checkpoint{Key: r.Key, Index: r.Position.Index, Term: r.Position.Term, Unformed: r.Unformed}
+	if s.Resume != nil {
+		stored.Resume = s.Resume.stored()
 	}
 	entries := make([]archivepb.Entry, len(s.Entries))
 	for i, e := range s.Entries {
@@ -94,8 +95,11 @@ func decode(key string, object []byte) (*Segment, error) {
 		After: Cursor{Number: after.GetNumber(), Last: model.Position{Index: after.GetIndex(), Term: after.GetTerm()}, Sum: after.GetSum(), Created: after.GetCreated()},
 		Fence: stored.GetFence(), Orders: stored.GetOrders(), Hash: stored.GetHash(), Entries: make([]Entry, len(stored.GetEntries())),
 	}
-	if r := stored.GetResume(); r != nil {
-		s.Resume = &Checkpoint{Key: r.GetKey(), Position: model.Position{Index: r.GetIndex(), Term: r.GetTerm()}, Unformed: r.GetUnformed()}
+	if stored.GetResume() != nil {
+		s.Resume, err = checkpointOf(stored.GetResume())
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", key, err)
+		}
 	}
 	for i, e := range stored.GetEntries() {
 		s.Entries[i].Entry = state.Entry{Index: s.Start().Index + 1 + uint64(i), Term: e.GetTerm(), Data: e.GetData(), Reconfigures: e.GetReconfigures()}
@@ -103,4 +107,22 @@ func decode(key string, object []byte) (*Segment, error) {
 	}
 	s.setCursor(binary.BigEndian.Uint64(object[end:]), stored.GetCreated())
 	return s, nil
+}
+
+func (c *Checkpoint) stored() *archivepb.Checkpoint {
+	stored := &archivepb.Checkpoint{Key: c.Key, Index: c.Position.Index, Term: c.Position.Term, Unformed: c.Unformed}
+	if c.Founded != nil {
+		stored.Founded = c.Founded.Proto()
+	}
+	return stored
+}
+
+func checkpointOf(stored *archivepb.Checkpoint) (*Checkpoint, error) {
+	c := &Checkpoint{Key: stored.GetKey(), Position: model.Position{Index: stored.GetIndex(), Term: stored.GetTerm()}, Unformed: stored.GetUnformed()}
+	if stored.GetFounded() == nil {
+		return c, nil
+	}
+	members, err := roster.FromProto(stored.GetFounded())
+	c.Founded = &members
+	return c, err
 }

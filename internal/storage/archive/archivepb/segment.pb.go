@@ -198,6 +198,7 @@ type Checkpoint struct {
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Unformed      bool                   `protobuf:"varint,4,opt,name=unformed,proto3" json:"unformed,omitempty"`
+	Founded       *logpb.Roster          `protobuf:"bytes,5,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +259,13 @@ func (x *Checkpoint) GetUnformed() bool {
 		return x.Unformed
 	}
 	return false
+}
+
+func (x *Checkpoint) GetFounded() *logpb.Roster {
+	if x != nil {
+		return x.Founded
+	}
+	return nil
 }
 
 type Entry struct {
@@ -341,7 +349,7 @@ var File_keelson_archive_v1_segment_proto protoreflect.FileDescriptor
 
 const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\n" +
-	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\"\x9b\x02\n" +
+	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x9b\x02\n" +
 	"\aSegment\x120\n" +
 	"\x05after\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x05after\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x10R\acreated\x12\x14\n" +
@@ -355,13 +363,14 @@ const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\x10R\acreated\"d\n" +
+	"\acreated\x18\x05 \x01(\x10R\acreated\"\x96\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bunformed\x18\x04 \x01(\bR\bunformed\"\x83\x01\n" +
+	"\bunformed\x18\x04 \x01(\bR\bunformed\x120\n" +
+	"\afounded\x18\x05 \x01(\v2\x16.keelson.log.v1.RosterR\afounded\"\x83\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\"\n" +
@@ -383,22 +392,24 @@ func file_keelson_archive_v1_segment_proto_rawDescGZIP() []byte {
 
 var file_keelson_archive_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keelson_archive_v1_segment_proto_goTypes = []any{
-	(*Segment)(nil),     // 0: keelson.archive.v1.Segment
-	(*Cursor)(nil),      // 1: keelson.archive.v1.Cursor
-	(*Checkpoint)(nil),  // 2: keelson.archive.v1.Checkpoint
-	(*Entry)(nil),       // 3: keelson.archive.v1.Entry
-	(*logpb.Order)(nil), // 4: keelson.log.v1.Order
+	(*Segment)(nil),      // 0: keelson.archive.v1.Segment
+	(*Cursor)(nil),       // 1: keelson.archive.v1.Cursor
+	(*Checkpoint)(nil),   // 2: keelson.archive.v1.Checkpoint
+	(*Entry)(nil),        // 3: keelson.archive.v1.Entry
+	(*logpb.Order)(nil),  // 4: keelson.log.v1.Order
+	(*logpb.Roster)(nil), // 5: keelson.log.v1.Roster
 }
 var file_keelson_archive_v1_segment_proto_depIdxs = []int32{
 	1, // 0: keelson.archive.v1.Segment.after:type_name -> keelson.archive.v1.Cursor
 	2, // 1: keelson.archive.v1.Segment.resume:type_name -> keelson.archive.v1.Checkpoint
 	3, // 2: keelson.archive.v1.Segment.entries:type_name -> keelson.archive.v1.Entry
 	4, // 3: keelson.archive.v1.Segment.orders:type_name -> keelson.log.v1.Order
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: keelson.archive.v1.Checkpoint.founded:type_name -> keelson.log.v1.Roster
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_keelson_archive_v1_segment_proto_init() }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -16,8 +17,9 @@ import (
 
 // Recorder collects the entries that a state applies, until they are flushed.
 type Recorder struct {
-	// Unformed is that of the checkpoint with which a chain begins.
+	// Unformed and Founded are those of the checkpoint with which a chain begins.
 	Unformed bool
+	Founded  *roster.Roster
 	// Now, if set, tells when each entry is saved.
 	Now func() time.Time
 
@@ -52,7 +54,7 @@ func (r *Recorder) Flush(ctx context.Context, store bucket.Store, view *state.Vi
 	case err != nil:
 		return err
 	case last == nil:
-		resume = &archive.Checkpoint{Position: model.Position{Index: r.pending[0].Index - 1, Term: r.pending[0].Term}, Unformed: r.Unformed}
+		resume = &archive.Checkpoint{Position: model.Position{Index: r.pending[0].Index - 1, Term: r.pending[0].Term}, Unformed: r.Unformed, Founded: r.Founded}
 	case last.Fence:
 		return errors.New("a restore has ended the chain")
 	default:
