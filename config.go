@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -143,8 +144,9 @@ func (c Config) newBudget() (*budget.Budget, error) {
 
 // member describes the node on a real machine. Its address and network are known only once it listens.
 func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica.Replica) node.Config {
+	fullDir, _ := filepath.Abs(c.Dir) // Without it, a restore must be given the directory.
 	return node.Config{
-		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, ExpectWriters: c.ExpectWriters, MinSilence: c.MinSilence, Convert: c.Convert,
+		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, FullDir: fullDir, ExpectWriters: c.ExpectWriters, MinSilence: c.MinSilence, Convert: c.Convert,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,

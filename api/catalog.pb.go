@@ -788,9 +788,14 @@ func (x *SchemaChange) GetDigest() []byte {
 }
 
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The archive has every commit of this epoch up to this index, so those survive the loss of every disk. It may
+	// trail this commit, and a node that is no writer gives zero.
+	ArchivedIndex uint64 `protobuf:"varint,3,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
+	// It rises with each restore. No later archived_index says anything of a commit that was confirmed in an earlier epoch.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +840,20 @@ func (x *CommitResponse) GetIndex() uint64 {
 func (x *CommitResponse) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -886,7 +905,10 @@ func (x *CommitBatchRequest) GetChanges() []*CommitRequest {
 type CommitBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each change, in the order of the request.
-	Results       []*CommitResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*CommitResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// As in CommitResponse.
+	ArchivedIndex uint64 `protobuf:"varint,2,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +948,20 @@ func (x *CommitBatchResponse) GetResults() []*CommitResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *CommitBatchResponse) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
+func (x *CommitBatchResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // CommitResult is what Commit would have answered: a position, or an error.
@@ -1658,14 +1694,18 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"known_hash\x18\x02 \x01(\x06R\tknownHash\x12\x14\n" +
 	"\x05added\x18\x03 \x01(\fR\x05added\x12$\n" +
 	"\x0ecomplete_as_of\x18\x04 \x01(\x04R\fcompleteAsOf\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\":\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"w\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"I\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
+	"\x0earchived_index\x18\x03 \x01(\x04R\rarchivedIndex\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"I\n" +
 	"\x12CommitBatchRequest\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.keelson.v1.CommitRequestR\achanges\"I\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.keelson.v1.CommitRequestR\achanges\"\x86\x01\n" +
 	"\x13CommitBatchResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.keelson.v1.CommitResultR\aresults\"\xab\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.keelson.v1.CommitResultR\aresults\x12%\n" +
+	"\x0earchived_index\x18\x02 \x01(\x04R\rarchivedIndex\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xab\x01\n" +
 	"\fCommitResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -12,9 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,8 +29,24 @@ func (c cluster) tryRestore(args ...string) outcome {
 	return c.try(append([]string{"restore", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL}, args...)...)
 }
 
-// restore runs the restore, starts the writers, and waits until every node is in the new epoch.
-func (c cluster) restore(args ...string) (report recovery.Report) {
+// lostWriters returns the flags that name each writer whose directory is gone, which spare a restore its watch.
+func (c cluster) lostWriters() (flags []string) {
+	for _, w := range c.Nodes(model.Writer) {
+		if node.StoredID(disk.OS{}, w.Data) == 0 {
+			flags = append(flags, "--lost", w.Name)
+		}
+	}
+	return flags
+}
+
+// restore runs the restore with the lost writers named, starts the writers, and waits until every node is in the new epoch.
+func (c cluster) restore(args ...string) recovery.Report {
+	c.t.Helper()
+	return c.restoreWithOnly(append(args, c.lostWriters()...)...)
+}
+
+// restoreWithOnly is restore with no further flag.
+func (c cluster) restoreWithOnly(args ...string) (report recovery.Report) {
 	c.t.Helper()
 	out := c.tryRestore(append(args, "--yes", "--json")...).expect(c.t, 0, "release-sweep").out
 	c.check(json.Unmarshal([]byte(out), &report))
@@ -85,7 +106,7 @@ func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
 	c.tryRestore().expect(t, 1, "nothing was changed", "--yes")
 	c.tryRestore("--to", "1", "--yes").expect(t, 1, "nothing was changed", "no checkpoint from before")
 	c.tryRestore("--dry-run").expect(t, 0, "That is the end of its archive, which does not account for", orphan.Key)
-	if report := c.restore(); !report.Lossless || len(report.Missing) > 0 {
+	if report := c.restoreWithOnly(); !report.Lossless || report.EveryCommit || len(report.Missing) > 0 {
 		t.Errorf("the report is %+v", report)
 	}
 	if files := c.files("late", reader); len(files) != 1 || files[0].ID != committed.ID {
@@ -117,11 +138,59 @@ func TestRunbookMajorityIsLost(t *testing.T) {
 	}
 	c.try("backup", backup).expect(t, 1, "--stale")
 	c.keelson("backup", backup, "--stale")
+	c.tryRestore("--yes", "--lost", "writer-1").expect(t, 1, "nothing was changed", "writer-1 is named as lost, and still runs")
 	if report := c.restore("--from", backup); !report.Lossless || len(report.Missing)+len(report.Unlisted) > 0 {
 		t.Errorf("the survivors had everything, but the report is %+v", report)
 	}
 	c.check(holdsExactly(c.ctx(), c.client(c.Nodes(model.Reader)...), "wind", time.Second, points))
 	c.awaitCleanAudit()
+}
+
+// The survivors are killed with the rest, and one's directory is then moved, as from another machine.
+func TestRunbookSurvivorsHoldTheLastCommits(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 5})
+	writers := c.Nodes(model.Writer)
+	early := c.uploaded("t")
+	c.eventually("a reply says that the archive has the first commit", func(ctx context.Context) error {
+		request := &api.CommitRequest{Id: model.NewID().String(), Add: api.FilesOf([]model.File{foreignFile("other", time.Now())})}
+		reply, err := api.NewCatalogServiceClient(c.HTTP, writers[0].URL()).Commit(ctx, connect.NewRequest(request))
+		if err == nil && (reply.Msg.ArchivedIndex < c.files("t")[0].Index || reply.Msg.ArchivedIndex > reply.Msg.Index || reply.Msg.Epoch != 1) {
+			err = fmt.Errorf("the reply is %v", reply.Msg)
+		}
+		return err
+	})
+	late := foreignFile("t", time.Now())
+	_, err := c.objects().Create(c.ctx(), late.Key, make([]byte, late.Bytes))
+	c.check(err)
+	c.Bucket.Kill()
+	_, err = c.client().Commit(c.ctx(), adding(late))
+	c.check(err)
+	for _, w := range writers {
+		w.Kill()
+	}
+	c.check(c.StartBucket(c.ctx()))
+	for _, w := range writers[2:] {
+		c.check(w.Wipe())
+	}
+	moved := filepath.Join(t.TempDir(), "a survivor, moved")
+	c.check(os.Rename(writers[0].Data, moved))
+	lost := []string{"--lost", "writer-3,writer-4", "--lost", "writer-5"}
+
+	c.tryRestore("--yes", "--lost", "writer-9").expect(t, 1, `no writer is named "writer-9"`, "writer-5")
+	c.tryRestore("--yes", "--dir", t.TempDir()).expect(t, 1, "nothing was changed", "no writer's data directory")
+	c.tryRestore("--yes", "--dir", moved, "--lost", "writer-1").expect(t, 1, "writer-1 is named as lost")
+	c.tryRestore(append(lost, "--dry-run")...).expect(t, 0, "accounts for: writer-1.", "directories were read: writer-2.")
+	if out := c.tryRestore(append(lost, "--dry-run", "--dir", moved)...).expect(t, 0).out; strings.Contains(out, "accounts for") {
+		t.Errorf("a writer is not accounted for: %s", out)
+	}
+	if report := c.restoreWithOnly(append(lost, "--dir", moved)...); !report.EveryCommit || report.Recovered == 0 {
+		t.Errorf("the report is %+v", report)
+	}
+	if files := c.files("t"); len(files) != 2 {
+		t.Errorf("the table lists %v, want %s and %s", files, early.Key, late.Key)
+	}
 }
 
 // The cluster runs on through later terms, and deletes an object that the backup lists and does not hold.

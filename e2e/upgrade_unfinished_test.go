@@ -160,7 +160,7 @@ func (u *unfinished) restore(b builds, args ...string) {
 	}
 	u.sealsPass.Store(true)
 	argv := []string{b.current, "restore", "--bucket", u.Store.Location(), "--s3-endpoint", u.Store.URL, "--yes"}
-	run(u.t, u.Environ(), append(argv, args...)...).expect(u.t, 0)
+	run(u.t, u.Environ(), slices.Concat(argv, args, u.lostWriters())...).expect(u.t, 0)
 	u.check(u.Start(u.ctx()))
 }
 

@@ -82,6 +82,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Holding a backup's objects](holds.md): Why does a backup copy nothing?
 - [Evidence for a restore](restore-evidence.md): How does a restore know that it has everything, and that it is ours?
 - [Restoring a cluster](restore.md): How did restores work before the archive? The next entry replaces much of it.
+- [The survivors' logs](survivors.md): How does a restore get the last plain commits, and when does it need no watch?
 - [Restore by replay](replay.md): Why does a restore no longer guess from the objects?
 - [Undo on a live cluster](live-undo.md): How does a running cluster switch to another history?
 - [What an undo promises](undo-promises.md): How does its deadline outlast faults, and how does an overtaken write come back?

@@ -43,6 +43,7 @@ and a confirmed commit is gone. The writers see the same in both, so no default 
 
 A second model could not refute this, but it covers less than its title. It holds only for commits that are confirmed while the bucket is down, and only while the promise of P4 is kept.
 It also needs a history in which no reader or compactor outlives the disks. One that does may have the commit in memory, and `backup --stale` saves it from there. That is no default, since a cluster may have none.
+Nor does it cover the loss of only most disks, for which [a restore now takes the survivors' logs](survivors.md).
 It does not show that the last 0.4 s must be lost while the bucket works. The expected failure, too, shows only the outage.
 
 To make waiting for the archive the default is one line, and [was tried](restore-evidence.md#what-stays). Two of the four regression cases that were run on it stopped, since three writers saved nothing without the bucket.

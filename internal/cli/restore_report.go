@@ -23,6 +23,7 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	for _, caveat := range r.Caveats {
 		fmt.Fprintln(out, printable(caveat))
 	}
+	printWriters(out, r)
 	verb := "is"
 	if dryRun {
 		verb = "would be"
@@ -34,6 +35,8 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	case r.Lossless && !r.EveryPoint:
 		fmt.Fprintf(out, "That is the end of its archive, which does not account for %s in the bucket. A write that is refused, cut off or uploaded anew can leave such an object, and then nothing is lost.\n", count(len(r.Unaccounted), "recent object"))
 		fmt.Fprintf(out, "A confirmed write leaves one too, if the bucket has lost the newest objects under %s. If it may have, put those back first.\n", layout.LogPrefix)
+	case r.EveryPoint && r.EveryCommit:
+		fmt.Fprintln(out, "That is the end of its archive and of its writers' logs, so it has every point, delete and policy that was confirmed, and every commit.")
 	case r.EveryPoint:
 		fmt.Fprintln(out, "That is the end of its archive, so it has every point, delete and policy that was confirmed. Only commits that did not wait for the archive can be later.")
 	case r.Copy:
@@ -67,6 +70,35 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
 		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
 	})
+}
+
+// printWriters says what has become of the old writers, and what their logs have added.
+func printWriters(out io.Writer, r recovery.Report) {
+	if r.Alive || r.Copy {
+		return
+	}
+	for _, group := range []struct {
+		account recovery.Account
+		title   string
+	}{
+		{recovery.Answered, "Writers that still run, and have left their logs in the bucket"},
+		{recovery.Stopped, "Writers whose directories were read"},
+		{recovery.Lost, "Writers that are lost"},
+		{recovery.Silent, "Writers that neither --dir nor --lost accounts for"},
+	} {
+		var names []string
+		for _, writer := range r.Writers {
+			if writer.Account == group.account {
+				names = append(names, writer.Name)
+			}
+		}
+		if len(names) > 0 {
+			fmt.Fprintf(out, "%s: %s.\n", group.title, printable(strings.Join(names, ", ")))
+		}
+	}
+	if r.Recovered > 0 {
+		fmt.Fprintf(out, "The survivors' logs reach %d beyond the bucket's last index.\n", r.Recovered)
+	}
 }
 
 func printAny[T any](out io.Writer, title string, findings []T, describe func(T) string) {

@@ -25,6 +25,7 @@ func valueMappers() []kong.Option {
 		kong.TypeMapper(reflect.TypeFor[moment](), mapper(parseMoment)),
 		kong.TypeMapper(reflect.TypeFor[*moment](), mapper(parseMoment)),
 		kong.TypeMapper(reflect.TypeFor[*logPlace](), mapper(parseLogPlace)),
+		kong.TypeMapper(reflect.TypeFor[directory](), mapper(parseDirectory)),
 		kong.NamedMapper("path", mapper(parsePath)),
 	}
 }

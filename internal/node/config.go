@@ -32,6 +32,8 @@ type Config struct {
 	Address string
 	Zone    string
 	Dir     string
+	// FullDir, if set, names Dir from anywhere on the machine.
+	FullDir string
 	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int
 	// MinSilence, unless it is zero, is the least that a writer waits for a silent leader.

@@ -99,12 +99,21 @@ func (d directory) snapshots() snapshot.Dir {
 
 // StoredID returns the Raft id of a writer's directory, or zero if it has none.
 func StoredID(files disk.FS, path string) uint64 {
-	id, _ := directory{files: files, path: path}.readIdentity("", model.Writer) // Any name will do.
+	id, _ := directory{files: files, path: path}.readAnyIdentity(model.Writer) // The id is zero if there is none.
 	return id.ID
 }
 
 // readIdentity returns fs.ErrNotExist for an empty directory, and refuses one that is another node's.
 func (d directory) readIdentity(name string, role model.Role) (identity, error) {
+	id, err := d.readAnyIdentity(role)
+	if err == nil && id.Name != name && role == model.Writer {
+		err = fmt.Errorf("%s belongs to %s, not %s", d.path, id.Name, name)
+	}
+	return id, err
+}
+
+// readAnyIdentity is readIdentity for a node of any name.
+func (d directory) readAnyIdentity(role model.Role) (identity, error) {
 	var id identity
 	var stored sealed
 	data, err := disk.ReadFile(d.files, d.join(identityFile))
@@ -120,8 +129,6 @@ func (d directory) readIdentity(name string, role model.Role) (identity, error) 
 		err = fmt.Errorf("%s has format %d, and this build reads formats %d to %d", d.path, id.Version, level.Oldest, level.Newest)
 	case id.Role != role:
 		err = fmt.Errorf("%s belongs to a %s, and a role never changes; a %s needs a directory of its own", d.path, id.Role, role)
-	case id.Name != name && role == model.Writer:
-		err = fmt.Errorf("%s belongs to %s, not %s", d.path, id.Name, name)
 	}
 	return id, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -133,15 +134,20 @@ func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) err
 	return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
 }
 
-// witnessable is nothing until the records have been read. Writers that went on from old disks while
+// witnessable names no entry until the records have been read. Writers that went on from old disks while
 // the bucket was down would otherwise overwrite the proof of that, before any of them had seen it.
-// It is also nothing while the log is applied again, whose steps would look like changes being saved.
-func (w *writer) witnessable() discovery.Progress {
-	if !w.recordsRead.Load() || w.replaying.Load() {
-		return discovery.Progress{}
+// Nor does it while the log is applied again, whose steps would look like changes being saved.
+func (w *writer) witnessable() (progress discovery.Progress) {
+	if w.recordsRead.Load() && !w.replaying.Load() {
+		progress = *w.progress.Load()
+		progress.Segment = w.archiver.seen.Load()
 	}
-	progress := *w.progress.Load()
-	progress.Segment = w.archiver.seen.Load()
+	if max(w.id.Version, w.cfg.Replica.Roster().Level) >= level.Seven {
+		progress.Path = w.cfg.FullDir
+	}
+	if left := w.left.Load(); left != nil {
+		progress.Left = *left
+	}
 	return progress
 }
 

@@ -67,7 +67,7 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	if err != nil {
 		return nil, err
 	}
-	archived := last.Cursor.Last.Index
+	archived := foundIn(last).End.Last.Index // The entries in a fence are another writer's, and may differ from this one's.
 	if err := storage.log.Close(); err != nil || stored.State == nil || !mayHoldChanges(stored.Entries, archived) {
 		return nil, err
 	}

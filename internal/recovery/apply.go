@@ -26,7 +26,7 @@ const uploadWidth = 16
 
 // Options are what the operator decides for the new epoch.
 type Options struct {
-	// ExpectWriters is how many writers must vote before it takes changes. Zero keeps the old cluster's number.
+	// ExpectWriters is how many writers must vote before it takes changes. Zero asks for as many as last voted.
 	ExpectWriters int
 	// ConfirmedTime, unless zero, is a time that the operator says has come. Without it, retention goes on from
 	// where the source had it, since no clock alone may destroy rows.
@@ -79,13 +79,16 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	return nil
 }
 
-// expectedWriters returns the old cluster's number. Until a restored one has a checkpoint, only its claim has that.
+// expectedWriters returns how many writers last voted. Until a restored cluster has formed, only its claim has that.
 func (r *Restore) expectedWriters() int {
-	found := r.watcher.traces
-	if found.hasOnlySeed() && found.claim.ExpectWriters != 0 {
+	found, members := r.watcher.traces, r.past.latest.Roster()
+	switch {
+	case found.hasOnlySeed() && found.claim.ExpectWriters != 0:
 		return found.claim.ExpectWriters
+	case !members.Formed:
+		return members.ExpectWriters
 	}
-	return r.past.latest.Roster().ExpectWriters
+	return len(members.Voters().New)
 }
 
 // fence ends the old epoch. With the archive's next key taken, it can confirm nothing that waits for the archive. With
@@ -99,7 +102,8 @@ func (r *Restore) fence(ctx context.Context) (nonce uint64, _ error) {
 	}
 	r.cfg.say("Ending epoch %d.", r.Ended.Epoch)
 	found := r.watcher.traces
-	if err := found.chain(r.cfg, found.epoch).Fence(ctx, found.end.Next); errors.Is(err, archive.ErrGrown) {
+	fence := cmp.Or(r.history.planned, &archive.Segment{After: found.end.Next, Fence: true})
+	if err := found.chain(r.cfg, found.epoch).FenceWith(ctx, *fence); errors.Is(err, archive.ErrGrown) {
 		return 0, ErrAlive
 	} else if err != nil {
 		return 0, err

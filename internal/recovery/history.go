@@ -50,6 +50,8 @@ type history struct {
 	found   traces
 	reports map[uint64]*Report
 	ends    map[uint64]archive.Cursor
+	// planned is the fence with which a restore is about to end the newest epoch, if that has entries.
+	planned *archive.Segment
 	// damaged holds the error of each report that is there and cannot be read.
 	damaged map[uint64]error
 }
@@ -75,6 +77,15 @@ func (h *history) report(ctx context.Context, epoch uint64) (*Report, error) {
 	}
 	h.reports[epoch] = report
 	return report, nil
+}
+
+// chain returns an epoch's archive as the restore will leave it.
+func (h *history) chain(epoch uint64) archive.Chain {
+	chain := h.found.chain(h.Config, epoch)
+	if epoch == h.found.epoch {
+		chain.Planned = h.planned
+	}
+	return chain
 }
 
 func (h *history) end(ctx context.Context, epoch uint64) (archive.Cursor, error) {
@@ -204,7 +215,7 @@ func (h *history) entries(ctx context.Context, epoch, after, through uint64) ite
 			return
 		}
 		at, last, told := after, min(through, end.Last.Index), h.Runtime.Now()
-		for segment, err := range h.found.chain(h.Config, epoch).From(ctx, after, end) {
+		for segment, err := range h.chain(epoch).From(ctx, after, end) {
 			if at >= last {
 				return
 			}

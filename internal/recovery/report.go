@@ -30,6 +30,10 @@ type Report struct {
 	Alive bool `json:"alive"`
 	// Unheard are the addresses of the writers that could not be asked whether they have stopped.
 	Unheard []string `json:"unheard"`
+	// Writers says what has become of each old writer.
+	Writers []OldWriter `json:"writers,omitempty"`
+	// Recovered counts the entries that only the survivors' logs had.
+	Recovered uint64 `json:"recovered,omitempty"`
 	// Caveats say what the restore could not learn or use.
 	Caveats []string `json:"caveats,omitempty"`
 
@@ -48,6 +52,8 @@ type Report struct {
 	Files    int   `json:"files"`
 	// EveryPoint is set if the restore is Lossless, and the bucket's objects bear that out: none is absent, and none Unaccounted.
 	EveryPoint bool `json:"everyPoint"`
+	// EveryCommit is set if the restore is Lossless, and enough logs have survived to hold every plain commit that was confirmed.
+	EveryCommit bool `json:"everyCommit"`
 	// Newer is Ended, if that is later than the source.
 	Newer *Point `json:"newerCheckpoint,omitempty"`
 	// RedoneFrom, unless zero, is the index from which the source holds only what clients saved.

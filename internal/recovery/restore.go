@@ -1,7 +1,7 @@
 // Package recovery restores a cluster that has lost its majority or its disks, and compares a catalog with its bucket.
 //
-// A restore loads a checkpoint and replays the archive that follows it. It never infers anything from data objects, and
-// never merges two histories. Plan works a restore out and only reads. Apply then ends the old epoch and begins the next.
+// A restore loads a checkpoint, and replays the archive and any survivor's log that follow it. It never infers anything from
+// data objects, and never merges two histories. Plan works a restore out and only reads. Apply then ends the old epoch and begins the next.
 package recovery
 
 import (
@@ -29,6 +29,8 @@ type Config struct {
 	Runtime machine.Runtime
 	Store   bucket.Store
 	Watch   Watch
+	// ReadDirectory is nil if no writer's directory is within reach.
+	ReadDirectory ReadDirectory
 	// Progress, if set, is told what the restore is doing, in sentences.
 	Progress func(string)
 }
@@ -50,6 +52,8 @@ type Request struct {
 	Undo []uint64
 	// KeepLevel refuses a source that would have to be converted.
 	KeepLevel bool
+	// Dirs are the directories of writers that have stopped, and Lost the names of those whose directories are gone.
+	Dirs, Lost []string
 }
 
 // Restore is a restore that has been worked out, and has changed nothing yet.
@@ -66,13 +70,15 @@ type Restore struct {
 	redone *state.Redo
 	// ofBackup is set if the source is a backup to go back to.
 	ofBackup bool
+	// passedOverLog is set if a survivor's log may have entries that the latest state lacks.
+	passedOverLog bool
 	// uncopied holds the dead keys of the source whose objects a copy lacks.
 	uncopied map[string]bool
 	// notes are those of the inventory, which Apply writes.
 	notes *deferred
 }
 
-// Plan works out a restore, and then waits until the cluster has stood still for as long as the watch asks. So a request
+// Plan works out a restore, and then waits until the cluster is known to have stopped. So a request
 // that cannot be met fails before the wait. It only reads, and so harms no cluster that is still running.
 func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if request.From != nil && (!request.ToTime.IsZero() || request.To != 0 && request.To != request.From.State.Position().Index) {
@@ -116,6 +122,8 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if r.Alive, r.Unheard = errors.Is(err, ErrAlive), slices.Clone(watcher.unheard); err != nil && !r.Alive {
 		return nil, err
 	}
+	r.Writers = watcher.roll.report()
+	r.EveryCommit = r.Lossless && !r.Alive && !r.passedOverLog && r.Reached <= r.Ended.Index && watcher.roll.coversEveryQuorum()
 	return r, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -77,6 +78,12 @@ func (r *Restore) chooseSource(ctx context.Context, request Request) (Request, e
 func (r *Restore) findLatest(ctx context.Context, request Request) (tip, *Backup, error) {
 	backup := request.From
 	last, err := r.findTip(ctx)
+	if err == nil {
+		err = r.callRoll(ctx, lastMembers(last, backup), request)
+	}
+	if err == nil {
+		last, err = r.takeSurvivors(last)
+	}
 	if err == nil && backup != nil {
 		err = r.history.checkBackup(ctx, backup.State, last.state)
 	}
@@ -99,6 +106,17 @@ func (r *Restore) findLatest(ctx context.Context, request Request) (tip, *Backup
 		last, err = r.dropIdleTail(ctx, last)
 	}
 	return last, backup, err
+}
+
+// lastMembers returns the newest roster that is known before any survivor is heard.
+func lastMembers(last tip, backup *Backup) roster.Roster {
+	switch {
+	case last.state != nil:
+		return last.state.View().Roster()
+	case backup != nil:
+		return backup.State.View().Roster()
+	}
+	return roster.Roster{}
 }
 
 // rebuild makes the source from a checkpoint and the archive, unless the request is for the latest state.

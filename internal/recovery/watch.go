@@ -26,10 +26,14 @@ var errOtherRestore = errors.New("another restore of this bucket has run meanwhi
 
 var errWoke = fmt.Errorf("a writer has started during the restore, so %w", ErrAlive)
 
+var errLateLog = errors.New("a writer has only just left the end of its log in the bucket, so restore again")
+
 // Watch is how a restore makes sure that the cluster has stopped. A bucket that stands still does not show that, since
 // writers go on saving when they cannot reach it. So each writer is asked too. Nor does a refused connection show it,
 // which may be a proxy's. So the bucket is watched until any writer that has stood still doubts its epoch. From then
 // on it confirms nothing before the archive has grown, and the restore's fence prevents that.
+//
+// Two looks are enough if the roll of the old writers shows as much.
 type Watch struct {
 	// Quiet is the time between two looks. A cluster with a majority commits four times a second, and each
 	// writer's witness follows once a second.
@@ -53,6 +57,7 @@ type watcher struct {
 	traces  traces
 	answers answers
 	began   time.Time
+	roll    *roll
 
 	addresses []string
 	// unheard are the addresses of the writers that only the bucket has spoken for.
@@ -72,20 +77,20 @@ func beginWatch(ctx context.Context, cfg Config, from *Backup) (w *watcher, err 
 	return w, nil
 }
 
-// awaitStillness returns ErrAlive unless nothing has moved for the watch's patience, which counts from the first look.
+// awaitStillness returns ErrAlive unless nothing has moved until the roll is closed, or for the watch's patience. That counts from the first look.
 func (w *watcher) awaitStillness(ctx context.Context) error {
 	var told time.Time
-	for {
+	for looked := false; ; looked = true {
 		left := w.Watch.Patience - w.Runtime.Now().Sub(w.began)
-		if left > w.Watch.Quiet && !w.isCopy() && w.Runtime.Now().Sub(told) >= progressInterval {
+		if left > w.Watch.Quiet && looked && w.Runtime.Now().Sub(told) >= progressInterval {
 			told = w.Runtime.Now()
-			w.say("Making sure that the cluster has stopped: %v to go.", left.Round(time.Second))
+			w.say("Making sure that the cluster has stopped, since %s: %v to go.", w.roll.doubt(), left.Round(time.Second))
 		}
 		if err := w.Runtime.Sleep(ctx, w.Watch.Quiet); err != nil {
 			return err
 		}
 		silent := slices.DeleteFunc(slices.Clone(w.addresses), w.answers.has)
-		if err := w.checkStill(ctx); err != nil || w.isCopy() {
+		if err := w.checkStill(ctx); err != nil || w.isCopy() || w.roll.isClosed() {
 			return err
 		}
 		// One that has just woken may complete a majority, whose leader has yet to show itself.
@@ -135,10 +140,13 @@ func (w *watcher) checkStill(ctx context.Context) error {
 	if grown || now.reached.Index != w.traces.reached.Index || now.headETag != w.traces.headETag || answers.movedSince(w.answers, w.traces.cluster) {
 		return ErrAlive
 	}
+	if err := w.hearRoll(now.witnesses, answers); err != nil {
+		return err
+	}
 	w.unheard = []string{}
 	for _, address := range w.addresses {
 		// One answer shows nothing unless it is that nothing runs there.
-		if applied, heard := answers[address]; !heard || applied != "" && applied != w.answers[address] {
+		if applied, heard := answers[address]; (!heard || applied != "" && applied != w.answers[address]) && !w.roll.accountsFor(address) {
 			w.unheard = append(w.unheard, address)
 		}
 		if applied, heard := answers[address]; heard {
@@ -146,6 +154,23 @@ func (w *watcher) checkStill(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hearRoll brings the roll up to date with a later look.
+func (w *watcher) hearRoll(witnesses []discovery.Witness, answers answers) error {
+	for _, witness := range witnesses {
+		if w.roll.hasNews(witness, w.traces.end.Last) {
+			return errLateLog
+		}
+	}
+	for address := range answers {
+		if answers.serves(address, w.traces.cluster) {
+			if err := w.roll.runsAt(address); err != nil {
+				return err
+			}
+		}
+	}
+	return w.roll.hear(witnesses)
 }
 
 // wroteHere leaves the endpoint out, since two may lead to one store. The first release names no place.

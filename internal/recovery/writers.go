@@ -93,7 +93,12 @@ func (a answers) has(address string) bool {
 
 // runs reports whether what answered at an address is, or may become, a node of the cluster.
 func (a answers) runs(address, cluster string) bool {
-	return a[address] == noState || strings.HasPrefix(a[address], cluster+"/")
+	return a[address] == noState || a.serves(address, cluster)
+}
+
+// serves reports whether what answered at an address has a state of the cluster.
+func (a answers) serves(address, cluster string) bool {
+	return strings.HasPrefix(a[address], cluster+"/")
 }
 
 // movedSince reports whether a writer of the cluster has applied a change between two rounds of questions.

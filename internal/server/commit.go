@@ -28,7 +28,9 @@ func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.Com
 		return nil, err
 	}
 	outcome := c.commit(ctx, change)[0]
-	return namingLeader(c.s, &api.CommitResponse{Index: outcome.Saved.Index, Term: outcome.Saved.Term}), outcome.Err
+	reply := &api.CommitResponse{Index: outcome.Saved.Index, Term: outcome.Saved.Term}
+	reply.ArchivedIndex, reply.Epoch = c.archived()
+	return namingLeader(c.s, reply), outcome.Err
 }
 
 func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
@@ -60,7 +62,17 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	for i, result := range results {
 		result.Waits = waits[i]
 	}
-	return namingLeader(c.s, &api.CommitBatchResponse{Results: results}), nil
+	reply := &api.CommitBatchResponse{Results: results}
+	reply.ArchivedIndex, reply.Epoch = c.archived()
+	return namingLeader(c.s, reply), nil
+}
+
+// archived returns how far this node knows the archive to reach, and of which epoch that is.
+func (c catalogService) archived() (index, epoch uint64) {
+	if archive := c.s.node.Status().Archive; archive != nil {
+		index = archive.Index
+	}
+	return index, c.s.node.Replica().Roster().Epoch
 }
 
 var errNotPlain = model.Refuse(model.Overloaded, "the change waits for the archive, and would hold up a batch of plain ones: send it apart")

@@ -45,6 +45,10 @@ type Progress struct {
 	// Segment is the number of the newest that the writer has seen in this bucket's archive. By that a restore can
 	// tell a chain that has lost its end from one that ends there.
 	Segment uint64 `json:"segment,string,omitempty"`
+	// Path is that of the data directory on the writer's machine, where a restore looks for its log.
+	Path string `json:"path,omitempty"`
+	// Left is where the log ends, while the writer has no leader and all of that log is in the archive or at its layout.TailKey.
+	Left model.Position `json:"left,omitzero"`
 }
 
 // Mark is how far a witness has come. Neither part ever falls, so a store that is behind in either is an older copy.
@@ -133,11 +137,11 @@ func readWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.St
 	return witnesses, nil
 }
 
-// Dismiss deletes the witnesses of writers that have left for good.
+// Dismiss deletes the witnesses and the tails of writers that have left for good.
 func Dismiss(ctx context.Context, store bucket.Store, retired []roster.Retired) error {
-	keys := make([]string, len(retired))
-	for i, r := range retired {
-		keys[i] = layout.WitnessKey(r.ID)
+	var keys []string
+	for _, r := range retired {
+		keys = append(keys, layout.WitnessKey(r.ID), layout.TailKey(r.ID))
 	}
 	return store.Delete(ctx, keys)
 }
@@ -208,4 +212,5 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 func (p *Progress) raise(to Progress) {
 	p.Term, p.Commit = max(p.Term, to.Term), trust.Newest(p.Commit, to.Commit)
 	p.Segment = to.Segment // Writers that restart on a shorter chain write its end again, perhaps in fewer segments.
+	p.Path, p.Left = cmp.Or(to.Path, p.Path), to.Left
 }

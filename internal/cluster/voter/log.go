@@ -68,23 +68,28 @@ func (c *Core) SetMemoryTight(tight bool) { c.log.tight = tight }
 // Log returns the durable log, which other goroutines may read.
 func (c *Core) Log() *Log { return c.log }
 
-// openLog joins the stored entries to the snapshot. The two are written apart, so a crash may leave
+// JoinLog returns the log that a snapshot and some stored entries make. The two are written apart, so a crash may leave
 // the snapshot ahead of the entries, or at odds with an uncommitted tail, which is then dropped.
+func JoinLog(snapshot model.Position, stored []*raftpb.Entry) (base model.Position, entries []*raftpb.Entry, dropped bool, _ error) {
+	if len(stored) == 0 {
+		return snapshot, nil, false, nil
+	}
+	switch first := stored[0].GetIndex(); {
+	case first > snapshot.Index+1:
+		return snapshot, nil, false, fmt.Errorf("%w: its log starts at %d but its snapshot ends at %d", ErrStartOver, first, snapshot.Index)
+	case first == snapshot.Index+1:
+		return snapshot, stored, false, nil
+	case snapshot.Index-first < uint64(len(stored)) && stored[snapshot.Index-first].GetTerm() == snapshot.Term:
+		return positionOf(stored[0]), stored[1:], false, nil
+	}
+	return snapshot, nil, true, nil
+}
+
 func (c *Core) openLog(stored Stored) error {
 	l := &Log{MemoryStorage: raft.NewMemoryStorage(), replica: c.Replica, tail: c.Tail, feedBytes: c.Batches.MessageBytes / 2, opened: confState(c.roster)}
-	dropped := false
-	base, entries := c.applied, stored.Entries
-	if len(entries) > 0 {
-		first := entries[0].GetIndex()
-		switch {
-		case first > base.Index+1:
-			return fmt.Errorf("%w: its log starts at %d but its snapshot ends at %d", ErrStartOver, first, base.Index)
-		case first == base.Index+1:
-		case base.Index-first < uint64(len(entries)) && entries[base.Index-first].GetTerm() == base.Term:
-			base, entries = positionOf(entries[0]), entries[1:]
-		default:
-			entries, dropped = nil, true
-		}
+	base, entries, dropped, err := JoinLog(c.applied, stored.Entries)
+	if err != nil {
+		return err
 	}
 	if base.Index > 0 {
 		l.reset(base)

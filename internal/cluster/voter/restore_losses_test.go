@@ -21,7 +21,7 @@ func TestAPlainCommitSurvivesTheLossOfEveryDisk(t *testing.T) {
 	if s.Archived().Last.Index < at.Index {
 		lost = errors.New("it is confirmed, and only the disks have it")
 	}
-	known.Bug(t, lost)
+	known.Needs(t, known.SomeDiskKeepsAChange, lost)
 	setBucket(true, s.Nodes...)
 }
 

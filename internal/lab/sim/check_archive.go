@@ -106,6 +106,11 @@ func (c *Cluster) archivePromise() string {
 
 // checkArchived sees each change as it is confirmed.
 func (c *Cluster) checkArchived(change *Change, sent time.Duration) {
+	h := &c.history
+	h.confirmed = max(h.confirmed, change.Applied.Index)
+	if h.closed() && change.Applied.Index > h.closedAt {
+		c.violate(Restored, "change %s was confirmed at %d, after a restore with no watch had ended the epoch at %d", change.ID, change.Applied.Index, h.closedAt)
+	}
 	if !c.waits(change, sent) {
 		return
 	}

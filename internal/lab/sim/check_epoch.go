@@ -28,11 +28,13 @@ func (c *Cluster) stoppedAt() uint64 {
 
 // checkEpoch returns what must be called if a request that is made now is confirmed.
 func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
-	stopped, fenceMet := c.stoppedAt(), n.writer != nil && n.writer.metFence
+	stopped, fenceMet, closed := c.stoppedAt(), n.writer != nil && n.writer.metFence, c.history.closed()
 	return func(what string) {
 		h := &c.history
 		switch {
 		case h.forked() || stopped < c.View().Roster().ArchivedAfter():
+		case closed && what == "read":
+			c.violate(Restored, "%s confirmed a read after a restore with no watch had ended the epoch", n.Name)
 		case fenceMet:
 			c.violate(Restored, "%s confirmed a %s after it had met the fence", n.Name, what)
 		case stopped > 0 && max(h.archived.Last.Index, h.marked) <= stopped:

@@ -47,6 +47,10 @@ type history struct {
 	// patience is that of the latest restore, and fenced is set once one has ended the chain.
 	patience time.Duration
 	fenced   bool
+	// closedAt is where its state ends, if it has needed no watch.
+	closedAt uint64
+	// confirmed is the last entry that a client has been told is saved.
+	confirmed uint64
 }
 
 type saved struct {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/timers"
@@ -82,7 +83,7 @@ func (d *disaster) play() {
 	d.strike()
 
 	patience := pick(d.Cluster, timers.RestoreWatch, timers.RestoreWatch, 0)
-	d.Run(d.between(time.Millisecond, time.Second))
+	d.Run(d.between(time.Millisecond, pick(d.Cluster, time.Second, 6*time.Second))) // The survivors may have left their logs by then.
 	for range d.dice.IntN(3) {
 		d.After(d.between(time.Millisecond, patience+time.Second), d.stir)
 	}
@@ -104,12 +105,12 @@ func (d *disaster) play() {
 		}
 	}
 	if d.over = true; restoration.Err == nil && d.Err() == nil {
-		d.demandRejoining(restoration.Index)
+		d.demandRejoining(seedOf(restoration.Report, d.store))
 	}
 }
 
 func (d *disaster) awaitRestore(patience time.Duration) *Restoration {
-	restoration := d.Restore(patience)
+	restoration := pick(d.Cluster, d.Restore, d.RestoreWithSurvivors, d.RestoreWithSurvivors)(patience)
 	switch {
 	case !d.Until(patience+time.Minute, clientPause, func() bool { return restoration.Done }):
 		d.violate(Restored, "a restore has not ended")
@@ -146,6 +147,10 @@ func (d *disaster) strike() {
 		}
 		return
 	}
+	if d.chance(0.25) {
+		d.loseMost()
+		return
+	}
 	common, mixed := pick(d.Cluster, fates...), d.chance(0.6)
 	for _, n := range d.writers() {
 		if mixed && d.chance(0.5) {
@@ -157,6 +162,19 @@ func (d *disaster) strike() {
 	if n := pick(d.Cluster, d.writers()...); len(n.disk.backups) > 0 && d.chance(0.3) {
 		if backup := pick(d.Cluster, n.disk.backups...); d.mayRollBack(n, backup) {
 			n.RollBack(backup)
+		}
+	}
+}
+
+// loseMost wipes a majority. The rest stop at the same instant, or run on.
+func (d *disaster) loseMost() {
+	writers := d.writers()
+	d.dice.Shuffle(len(writers), func(i, j int) { writers[i], writers[j] = writers[j], writers[i] })
+	for i, n := range writers {
+		if i < roster.Majority(len(writers)) {
+			n.Wipe()
+		} else {
+			pick(d.Cluster, (*Node).Crash, (*Node).PowerOff, func(*Node) {})(n)
 		}
 	}
 }
@@ -197,7 +215,7 @@ func (d *disaster) wakeAll() {
 }
 
 // demandRejoining heals everything. No writer may then stay in the ended epoch, and the restored one must take changes.
-func (d *disaster) demandRejoining(restored uint64) {
+func (d *disaster) demandRejoining(restored *state.View) {
 	holders := map[uint64]*Node{}
 	for _, n := range d.writers() {
 		if id := n.storedID(); id != 0 && !n.disk.struck {

@@ -48,6 +48,7 @@ var rareInRestores = []string{
 	"a restore is rehearsed", "a restore refuses a hole", "a segment is trimmed", "the archive resumes from a checkpoint",
 	"a restore ends the epoch", "a restore loses to the writers", "a restore has fenced this cluster, which confirms nothing from now on",
 	"a quorum that ran on confirms a change", "a quorum that ran on confirms a read", "a lost commit is named", "an empty segment proves the epoch", "rollback",
+	"a restore takes a survivor's log", "a survivor answers a restore", "a restore needs no watch", "a restore ends at an entry that was not saved",
 }
 
 var (

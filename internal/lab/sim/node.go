@@ -199,7 +199,7 @@ const (
 func (p *process) run() (err error) {
 	c, n := p.c, p.node
 	cfg := node.Config{
-		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Zone: n.Zone, Dir: dataDir, ExpectWriters: c.Writers, Place: c.Place, Uptime: c.Uptime,
+		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Zone: n.Zone, Dir: dataDir, FullDir: n.Name, ExpectWriters: c.Writers, Place: c.Place, Uptime: c.Uptime,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: p.chargeCPU, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: transfer.New(p, p.bucket(), bucketConnections),
 		Budget: budget.New(budget.Config{Role: n.Role, Heap: n.Memory}), MinSilence: c.MinSilence,

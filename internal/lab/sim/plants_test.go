@@ -316,6 +316,15 @@ var restorePlants = []plant{
 	{"lost commits are not named", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
 		{"node/unarchived.go", "replay(stored, archived)", "replay(voter.Stored{State: stored.State}, archived)"},
 	}},
+	{"a restore takes the shortest of the survivors' logs", Restored, nil, []edit{
+		{"recovery/survivors.go", "range r.watcher.roll.givers()", "range slices.Backward(r.watcher.roll.givers())"},
+	}},
+	{"a survivor leaves only what it knows to be committed", Restored, []string{"APlainCommitSurvivesTheLossOfMostDisks"}, []edit{
+		{"cluster/voter/unarchived.go", "c.log.last()", "c.applied"},
+	}},
+	{"survivors that can make a quorum need no watch", Restored, []string{"ARestoreWatchesSurvivorsThatAreEnoughForAMajority"}, []edit{
+		{"recovery/roll.go", "!has(Answered) ||", "true ||"},
+	}},
 	{"a restore does not wait out its watch", Restored, nil, []edit{
 		{"recovery/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
 	}},

@@ -36,42 +36,50 @@ type Restoration struct {
 	Done bool
 	Err  error
 	// Index is where the restored state ends.
-	Index uint64
+	Index  uint64
+	Report *recovery.Report
 }
 
 // Restore begins the real restore, on a machine of its own that reaches only the bucket. It watches for the given time.
 // From its fence on, only the promises about restores are checked.
 func (c *Cluster) Restore(patience time.Duration) *Restoration {
+	return c.beginRestore(patience, recovery.Request{}, nil)
+}
+
+func (c *Cluster) beginRestore(patience time.Duration, request recovery.Request, read recovery.ReadDirectory) *Restoration {
 	c.note("operator", "a restore begins")
 	operator := &Node{Name: "operator", c: c, BucketLatency: 10 * time.Millisecond, operates: true}
 	operator.logger = slog.New(recorder{operator})
 	p, result := &process{c: c, node: operator}, &Restoration{Machine: operator}
 	operator.process, c.processes = p, append(c.processes, p)
 	cfg := recovery.Config{
-		Runtime: p, Store: transfer.New(p, p.bucket(), bucketConnections).As(transfer.Archive),
-		Watch: recovery.Watch{Quiet: min(patience, 3*time.Second), Patience: patience, Ask: unheard},
+		Runtime: p, Store: transfer.New(p, p.bucket(), bucketConnections).As(transfer.Archive), ReadDirectory: read,
+		Watch: recovery.Watch{Quiet: min(patience, 3*time.Second), Patience: patience, Ask: unheard, Place: c.Place},
 	}
-	c.history.patience = patience
+	c.history.patience, c.history.closedAt = patience, 0
+	began, before := c.now, c.survival()
 	p.after(0, func() {
 		p.spawn(func() {
-			report, err := restore(cfg)
+			report, err := restore(cfg, request, func(planned *recovery.Report) { c.noteWatch(planned, c.now-began) })
 			if result.Done, result.Err = true, err; err != nil {
 				c.tracef(operator.Name, "the restore fails: %v", err)
 				return
 			}
 			c.note(operator.Name, "a restore ends the epoch")
-			result.Index = report.Source.Index
+			result.Index, result.Report = report.Source.Index, report
+			c.checkSurvivors(report, before)
 			c.checkRestored(report, c.store, c.history.waited)
 		})
 	})
 	return result
 }
 
-func restore(cfg recovery.Config) (*recovery.Report, error) {
-	r, err := recovery.Plan(context.Background(), cfg, recovery.Request{})
+func restore(cfg recovery.Config, request recovery.Request, planned func(*recovery.Report)) (*recovery.Report, error) {
+	r, err := recovery.Plan(context.Background(), cfg, request)
 	if err != nil {
 		return nil, err
 	}
+	planned(&r.Report)
 	return &r.Report, r.Apply(context.Background(), recovery.Options{})
 }
 
@@ -127,25 +135,29 @@ func (c *Cluster) rehearseWithHole() {
 }
 
 func restoreAtOnce(store bucket.Store) (*recovery.Report, error) {
-	return restore(recovery.Config{Runtime: machine.System(), Store: store, Watch: recovery.Watch{Ask: unheard}})
+	return restore(recovery.Config{Runtime: machine.System(), Store: store, Watch: recovery.Watch{Ask: unheard}}, recovery.Request{}, func(*recovery.Report) {})
 }
 
-// checkRestored demands that a restored state is one of the history, that it has every answer which waited for the
-// archive, and that each of its files can be read.
+// checkRestored demands that a restored state is one of the history or of a survivor's log, that it has every answer which
+// waited for the archive, and that each of its files can be read.
 func (c *Cluster) checkRestored(report *recovery.Report, store *bucket.Memory, waited uint64) {
 	h, source := &c.history, model.Position{Index: report.Source.Index, Term: report.Source.Term}
-	if source.Index > h.last() || h.entries[source.Index-1].view.Position() != source {
-		c.violate(Restored, "a restore ends at %v, which was never saved", source)
+	if !h.has(source) && (report.Recovered == 0 || len(h.holders[source]) == 0) {
+		c.violate(Restored, "a restore ends at %v, which was never saved, and is in no survivor's log", source)
 		return
 	}
 	if source.Index < waited {
 		c.violate(Restored, "a restore ends at %d, and entry %d was confirmed as archived", source.Index, waited)
 	}
-	restored := must(checkpoint.LoadKey(context.Background(), machine.System(), store, report.Seed)).View()
+	restored := seedOf(report, store)
 	for _, table := range allTables {
 		got, err := readRows(context.Background(), store, filesOf(restored, table))
 		if err != nil {
 			c.violate(Restored, "after a restore to %d, a file of %s cannot be read: %v", source.Index, table, err)
+		}
+		if !h.has(source) {
+			c.Reached["a restore ends at an entry that was not saved"]++
+			continue
 		}
 		truth := h.entries[source.Index-1].view
 		want, _ := readRows(context.Background(), store, filesOf(truth, table)) // If that fails, the keys differ.
@@ -154,6 +166,15 @@ func (c *Cluster) checkRestored(report *recovery.Report, store *bucket.Memory, w
 				source.Index, table, len(got), keysOf(restored, table), len(want), keysOf(truth, table))
 		}
 	}
+}
+
+// has reports whether an entry has been saved.
+func (h *history) has(at model.Position) bool {
+	return at.Index <= h.last() && h.entries[at.Index-1].view.Position() == at
+}
+
+func seedOf(report *recovery.Report, store *bucket.Memory) *state.View {
+	return must(checkpoint.LoadKey(context.Background(), machine.System(), store, report.Seed)).View()
 }
 
 func keysOf(view *state.View, table string) (keys []string) {
@@ -178,7 +199,7 @@ func (n *Node) Unarchived() (lost []node.Unarchived) {
 }
 
 // checkNamed demands that a writer which held the end of the old log has named each file that the restore lacks.
-func (c *Cluster) checkNamed(restored uint64, holders map[uint64]*Node) {
+func (c *Cluster) checkNamed(restored *state.View, holders map[uint64]*Node) {
 	h, end := &c.history, c.View()
 	var named []string
 	for id, n := range holders {
@@ -198,7 +219,13 @@ func (c *Cluster) checkNamed(restored uint64, holders map[uint64]*Node) {
 			}
 		}
 	}
-	before, after := keysOf(h.entries[restored-1].view, looseTable), keysOf(end, looseTable)
-	demand("added", after, before)
-	demand("removed", before, after)
+	// The restored state may end with entries that were never saved. What only those did is no lost commit.
+	before, after := keysOf(restored, looseTable), keysOf(end, looseTable)
+	demand("added", slices.DeleteFunc(slices.Clone(after), func(key string) bool { return isDead(restored, key) }), before)
+	demand("removed", slices.DeleteFunc(slices.Clone(before), func(key string) bool { return c.data.buriedAt[key] == 0 }), after)
+}
+
+func isDead(view *state.View, key string) bool {
+	keys, _ := view.Jobs().DeadKeys()
+	return slices.Contains(slices.Collect(keys), key)
 }

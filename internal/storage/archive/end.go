@@ -11,12 +11,12 @@ import (
 
 // End is where a chain ends.
 type End struct {
-	// Cursor is that of the last segment which can be read and is no fence, or zero.
+	// Cursor is that of the last segment which can be read and is no empty fence, or zero.
 	Cursor
 	// Unread, if set, says that a later segment was written and cannot be read. It is an ErrHole.
 	Unread error
-	// Next is what the next segment must follow, or what the fence does follow. It differs from Cursor only after
-	// segments that could not be read: it then has the number of the last of those, and no checksum.
+	// Next is what the next segment must follow, or what the fence does follow. After segments that could not be read,
+	// it has the number of the last of those, and no checksum.
 	Next Cursor
 	// Fenced is set if a restore has ended the chain.
 	Fenced bool
@@ -50,6 +50,10 @@ func (c Chain) EndBeyond(ctx context.Context, known uint64) (End, error) {
 			break
 		}
 		end.Fenced, end.Next = true, s.After
+		if len(s.Entries) > 0 {
+			end.Cursor = s.Cursor
+			break
+		}
 		if s.After.Sum != 0 {
 			end.Cursor = s.After
 			break

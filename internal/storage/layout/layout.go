@@ -6,6 +6,7 @@
 //	_keelson/ledger/CLUSTER/EPOCH        the ledger
 //	_keelson/checkpoints/...             snapshots of the state; see package checkpoint
 //	_keelson/log/CLUSTER/EPOCH/NUMBER    the committed log; see package archive
+//	_keelson/log/tails/ID                the end of a writer's log, while it has no leader
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
 //	_keelson/copies/FILE                 where the bytes of an adopted file are now; see package bucket
@@ -37,6 +38,9 @@ const (
 
 // WitnessKey names the witness of the writer with a Raft id.
 func WitnessKey(writer uint64) string { return fmt.Sprintf("%s%016x", WitnessPrefix, writer) }
+
+// TailKey names the end of the log of the writer with a Raft id. Only those who may write the archive may write it.
+func TailKey(writer uint64) string { return fmt.Sprintf("%stails/%016x", LogPrefix, writer) }
 
 // LedgerKey differs for each epoch, so that no writer from before a restore can touch the new ledger.
 func LedgerKey(cluster string, epoch uint64) string {

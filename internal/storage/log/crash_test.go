@@ -67,9 +67,13 @@ func (h *history) failed(err error) bool {
 func (h *history) reopen() (opened bool) {
 	d := on(h.files)
 	d.PageBytes = h.pageBytes
+	peeked, spoiled, unread := d.Read()
 	store, got, err := d.Open()
 	if h.failed(err) {
 		return false
+	}
+	if unread != nil || spoiled || describe(peeked) != describe(got) {
+		h.t.Fatalf("Read gives %s, spoiled: %v, %v, and Open %s", describe(peeked), spoiled, unread, describe(got))
 	}
 	if store.Spoiled() {
 		h.t.Fatal("a torn write is taken for a spoiled one")

@@ -1,0 +1,215 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/node"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Account says how a restore knows what has become of an old writer.
+type Account string
+
+// The accounts.
+const (
+	// Answered is a writer that runs with no leader, and has left the end of its log in the bucket.
+	Answered Account = "answered"
+	// Stopped is one whose directory the restore has locked and read.
+	Stopped Account = "stopped"
+	// Lost is one that the operator has named.
+	Lost Account = "lost"
+	// Silent is any other. It may run on, or hold commits that no other has.
+	Silent Account = "silent"
+)
+
+// OldWriter is one in a report.
+type OldWriter struct {
+	Name    string  `json:"name"`
+	Account Account `json:"account"`
+}
+
+// veteran is a writer of the epoch that ends.
+type veteran struct {
+	roster.Member
+	account Account
+	// witness is as of the first look. It is zero if the bucket has none.
+	witness discovery.Witness
+	// log is nil unless the writer has given it, and remains unless that was by its directory.
+	log     *archive.Tail
+	remains *node.Remains
+}
+
+// vouches reports whether the writer has given all that it ever acknowledged, as far as its witness can tell.
+func (v *veteran) vouches() bool {
+	gave := v.account == Answered || v.account == Stopped && !v.remains.Spoiled
+	return gave && !trust.Newer(v.witness.Commit, v.log.Last())
+}
+
+func (v *veteran) errNotLost() error {
+	return fmt.Errorf("%s is named as lost, and still runs", v.Name)
+}
+
+// roll decides what follows from the accounts of the old writers. It does no I/O.
+type roll struct {
+	veterans []*veteran
+	// voters holds each configuration that may be in force.
+	voters []roster.Voters
+}
+
+// newRoll lists the writers of a roster, and those that may have joined since. Each has a witness from before its first promise.
+func newRoll(members roster.Roster, witnesses []discovery.Witness) *roll {
+	r := &roll{voters: []roster.Voters{members.Voters()}}
+	for _, m := range members.Writers() {
+		r.veterans = append(r.veterans, &veteran{Member: m, account: Silent})
+	}
+	for _, witness := range witnesses {
+		_, retired := members.Retirement(witness.Writer)
+		if v := r.find(witness.Writer); v != nil {
+			v.witness, v.Address = witness, witness.Address
+		} else if !retired {
+			r.veterans = append(r.veterans, &veteran{Member: witness.Member(), account: Silent, witness: witness})
+		}
+	}
+	slices.SortStableFunc(r.veterans, func(a, b *veteran) int { return cmp.Compare(a.Name, b.Name) })
+	return r
+}
+
+func (r *roll) find(id uint64) *veteran {
+	for _, v := range r.veterans {
+		if v.ID == id {
+			return v
+		}
+	}
+	return nil
+}
+
+// lose takes the operator's word that a writer is gone for good.
+func (r *roll) lose(name string) error {
+	var names []string
+	for _, v := range r.veterans {
+		names = append(names, v.Name)
+		if v.Name == name {
+			v.account = Lost
+		}
+	}
+	if !slices.Contains(names, name) {
+		return fmt.Errorf("no writer is named %q; the cluster's are %s", name, strings.Join(slices.Compact(names), ", "))
+	}
+	return nil
+}
+
+// hasNews reports whether a witness of a later look names a log that goes beyond the archive, and was not read.
+func (r *roll) hasNews(now discovery.Witness, archived model.Position) bool {
+	v := r.find(now.Writer)
+	return v != nil && v.account != Lost && now.Left != v.witness.Left && trust.Newer(now.Left, archived)
+}
+
+// runsAt takes the news that a node of the cluster runs at an address.
+func (r *roll) runsAt(address string) error {
+	for _, v := range r.veterans {
+		switch {
+		case v.Address != address:
+		case v.account == Lost:
+			return v.errNotLost()
+		case v.account == Stopped:
+			v.account = Silent
+		}
+	}
+	return nil
+}
+
+// hear takes the witnesses of a later look. One that has been written meanwhile shows that its writer runs.
+func (r *roll) hear(witnesses []discovery.Witness) error {
+	for _, now := range witnesses {
+		v := r.find(now.Writer)
+		switch {
+		case v == nil || now.Count == v.witness.Count:
+		case now.Commit.Index == 0 && !v.Votes(): // A newcomer with no state, such as a lost writer on a new disk.
+			r.veterans = slices.DeleteFunc(r.veterans, func(other *veteran) bool { return other == v })
+		case v.account == Lost && now.Commit.Index > 0:
+			return v.errNotLost()
+		case v.log != nil && now.Left == v.log.Last():
+			v.account = Answered
+		case now.Left.Index > 0 && now.Left != v.witness.Left: // By hasNews, the archive has all of it.
+			v.account, v.log = Answered, &archive.Tail{Start: now.Left}
+		default:
+			v.account = Silent
+		}
+	}
+	return nil
+}
+
+// isClosed reports whether the old writers can confirm nothing more, unless they first extend the archive.
+//
+// Writers that start again doubt their epoch, and only one that has run on could lend them its trust. So either none
+// has run on, or too many are lost for the rest to make a quorum.
+func (r *roll) isClosed() bool {
+	has := func(account Account) bool {
+		return slices.ContainsFunc(r.veterans, func(v *veteran) bool { return v.account == account })
+	}
+	remain := func(voters roster.Voters) bool {
+		return voters.Quorum(func(id uint64) bool { return r.find(id) == nil || r.find(id).account != Lost })
+	}
+	return len(r.veterans) > 0 && !has(Silent) && (!has(Answered) || !slices.ContainsFunc(r.voters, remain))
+}
+
+// doubt says why the roll is not closed.
+func (r *roll) doubt() string {
+	var silent []string
+	for _, v := range r.veterans {
+		if v.account == Silent {
+			silent = append(silent, v.Name)
+		}
+	}
+	if len(silent) == 0 {
+		return "enough writers may be left for a majority"
+	}
+	return "nothing accounts for " + strings.Join(slices.Compact(silent), ", ")
+}
+
+// coversEveryQuorum reports whether every strong quorum has a writer that has given its log. Any change that was saved without the
+// ledger is then in one of those logs.
+func (r *roll) coversEveryQuorum() bool {
+	withheld := func(id uint64) bool { return r.find(id) == nil || !r.find(id).vouches() }
+	return !slices.ContainsFunc(r.voters, func(voters roster.Voters) bool {
+		quorums := trust.Quorums{Configuration: trust.Configuration{Voters: voters}}
+		return len(voters.New) == 0 || quorums.Strong(withheld)
+	})
+}
+
+// givers returns the writers that have given a log, with the one to follow first. That is the newest, as in an
+// election. But a writer that has found the others' disks rolled back has the true one, whatever terms they have reached since.
+func (r *roll) givers() []*veteran {
+	givers := slices.DeleteFunc(slices.Clone(r.veterans), func(v *veteran) bool { return v.log == nil })
+	kept := func(v *veteran) int {
+		if v.remains != nil && v.remains.Kept {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(givers, func(a, b *veteran) int {
+		return cmp.Or(kept(b)-kept(a), cmp.Compare(b.log.Last().Term, a.log.Last().Term), cmp.Compare(b.log.Last().Index, a.log.Last().Index))
+	})
+	return givers
+}
+
+// accountsFor reports whether every writer at an address is accounted for.
+func (r *roll) accountsFor(address string) bool {
+	there := slices.DeleteFunc(slices.Clone(r.veterans), func(v *veteran) bool { return v.Address != address })
+	return len(there) > 0 && !slices.ContainsFunc(there, func(v *veteran) bool { return v.account == Silent })
+}
+
+func (r *roll) report() []OldWriter {
+	writers := make([]OldWriter, len(r.veterans))
+	for i, v := range r.veterans {
+		writers[i] = OldWriter{v.Name, v.account}
+	}
+	return slices.Compact(writers)
+}
