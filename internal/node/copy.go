@@ -28,6 +28,10 @@ var errOlderCopy = errors.New("an older copy")
 
 // keepRecord keeps the identity's Mark up with the witness, once the bucket has shown what lies beyond the old one.
 func (w *writer) keepRecord(ctx context.Context) error {
+	if err := w.compareNamed(ctx); err != nil {
+		return err
+	}
+	w.compared.Store(true)
 	w.keepCheckingRecent(ctx)
 	for w.cfg.Runtime.Sleep(ctx, recordInterval) == nil {
 		if w.node.unchecked.Load() != nil { // The bucket was down at the start, and has since shown no witness.
@@ -41,8 +45,8 @@ func (w *writer) keepRecord(ctx context.Context) error {
 // recordWitnessed records nothing in a place that may yet be refused, or a better copy of the old one would seem older.
 func (w *writer) recordWitnessed() {
 	mark := w.witnessed.Load()
-	if mark != nil && !w.node.away() && w.node.unchecked.Load() == nil {
-		if err := w.node.amendIdentity(func(id *identity) { id.Mark, id.WitnessLost = id.Max(*mark), false }); err != nil {
+	if mark != nil && w.compared.Load() && !w.node.away() && w.node.unchecked.Load() == nil {
+		if err := w.node.amendIdentity(func(id *identity) { id.Mark, id.ObjectsLost = id.Max(*mark), false }); err != nil {
 			w.cfg.Logger.Warn("could not record the witness", "error", err)
 		}
 	}
@@ -171,16 +175,21 @@ func (n *Node) compareWitness(stored discovery.Witness, damaged bool) error {
 		return fmt.Errorf("%v has been replaced by %w: %s. Put the newer objects back. If they are lost for good, delete the objects under %s, "+
 			"start the writers, and run `keelson audit`", n.cfg.Place, errOlderCopy, behind, layout.WitnessPrefix)
 	}
-	if stored.ID == "" && !n.away() { // The next start would find this run's witness, and take its word.
-		n.vouched.Store(0)
-		if !damaged {
-			n.witnessLost.Store(true)
-			n.unchecked.CompareAndSwap(nil, &unchecked{lookingForObjects})
-		}
-		if err := n.amendIdentity(func(id *identity) { id.Index, id.WitnessLost = 0, n.witnessLost.Load() }); err != nil {
+	if stored.ID == "" && !n.away() {
+		if err := n.forgetMark(damaged); err != nil {
 			return err
 		}
 	}
 	n.uncompared.Store(nil)
 	return nil
+}
+
+// forgetMark follows the loss of the witness, since the next start would find this run's, and take its word. A log
+// that names a segment tells better whether the bucket has lost more than that.
+func (n *Node) forgetMark(damaged bool) error {
+	if !damaged && n.named.Load() == nil {
+		return n.noteObjectsLost()
+	}
+	n.vouched.Store(0)
+	return n.amendIdentity(func(id *identity) { id.Index = 0 })
 }

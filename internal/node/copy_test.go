@@ -3,7 +3,6 @@ package node_test
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -171,6 +169,10 @@ func servesOnlyWithTheLastObject(early *cluster) {
 			if n.Status().Waiting == "" || n.ConfirmEpoch(early.Context()) == nil {
 				early.Fatal("it serves on a copy that lacks a saved file")
 			}
+			_, command := early.newChange()
+			if _, err := n.Propose(early.Context(), command); err == nil {
+				early.Fatal("it takes a commit on a copy that lacks a saved file")
+			}
 		}
 	}
 	early.uploadSaved()
@@ -185,7 +187,7 @@ func TestNoWriterStartsOnAnOlderCopyThatLacksOnlyAnotherProgramsFile(t *testing.
 
 func TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles(t *testing.T) {
 	need.Long(t)
-	servesOnlyWithTheLastObject(withoutWitnessOrNewestObjects(t))
+	servesOnlyWithTheLastObject(copyWithoutNewestObjects(t))
 }
 
 func TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere(t *testing.T) {
@@ -204,23 +206,44 @@ func TestALostWitnessStopsNoClusterWhoseObjectsAreElsewhere(t *testing.T) {
 	c.awaitReady()
 }
 
-// withoutWitnessOrNewestObjects returns running writers whose bucket has only the objects of their first files.
-func withoutWitnessOrNewestObjects(t *testing.T) *cluster {
-	c := newSettledCluster(t)
+// withoutNewestObjects returns writers whose bucket has only the objects of their first files, and a copy from before the rest.
+func withoutNewestObjects(t *testing.T) (c, early *cluster) {
+	c = newSettledCluster(t)
 	c.uploadSaved()
+	early = c.copyBucket()
 	for range 20 {
 		c.save("w1")
 	}
+	c.stopOnceNamed()
+	early.place, early.sockets, early.saved = c.place, c.sockets, c.saved
+	return c, early
+}
+
+// copyWithoutNewestObjects returns writers that run on that copy, which has lost their witnesses too.
+func copyWithoutNewestObjects(t *testing.T) *cluster {
+	_, early := withoutNewestObjects(t)
+	early.must(early.bucket.Delete(t.Context(), early.keys(layout.WitnessPrefix)))
+	early.startWriters(threeWriters...)
+	return early
+}
+
+// stopOnceNamed stops the writers once all have applied a tick from after the archive had every saved file.
+func (c *cluster) stopOnceNamed() {
+	c.checkSaved()
+	for name, n := range c.nodes {
+		c.await(name+" knows of the segment", func() bool { return n.AwaitArchived(c.Context(), n.replica.Position().Index) == nil })
+	}
+	for range 2 { // The first may have been made before.
+		ticked := c.nodes["w1"].replica.View().Clock().Wall
+		c.await("the leader ticks", func() bool { return c.nodes["w1"].replica.View().Clock().Wall != ticked })
+	}
 	c.checkSaved()
 	c.stopAll()
-	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
-	c.startWriters(threeWriters...)
-	return c
 }
 
 func TestADropEndsTheWaitForATablesObjects(t *testing.T) {
 	need.Long(t)
-	c := withoutWitnessOrNewestObjects(t)
+	c := copyWithoutNewestObjects(t)
 	c.await("the lack is named", func() bool { return strings.Contains(c.nodes["w1"].Status().Waiting, "older copy") })
 	all := &logpb.RowDelete{Id: model.NewID().Bytes(), MinTime: model.AllTime().Min, MaxTime: model.AllTime().Max}
 	order := &logpb.Order{Table: "t", Action: &logpb.Order_Delete{Delete: all}}
@@ -235,27 +258,34 @@ func TestADropEndsTheWaitForATablesObjects(t *testing.T) {
 
 func TestALostWitnessStopsNoClusterThatKeepsSomeObjectsElsewhere(t *testing.T) {
 	need.Long(t)
-	c := withoutWitnessOrNewestObjects(t)
-	var waits error
-	c.await("it is ready or names a file", func() bool {
-		waiting := c.nodes["w1"].Status().Waiting
-		if strings.Contains(waiting, "older copy") {
-			waits = errors.New(waiting)
-		}
-		return waiting == "" || waits != nil
-	})
-	known.Bug(t, waits)
+	c, _ := withoutNewestObjects(t)
+	c.must(c.bucket.Delete(t.Context(), c.keys(layout.WitnessPrefix)))
+	c.startWriters(threeWriters...)
+	c.awaitReady()
+	c.save("w1")
 }
 
 func TestNoWriterStartsOnACopyFromJustBeforeACrashThatLacksOnlyAnotherProgramsFile(t *testing.T) {
 	need.Long(t)
+	servesOnlyWithTheLastObject(copyFromBeforeACrash(t))
+}
+
+// By then the others have written the lost end of the archive again.
+func TestAWriterThatStartsLateOnAnOlderCopyNoticesItToo(t *testing.T) {
+	need.Long(t)
 	early := copyFromBeforeACrash(t)
-	early.startWriters(threeWriters...)
-	var served error
-	if early.serves(early.nodes["w1"]) {
-		served = errors.New("it serves on a copy that lacks a saved file")
+	early.startWriters("w1", "w2")
+	for range 10 {
+		early.await("an order is archived", func() bool { return early.order("w1") == nil })
 	}
-	known.Bug(t, served)
+	late := early.start("w3", model.Writer)
+	early.await("it is ready or names a file", func() bool {
+		waiting := late.Status().Waiting
+		return waiting == "" || strings.Contains(waiting, "older copy")
+	})
+	if late.Status().Waiting == "" {
+		t.Error("it serves on a copy that lacks a saved file")
+	}
 }
 
 // ownsAll is an executor for a cluster in which no job falls due.
@@ -293,8 +323,7 @@ func (c *cluster) stopAfterACopy() (early *cluster) {
 	early = c.copyBucket()
 	c.save("w1")
 	c.uploadSaved()
-	c.checkSaved()
-	c.stopAll()
+	c.stopOnceNamed()
 	early.place, early.sockets, early.saved = c.place, c.sockets, c.saved
 	return early
 }

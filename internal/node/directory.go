@@ -45,8 +45,8 @@ type identity struct {
 	Bucket string `json:"bucket,omitempty"`
 	// Mark is one that a writer's witness has reached.
 	discovery.Mark
-	// WitnessLost is set from a start that found no witness until the bucket has shown the objects of the newest files.
-	WitnessLost bool `json:"witnessLost,omitempty"`
+	// ObjectsLost is set from a start that found the bucket to have lost objects until that has shown those of the newest files.
+	ObjectsLost bool `json:"witnessLost,omitempty"`
 	// Seed tells its restored epoch from another of the same number, on a bucket that was copied anew.
 	Seed string `json:"seed,omitempty"`
 	// ExpectWriters is what a writer was given when it joined a restored epoch.

@@ -110,6 +110,8 @@ func (w *writer) awaitsBucket() string {
 	case !w.node.confirmed():
 	case log != nil && log.waiting != "" && !w.bucketFails.Load():
 		return log.waiting
+	case w.node.named.Load() != nil && !w.compared.Load() && !w.bucketFails.Load() && !w.wasReady:
+		return "looking for the end of the archive that its log names"
 	case w.node.moving():
 		return "recording the move to another bucket, which must show most writers at work and have every file"
 	case !w.wasReady && !w.bucketFails.Load():

@@ -44,8 +44,9 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	n.uncompared.Store(nil)
 	n.unchecked.Store(nil)
 	n.logEnd.Store(nil)
-	n.witnessLost.Store(id.WitnessLost)
-	if id.Role == model.Writer && (n.maintainer.private || id.WitnessLost) && id.Epoch != 0 && !n.away() { // A move has a search of its own.
+	n.named.Store(nil)
+	n.objectsLost.Store(id.ObjectsLost)
+	if id.Role == model.Writer && (n.maintainer.private || id.ObjectsLost) && id.Epoch != 0 && !n.away() { // A move has a search of its own.
 		n.vouched.Store(id.Index)
 		n.unchecked.Store(&unchecked{lookingForObjects})
 	}

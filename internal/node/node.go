@@ -23,6 +23,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/paging"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
@@ -54,8 +55,10 @@ type Node struct {
 	unchecked atomic.Pointer[unchecked]
 	// logEnd is where a writer's log ended at the start, or nil until it has been opened.
 	logEnd atomic.Pointer[model.Position]
-	// witnessLost is the identity's WitnessLost.
-	witnessLost atomic.Bool
+	// named is the segment that a writer's log named at the start, or nil. In a new place it is nil, since a move has a search of its own.
+	named atomic.Pointer[logpb.SegmentName]
+	// objectsLost is the identity's ObjectsLost.
+	objectsLost atomic.Bool
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]
 	// converts is set on a writer that takes part in a conversion. Only takePart uses it.

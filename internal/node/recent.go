@@ -17,7 +17,7 @@ import (
 // so does one with no witness. But the log names the later files, and an object is uploaded before its file is committed.
 // So a writer that starts looks for the objects of the newest ones, and uploads nothing until it has found them.
 // After a crash that takes an executor whose files are private, since no commit shows that another program's file has an
-// object. A lost witness shows that the bucket has lost objects, so the other files are then looked for too.
+// object. But once the bucket is shown to have lost objects, the other files are looked for too, and no change adds any meanwhile.
 //
 // It does not exit, since an object that is lost for good looks the same, and only a running cluster can drop its file.
 
@@ -32,6 +32,14 @@ var errLogNotApplied = errors.New("it has yet to apply its log")
 type unchecked struct {
 	// waiting says why the writer is not ready. It is empty while the bucket gives no answer.
 	waiting string
+}
+
+// lack says why the bucket is taken to lack objects of saved files, or is empty.
+func (n *Node) lack() string {
+	if log := n.unchecked.Load(); log != nil && n.objectsLost.Load() {
+		return cmp.Or(log.waiting, lookingForObjects)
+	}
+	return ""
 }
 
 // keepCheckingRecent returns once checkRecent has passed.
@@ -80,8 +88,8 @@ func (n *Node) checkRecent(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case len(absent) == 0:
-		n.unchecked.Store(nil)
-		return nil
+		n.unchecked.CompareAndSwap(log, nil) // A loss may have been found meanwhile.
+		return n.checkRecent(ctx)
 	default:
 		err = fmt.Errorf("%v may be %w: it lacks %q of table %q. Put the newer objects back. If they are lost for good, run `keelson audit`",
 			n.cfg.Place, errOlderCopy, model.ObjectKey(absent[0].Key), absent[0].Table)
@@ -100,7 +108,7 @@ func (n *Node) absentOfNewest(ctx context.Context, view *state.View, through uin
 			return absent, err
 		}
 	}
-	if !n.witnessLost.Load() {
+	if !n.objectsLost.Load() {
 		return nil, nil
 	}
 	isOther := func(file model.File) bool {

@@ -47,13 +47,15 @@ type Tick struct {
 	Settings roster.Settings
 	// BucketDown is set while no undo could be made, for want of the bucket or of its archive.
 	BucketDown bool
+	// Archived, if set, names the newest segment of the archive. It has no effect on the state.
+	Archived *logpb.SegmentName
 }
 
 // Encode returns the command for a cluster at a level that this build serves.
 func (t Tick) Encode(at level.Level) []byte {
 	settings := t.Settings.WithDefaults()
 	settings.ArchiveCommits = settings.ArchiveCommits && at >= level.Five
-	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto()}
+	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto(), Archived: t.Archived}
 	tick.BucketDown = t.BucketDown && at >= level.Six
 	if !t.Vouched.IsZero() {
 		tick.Bucket = t.Vouched.UnixNano()

@@ -41,3 +41,17 @@ The next tester (a model) committed one file with its object here and 20 with th
 
 Files that a drop hides no longer count (`TestADropEndsTheWaitForATablesObjects`). The wait itself stays, as the expected failure `TestALostWitnessStopsNoClusterThatKeepsSomeObjectsElsewhere`: it has the very set-up of `TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles`, so only one of them can pass.
 To judge each table alone would pass a copy that lacks all of a new table. The fix was kept because the old bug was a loss, and this one is a stop that names its cause.
+
+## The third attempt
+
+The argument above, that the disks and the bucket are the same in both histories, was wrong. A copy from before the upload also lacks the archive's later segments, and the disks can know of those.
+So from level 7 each tick names the newest segment by its number and checksum, at a cost of 14 bytes. A writer that starts reads the one that its log names last. If that is absent or another, the bucket has lost objects.
+This takes the place of the lost witness as the reason to look for other programs' files, which ends both known issues: a lost witness beside a whole archive stops nothing, and a copy from before the crash is noticed.
+The checksum lets a writer notice it after the others have written the lost end again. While the objects are absent, the writer also refuses commits that add files.
+
+The plan was for a shorter chain to stop the cluster until an operator accepted the bucket, and to delete the witness's mark and the look at eight files. That was not built, for three reasons.
+A lost last segment would need a person, where the writers now write it again. The mark also keeps a writer from going back after a move, before which no segment may be written. And a cluster at level 6 would have had no check at all.
+
+**Left open.** A copy from the last 0.7 s, which is the time for a segment and the next tick, and the commits that a writer takes before its one read has been answered. Both need a store that has lost what it confirmed.
+
+**Tests.** Both expected failures now pass, as does `TestAWriterThatStartsLateOnAnOlderCopyNoticesItToo`. The first now waits for that tick before its crash. `TestNoWriterStartsOnAnOlderCopyThatLacksAllOfTheNewestFiles` now runs on a real older copy.

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/clock"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -13,6 +15,9 @@ func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
 	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown() || c.Unreadable}
+	if end := c.archive.End(); end.Number > 0 && c.roster.Level >= level.Seven {
+		tick.Archived = &logpb.SegmentName{Number: end.Number, Sum: end.Sum}
+	}
 	return tick.Encode(c.roster.Level)
 }
 

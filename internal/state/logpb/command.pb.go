@@ -283,7 +283,9 @@ type Tick struct {
 	Bucket   int64     `protobuf:"varint,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// No undo could be made now, for want of the bucket. So the elapsed time counts toward no grace.
-	BucketDown    bool `protobuf:"varint,210,opt,name=bucket_down,json=bucketDown,proto3" json:"bucket_down,omitempty"`
+	BucketDown bool `protobuf:"varint,210,opt,name=bucket_down,json=bucketDown,proto3" json:"bucket_down,omitempty"`
+	// The newest segment of the archive. A writer that starts on a bucket which lacks it may be on an older copy.
+	Archived      *SegmentName `protobuf:"bytes,7,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,65 @@ func (x *Tick) GetBucketDown() bool {
 	return false
 }
 
+func (x *Tick) GetArchived() *SegmentName {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
+type SegmentName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentName) Reset() {
+	*x = SegmentName{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentName) ProtoMessage() {}
+
+func (x *SegmentName) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentName.ProtoReflect.Descriptor instead.
+func (*SegmentName) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SegmentName) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SegmentName) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // Graces counts down the time that objects outlive their files.
 type Graces struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +439,7 @@ type Graces struct {
 
 func (x *Graces) Reset() {
 	*x = Graces{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +451,7 @@ func (x *Graces) String() string {
 func (*Graces) ProtoMessage() {}
 
 func (x *Graces) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +464,7 @@ func (x *Graces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces.ProtoReflect.Descriptor instead.
 func (*Graces) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Graces) GetTerm() uint64 {
@@ -433,7 +494,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +506,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +519,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -506,7 +567,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +579,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +592,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -629,7 +690,7 @@ type Extension struct {
 
 func (x *Extension) Reset() {
 	*x = Extension{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +702,7 @@ func (x *Extension) String() string {
 func (*Extension) ProtoMessage() {}
 
 func (x *Extension) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +715,7 @@ func (x *Extension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extension.ProtoReflect.Descriptor instead.
 func (*Extension) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extension) GetOrder() uint64 {
@@ -681,7 +742,7 @@ type Graces_Countdown struct {
 
 func (x *Graces_Countdown) Reset() {
 	*x = Graces_Countdown{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +754,7 @@ func (x *Graces_Countdown) String() string {
 func (*Graces_Countdown) ProtoMessage() {}
 
 func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +767,7 @@ func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces_Countdown.ProtoReflect.Descriptor instead.
 func (*Graces_Countdown) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4, 0}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Graces_Countdown) GetBefore() int64 {
@@ -741,7 +802,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04kind\"\t\n" +
 	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"\xd4\x01\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\x8d\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
@@ -750,7 +811,11 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x06bucket\x18\x05 \x01(\x03R\x06bucket\x124\n" +
 	"\bsettings\x18\x06 \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12 \n" +
 	"\vbucket_down\x18\xd2\x01 \x01(\bR\n" +
-	"bucketDown\"\x91\x01\n" +
+	"bucketDown\x127\n" +
+	"\barchived\x18\a \x01(\v2\x1b.keelson.log.v1.SegmentNameR\barchived\"7\n" +
+	"\vSegmentName\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x91\x01\n" +
 	"\x06Graces\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12:\n" +
 	"\arunning\x18\x02 \x03(\v2 .keelson.log.v1.Graces.CountdownR\arunning\x1a7\n" +
@@ -794,41 +859,43 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: keelson.log.v1.Command
 	(*Reserve)(nil),          // 1: keelson.log.v1.Reserve
 	(*Raise)(nil),            // 2: keelson.log.v1.Raise
 	(*Tick)(nil),             // 3: keelson.log.v1.Tick
-	(*Graces)(nil),           // 4: keelson.log.v1.Graces
-	(*Mark)(nil),             // 5: keelson.log.v1.Mark
-	(*Summary)(nil),          // 6: keelson.log.v1.Summary
-	(*Extension)(nil),        // 7: keelson.log.v1.Extension
-	(*Graces_Countdown)(nil), // 8: keelson.log.v1.Graces.Countdown
-	(*RosterCommand)(nil),    // 9: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),      // 10: keelson.log.v1.JobsCommand
-	(*Settings)(nil),         // 11: keelson.log.v1.Settings
-	(*Roster)(nil),           // 12: keelson.log.v1.Roster
+	(*SegmentName)(nil),      // 4: keelson.log.v1.SegmentName
+	(*Graces)(nil),           // 5: keelson.log.v1.Graces
+	(*Mark)(nil),             // 6: keelson.log.v1.Mark
+	(*Summary)(nil),          // 7: keelson.log.v1.Summary
+	(*Extension)(nil),        // 8: keelson.log.v1.Extension
+	(*Graces_Countdown)(nil), // 9: keelson.log.v1.Graces.Countdown
+	(*RosterCommand)(nil),    // 10: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),      // 11: keelson.log.v1.JobsCommand
+	(*Settings)(nil),         // 12: keelson.log.v1.Settings
+	(*Roster)(nil),           // 13: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	9,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	10, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	5,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	10, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	11, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	6,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
 	2,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
 	1,  // 5: keelson.log.v1.Command.reserve:type_name -> keelson.log.v1.Reserve
-	11, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
-	8,  // 7: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
-	12, // 8: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	5,  // 9: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	11, // 10: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
-	4,  // 11: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
-	7,  // 12: keelson.log.v1.Summary.extensions:type_name -> keelson.log.v1.Extension
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
+	4,  // 7: keelson.log.v1.Tick.archived:type_name -> keelson.log.v1.SegmentName
+	9,  // 8: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
+	13, // 9: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	6,  // 10: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	12, // 11: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
+	5,  // 12: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
+	8,  // 13: keelson.log.v1.Summary.extensions:type_name -> keelson.log.v1.Extension
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -846,14 +913,14 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Raise)(nil),
 		(*Command_Reserve)(nil),
 	}
-	file_keelson_log_v1_command_proto_msgTypes[5].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
