@@ -36,3 +36,9 @@ to refuse would refuse the reloaded range for as long as that rollup lasts. The 
 **The undo's check of freed originals misses a delete that named a rollup.** It did go by the delete's own table, but a tester (a model) could bring no erased row back that way, since the adoption refuses first. It now goes by [the delete's record](delete-records.md).
 
 **A lone `min` of an expired table named another series with the same value.** A window does not record when its minimum was reached, so two series with that value in one window tie, and the answer warns of its time. This was decided by reading.
+
+**A restore left out the outputs of a delete that had just finished.** The delete's order waits for the archive, and its job does not. So the restored state has the delete as pending: its rows stay hidden, and the job runs again
+(`TestADeleteWhoseJobWasNotArchivedStaysInForce`). The outputs held no point that their inputs lack. To name them as unaccounted is too cautious, and happens only if no writer's log survives.
+
+**`audit` calls a held original cut short once a smaller upload has taken its key.** The inventory knows an original by its key and its ETag, so it takes the new upload for another object, and asks for the held version
+(`TestASmallerUploadAtAHeldOriginalsKeyIsNoDamage`).

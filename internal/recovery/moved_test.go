@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,6 +30,28 @@ func TestAnInventoryNamesTheAbsentObjectsOfHeldBackups(t *testing.T) {
 func TestAnInventoryNamesAHeldObjectThatIsCutShort(t *testing.T) {
 	if !namesAHeldObjectThatIsCutShort(t, level.Newest) {
 		t.Error("it does not name just that object")
+	}
+}
+
+func TestASmallerUploadAtAHeldOriginalsKeyIsNoDamage(t *testing.T) {
+	r, store := newRuin(t), buckettest.NewVersions()
+	alias := store.Upload("old/f.parquet", buckettest.Version{Body: "rows"})
+	alias.ID = r.ID()
+	originals := r.adopts(t, alias)
+	r.hold(t, "backup")
+	r.purge(t, r.erase(t, "wind", firstHour), originals[0])
+	store.Upload(alias.Object, buckettest.Version{Body: "r"})
+	named := func() bool {
+		view := r.State.View()
+		inventory := must(recovery.TakeInventory(t.Context(), machine.System(), store, view, func(bucket.Object) error { return nil }))
+		return slices.Contains(must(inventory.AbsentHeld(t.Context(), store, view)), alias.Object)
+	}
+	if named() {
+		t.Error("it is named, though its version is whole")
+	}
+	store.Expire(alias)
+	if !named() {
+		t.Error("it is not named, though its version is gone")
 	}
 }
 
@@ -64,7 +87,7 @@ func TestAnUndoFindsTheCopyOfAnOriginalAndNothingElse(t *testing.T) {
 		r.purge(t, mistake, original)
 		plan, err := r.plan(t, undoing(mistake))
 		if !same {
-			expectRefusal(t, err, "too late")
+			expectRefusal(t, err, "lost or cut short")
 		} else if err != nil || !plan.EveryPoint {
 			t.Errorf("got %+v, %v", plan, err)
 		}

@@ -192,10 +192,13 @@ func (r *Restore) checkNoneDeleted(ctx context.Context) error {
 	}
 	r.cfg.say("Checking the objects of %d files that return.", len(returning))
 	_, gone, err := askForCopies(ctx, r.cfg.Runtime, r.cfg.Store, returning)
-	if len(gone) > 0 {
-		return tooLate(gone[0])
+	switch {
+	case len(gone) == 0:
+		return err
+	case dead[gone[0].Key] == kept: // The cluster has not deleted it, so it may yet be put back.
+		return errNotWhole(gone[0])
 	}
-	return err
+	return tooLate(gone[0])
 }
 
 // checkNoneCutShort refuses a redo that brings a file back whose object has lost its end.
