@@ -82,9 +82,20 @@ func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
+// How long it takes depends on where the syncs stand at the fault, so it is played until a seed is late.
 func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 	need.Long(t)
-	s, _, _ := start(t, writers(5))
+	t.Parallel()
+	var late error
+	for seed := uint64(0); seed < 8 && late == nil; seed++ {
+		if took := gapAmongDisksOfSeconds(sim.Start(t, sim.Config{Writers: 5, Seed: seed})); took > promised {
+			late = fmt.Errorf("no change was saved for %v", took)
+		}
+	}
+	known.Bug(t, late)
+}
+
+func gapAmongDisksOfSeconds(s *sim.Script) time.Duration {
 	all(s, func(n *sim.Node) { n.Sync = 2500 * ms })
 	for ; s.Delay < 600*ms; s.Delay += 10 * ms {
 		s.Run(100 * ms)
@@ -93,11 +104,7 @@ func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 	leader, f := s.Writers()
 	leader.Pause()
 	f[0].Pause()
-	var late error
-	if took := outage(s, 100*ms, time.Minute, f[1:]...); took > promised {
-		late = fmt.Errorf("no change was saved for %v", took)
-	}
-	known.Bug(t, late)
+	return outage(s, 100*ms, time.Minute, f[1:]...)
 }
 
 // The followers count from the last heartbeat, which may be nearly 10 ms old as the pause begins.
