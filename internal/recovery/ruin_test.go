@@ -125,7 +125,7 @@ func (r ruin) apply(t *testing.T, restore *recovery.Restore, options recovery.Op
 	t.Helper()
 	check(t, restore.Apply(t.Context(), options))
 	r.State, r.Term, r.report = r.restored(t), restore.Start.Term+1, restore.Report
-	check(t, r.State.View().CheckAllTables())
+	check(t, r.State.View().CheckInvariants())
 	if soon := time.Now().Add(time.Second); r.Now.Before(soon) {
 		r.Now = soon
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -52,4 +53,9 @@ func (v *View) isCondemned(key string) bool {
 		}
 	}
 	return false
+}
+
+// CheckInvariants is CheckAllTables and tables.View.CheckWindows, for the tests that run after each entry.
+func (v *View) CheckInvariants() error {
+	return cmp.Or(v.CheckAllTables(), v.jobs.CheckWindows(v.position.Index))
 }

@@ -113,6 +113,9 @@ func TestAtAReleasedLevelEachEntryGivesTheBytesOfThatRelease(t *testing.T) {
 				_ = proto.Unmarshal(step.Entry.Data, &cmd) // A change of files is no message.
 				t.Fatalf("step %d gives another state or answer: %v, from %v", i, outcome.Err(), &cmd)
 			}
+			if err := s.View().Jobs().CheckWindows(s.Position().Index); err != nil {
+				t.Fatalf("after step %d: %v", i, err)
+			}
 			if i%100 == 99 {
 				s = throughSnapshot(t, s)
 			}

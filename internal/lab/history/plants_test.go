@@ -1,6 +1,9 @@
 package history
 
-const rules = "internal/state/tables/"
+const (
+	rules       = "internal/state/tables/"
+	windowsCode = "internal/state/windows/"
+)
 
 // The faults that a plant may be expected to cause.
 const (
@@ -22,10 +25,10 @@ var plants = []plant{
 		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
 	}},
 	{"a delete does not reach a frozen window", undeleted, []edit{
-		{rules + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.frozen.Overlaps(whole) && (ordered ||"},
+		{rules + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.windows.Frozen().Overlaps(whole) && (ordered ||"},
 	}},
 	{"a top tier is called whole before the one below", uncounted, []edit{
-		{rules + "whole.go", "stopAt(below.dirty.Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.dirty.Spans(r.align(span)))\n\t\t}"},
+		{rules + "whole.go", "stopAt(below.windows.Dirty().Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.windows.Dirty().Spans(r.align(span)))\n\t\t}"},
 	}},
 	{"a successor takes its fold to be current", uncounted, []edit{
 		{"internal/maintenance/fold_job.go", "	f.catchUp(view)\n	_, striped", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
@@ -61,7 +64,7 @@ var plants = []plant{
 		{rules + "epoch.go", "s.freezeRows(r, span, env);", "s.markData(r, span, env);"},
 	}},
 	{"clearing forgets the frozen windows", shrunk + "|" + uncounted, []edit{
-		{rules + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, Tier{}.frozen\n\t\t\ts.markData(r, model.AllTime(), env)"},
+		{rules + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared = policy, false\nr.windows.Reopened(model.AllTime())\n\t\t\ts.markData(r, model.AllTime(), env)"},
 	}},
 	{"a rollup ignores its start", "before its start", []edit{
 		{rules + "tier.go", "if p.From == nil {", "if true {"},
@@ -110,10 +113,10 @@ var plants = []plant{
 		{rules + "whole.go", "s.freeze(r, rows, env)", ""},
 	}},
 	{"a thaw ends a seal", undeleted, []edit{
-		{rules + "tier.go", "(v.trusting || r.sealed.Overlaps(span))", "v.trusting"},
+		{rules + "tier.go", "(v.trusting || r.windows.Sealed().Overlaps(span))", "v.trusting"},
 	}},
 	{"a landing makes current what changed after it read", uncounted + "|" + overwrites, []edit{
-		{rules + "rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
+		{windowsCode + "dirty.go", "case left.Index <= landing.Read && !partly:", "case !partly:"},
 	}},
 	{"a rollup's output has seen every delete", undeleted, []edit{
 		{rules + "rollup.go", "if f.AsOf = result.ReadIndex; f.Striping.All() {", "if f.Striping.All() {"},
@@ -128,7 +131,7 @@ var plants = []plant{
 		{rules + "rollup.go", "revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))", "_ = slices.Clone(add[i].ID[:])"},
 	}},
 	{"clearing does not wait for a delete's cut windows", undeleted, []edit{
-		{rules + "policy.go", "change(old) == nil && r.owes(model.AllTime())", "false"},
+		{rules + "policy.go", "change(old) == nil && r.windows.Owes(model.AllTime())", "false"},
 	}},
 	{"a window that lacks points for good is called whole", uncounted, []edit{
 		{rules + "whole.go", "stopAt(v.shortWithin(r, r.align(span)))", ""},
@@ -137,7 +140,7 @@ var plants = []plant{
 		{rules + "level2_orders.go", "d.Index, d.At = env.At.Index, env.Clock.Wall", "d.Index = env.At.Index"},
 	}},
 	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
-		{rules + "raise3.go", "s.edit(r.Into).Rollup.frozen.Add(r.align(expired.Span))", ""},
+		{rules + "raise3.go", "s.windowsOf(r).Old().Frozen.Add(r.align(expired.Span))", ""},
 	}},
 
 	{"a late point makes one stripe of a window that has lost the others", uncounted, []edit{
@@ -147,16 +150,16 @@ var plants = []plant{
 		{rules + "whole.go", "s.markGone(table, rows)", ""},
 	}},
 	{"a window stays whole when its own retention takes it", uncounted, []edit{
-		{rules + "whole.go", "s.edit(table).Rollup.whole.Cut(t.Rollup.align(rows))", ""},
+		{windowsCode + "whole.go", "r.whole.Cut(r.align(rows))", ""},
 	}},
 	{"a tier is whole where the one below is not", uncounted, []edit{
-		{rules + "whole.go", "return t.Rollup.whole.Gaps(span, 1)", "return t.gone.Spans(span)"},
+		{rules + "whole.go", "return t.Rollup.windows.Whole().Gaps(span, 1)", "return t.gone.Spans(span)"},
 	}},
 	{"a table is forgotten with its loss", uncounted, []edit{
 		{rules + "table.go", " && t.gone.Len() == 0", ""},
 	}},
 	{"windows with no row freeze and stay closed", "which it could count|never counts", []edit{
-		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.edit(r.Into).Rollup.sealed.Add(rows)"},
+		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.windowsOf(r).SealToFreeze(rows)"},
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
 		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
@@ -167,7 +170,7 @@ var plants = []plant{
 		{"internal/recovery/later.go", "times.Add(spans.Clip(file.Span, future))", "times.Add(model.Span{Min: future.Min, Max: file.Span.Max})"},
 	}},
 	{"a late point remakes a widened window from a part", "was widened to", []edit{
-		{rules + "delete.go", "s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(cut))", "_ = cut"},
+		{rules + "delete.go", "s.windowsOf(r).Widened(cut)", "_ = cut"},
 	}},
 	{"a reopen shrinks a cleared rollup", shrunk, []edit{
 		{rules + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
@@ -176,7 +179,7 @@ var plants = []plant{
 		{rules + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
 	}},
 	{"a landing is judged by its source's coarse record", "never says that it is whole", []edit{
-		{rules + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.edit(r.Into).Rollup.whole.Cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
+		{rules + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.windowsOf(r).Old().Whole.Cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
 	}},
 	{"a loss leaves whole the windows that wait", uncounted, []edit{
 		{rules + "whole.go", "s.forfeit(r, r.align(rows))", ""},
@@ -185,7 +188,7 @@ var plants = []plant{
 		{rules + "raise4.go", "m.eachTier(m.doubtOldDeletes)", ""},
 	}},
 	{"a vouch covers what a retention has taken", uncounted, []edit{
-		{rules + "doubt.go", "r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
+		{windowsCode + "whole.go", "r.taken.Add(windows)", "_ = windows"},
 	}},
 	{"a repeated drop widens a delete that cut nothing", shrunk, []edit{
 		{rules + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
@@ -208,6 +211,6 @@ var plants = []plant{
 	}},
 	{"the raise leaves the present window frozen", "which it could count|never counts", []edit{
 		{rules + "raise4.go", " m.thawEmpty,", ""},
-		{rules + "tier.go", "(v.trusting || r.sealed.Overlaps(span))", "true"},
+		{rules + "tier.go", "(v.trusting || r.windows.Sealed().Overlaps(span))", "true"},
 	}},
 }

@@ -167,6 +167,16 @@ func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.J
 	}
 }
 
+// checkTables holds the tables' records to their invariants, after each entry that has changed a record or one of their files.
+func (c *Cluster) checkTables(before, after *state.View) {
+	for range after.Jobs().Changed(before.Jobs()) {
+		if err := after.CheckInvariants(); err != nil {
+			c.violate(Once, "after index %d: %v", after.Position().Index, err)
+		}
+		return
+	}
+}
+
 // checkEdits demands an object for each file that the last entry added.
 func (c *Cluster) checkEdits() {
 	edits := c.history.state.Edits()

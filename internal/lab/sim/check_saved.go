@@ -154,6 +154,7 @@ func (c *Cluster) save(e state.Entry) {
 		c.noteEffect(change, at)
 	}
 	c.checkMaintenance(before, after, command.GetJobs())
+	c.checkTables(before, after)
 }
 
 func (c *Cluster) noteEffect(change *Change, at model.Position) {

@@ -85,7 +85,7 @@ var basicPlants = []plant{
 		{"maintenance/trim.go", "Trim(ctx, oldest, recall)", "Trim(ctx, max(oldest, view.Jobs().Checkpoint().GetIndex()), recall)"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
-		{"state/tables/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
+		{"state/windows/dirty.go", "case left.Index <= landing.Read && !partly:", "case !partly:"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
 		{"cluster/voter/time.go", "Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched,", "Wall: c.Clock.Wall, Vouched: c.Clock.Wall,"},

@@ -15,7 +15,7 @@ import (
 // MayCarry reports whether a job may go across the windows of a span without making them. None may be dirty or frozen,
 // or have been taken by the target's retention, since the job would bring its rows back.
 func (r *Tier) MayCarry(span model.Span) bool {
-	return !r.dirty.Overlaps(span) && !r.frozen.Overlaps(span) && !r.taken.Overlaps(span)
+	return !r.windows.Dirty().Overlaps(span) && !r.windows.Frozen().Overlaps(span) && !r.windows.Taken().Overlaps(span)
 }
 
 // madeBy returns, in order, the parts of a job's span that it has not carried over.
@@ -29,7 +29,7 @@ func (v *View) madeBy(r *Tier, job *logpb.Job, result *logpb.JobResult) ([]model
 		switch gap := spans.Of(windows); {
 		case gap.Min > gap.Max || gap != r.align(gap) || !span.Covers(gap):
 			return nil, model.Refuse(model.Invalid, "the rollup carries over rows that are not whole windows of its own")
-		case r.taken.Overlaps(gap):
+		case r.windows.Taken().Overlaps(gap):
 			return nil, model.Refuse(model.Conflict, "the window at %s has expired since the rollup read it", spans.FormatTime(gap.Min))
 		default:
 			carried.Add(gap)

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -30,6 +31,27 @@ func (v *View) CheckRecords(names []string) error {
 			return fmt.Errorf("table %q: the delete at index %d has finished, and is pending", erasure.Table, index)
 		}
 		recorded[index] = true
+	}
+	return nil
+}
+
+// CheckWindows returns an error unless every invariant of each rollup's windows holds, in the state at an index. It is
+// stricter than what stored data is held to, and is for the tests that run after each entry.
+func (v *View) CheckWindows(index uint64) error {
+	for t := range v.Tables() {
+		r := t.Rollup
+		if r == nil || v.trusting {
+			continue
+		}
+		err := r.windows.Check(startOf(r.Policy), index)
+		if r.windows.Size() != r.Window {
+			err = errors.New("its windows are of another size than its rollup's")
+		} else if r.Cleared && r.Owes() {
+			err = errors.New("it is cleared, and a delete waits for its windows")
+		}
+		if err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
 	}
 	return nil
 }

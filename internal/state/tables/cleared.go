@@ -20,7 +20,7 @@ func (v *View) closedByCleared(table string, span model.Span, files jobs.Lister)
 		return model.Span{}, nil
 	}
 	for r := range v.above(table) {
-		for part := range r.dropped.Gaps(r.align(span), r.Window) {
+		for part := range r.windows.Dropped().Gaps(r.align(span), r.Window) {
 			if held, found := v.closedIn(r, part, files); found {
 				return spans.Clip(held, span), model.Refuse(model.Precondition,
 					"rollup %q could never count it: its windows %s are frozen, though a rollup is cleared; drop %[1]q, or set that rollup again and use `keelson policy reopen`",
@@ -33,7 +33,7 @@ func (v *View) closedByCleared(table string, span model.Span, files jobs.Lister)
 
 // yieldsToNewTable reports whether a window of a raw table's rollup is one that closedByCleared leaves open.
 func (v *View) yieldsToNewTable(r *Tier, window model.Span) bool {
-	return r.Cleared && (v.Table(r.Source).dropped || r.dropped.Overlaps(window))
+	return r.Cleared && (v.Table(r.Source).dropped || r.windows.Dropped().Overlaps(window))
 }
 
 // DueSpans is ExpirableSpans, without the first part of a window that a cleared rollup has made and would make again.

@@ -64,7 +64,7 @@ func (v *View) UnremadeDeletes(table string, span model.Span, files jobs.Lister)
 // showsOwed reports whether a rollup has rows within a span in a window that it owes, or that is made from one which is owed.
 func (v *View) showsOwed(r *Tier, span model.Span, files jobs.Lister) bool {
 	for tier := range v.chain(r.Into) {
-		for waiting := range tier.dirty.Within(r.align(span)) {
+		for waiting := range tier.windows.Dirty().Within(r.align(span)) {
 			if windows := r.align(waiting.Span); waiting.IsOwed() && windows.Overlaps(span) {
 				if _, held := v.shows(files, r.Into, spans.Clip(windows, span)); held {
 					return true

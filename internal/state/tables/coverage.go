@@ -20,7 +20,7 @@ func (v *View) Lineage(table string) model.Lineage {
 		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
 	}
 	for r := range v.chain(table) {
-		if r.Cleared || r.surplus.Len() > 0 || v.Table(r.Source).dropped {
+		if r.Cleared || r.windows.Surplus().Len() > 0 || v.Table(r.Source).dropped {
 			lineage.Schema = nil
 		}
 	}
@@ -50,7 +50,7 @@ func (v *View) Coverage(table string, span model.Span, wall int64) (coverage mod
 	}
 	var sealed spans.Timeline
 	for below := range v.chain(table) {
-		sealed.AddAll(below.sealed.Spans(span))
+		sealed.AddAll(below.windows.Sealed().Spans(span))
 	}
 	for reliable := range lacking.Gaps(span, r.Window) {
 		coverage.Whole = slices.AppendSeq(coverage.Whole, sealed.Gaps(reliable, r.Window))
@@ -58,11 +58,11 @@ func (v *View) Coverage(table string, span model.Span, wall int64) (coverage mod
 			coverage.Widened = append(coverage.Widened, r.align(widened))
 		}
 	}
-	coverage.Surplus, coverage.Dropped = slices.Collect(r.surplus.Spans(span)), slices.Collect(r.dropped.Spans(span))
-	if !slices.ContainsFunc(slices.Collect(v.chain(table)), func(below *Tier) bool { return below.untagged }) {
-		coverage.SurplusOf = r.surplusOf.tags()
+	coverage.Surplus, coverage.Dropped = slices.Collect(r.windows.Surplus().Spans(span)), slices.Collect(r.windows.Dropped().Spans(span))
+	if !slices.ContainsFunc(slices.Collect(v.chain(table)), func(below *Tier) bool { return below.windows.Untagged() }) {
+		coverage.SurplusOf = r.windows.SurplusOf().Tags()
 	}
-	coverage.Frozen, coverage.WholeUntil = slices.Collect(r.frozenWithin(span)), time.Unix(0, until)
+	coverage.Frozen, coverage.WholeUntil = slices.Collect(r.windows.FrozenWithin(span)), time.Unix(0, until)
 	return coverage
 }
 
@@ -72,13 +72,13 @@ func (v *View) unreliable(r *Tier, span model.Span, wall int64) []iter.Seq[model
 	parts := []iter.Seq[model.Span]{
 		slices.Values([]model.Span{{Min: spans.Window(wall, r.Window).Min, Max: math.MaxInt64}}),
 		v.shortWithin(r, span),
-		r.taken.Spans(span),
-		r.surplus.Spans(span),
+		r.windows.Taken().Spans(span),
+		r.windows.Surplus().Spans(span),
 		v.Table(v.Root(r.Into)).unchecked.Spans(span),
 	}
 	for below := range v.chain(r.Into) {
-		parts = append(parts, below.dirty.Spans(span))
-		if below.untagged || v.trusting {
+		parts = append(parts, below.windows.Dirty().Spans(span))
+		if below.windows.Untagged() || v.trusting {
 			parts = append(parts, slices.Values([]model.Span{span}))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -183,7 +184,7 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 
 // Waits reports whether a rollup has yet to count points in the windows that a span touches.
 func (v *View) Waits(r *Tier, span model.Span) bool {
-	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.dirty.Overlaps(r.align(span)) })
+	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.windows.Dirty().Overlaps(r.align(span)) })
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
@@ -205,7 +206,7 @@ func (v *View) checkTakenBack(table string, span model.Span) error {
 		return nil
 	}
 	for awaited := range root.unchecked.Spans(r.align(span)) {
-		if !r.allFrozen(r.align(awaited)) {
+		if !r.windows.AllFrozen(r.align(awaited)) {
 			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which may get rows back there; run take-back first, or delete from %[2]q, which reaches every rollup above it",
 				table, root.Name)
 		}
@@ -226,7 +227,7 @@ func (p *deletePlan) climb(table string, span model.Span, direct bool) error {
 
 // tellsSeries reports whether a rollup's rows are known to have the tags by which the delete picks.
 func (p *deletePlan) tellsSeries(r *Tier) bool {
-	return len(p.delete.Tags) == 0 || !p.delete.Opaque && !r.untagged
+	return len(p.delete.Tags) == 0 || !p.delete.Opaque && !r.windows.Untagged()
 }
 
 func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
@@ -240,7 +241,7 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	for _, cut := range cuts {
 		stuck, found := p.stuck(r, cut, ordered, direct)
 		switch choice := p.choose(r, cut, direct); {
-		case !found && !p.trusting && direct && (ordered || r.Cleared || r.allFrozen(cut)) && hasFiles(p.files, r.Into, cut):
+		case !found && !p.trusting && direct && (ordered || r.Cleared || r.windows.AllFrozen(cut)) && hasFiles(p.files, r.Into, cut):
 			hidden = spans.Hull(hidden, cut) // Its rows have expired, but must leave their files before the delete is finished.
 		case !found:
 		case choice == logpb.RowDelete_CUT_KEEP:
@@ -252,7 +253,7 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 		default:
 			return p.refuseCut(r, stuck, direct)
 		}
-		if !ordered && p.mayHold(r, cut, p.files) && !r.allFrozen(cut) {
+		if !ordered && p.mayHold(r, cut, p.files) && !r.windows.AllFrozen(cut) {
 			reach.Remade = append(reach.Remade, cut)
 		}
 	}
@@ -281,7 +282,7 @@ func (p *deletePlan) entrySpan(r *Tier, span model.Span) model.Span {
 func (p *deletePlan) stuck(r *Tier, span model.Span, ordered, direct bool) (model.Span, bool) {
 	fixed := []model.Span{span}
 	if !ordered && !r.Cleared {
-		fixed = slices.Collect(r.frozenWithin(span))
+		fixed = slices.Collect(r.windows.FrozenWithin(span))
 	}
 	for _, windows := range fixed {
 		if held, found := p.shows(p.files, r.Into, windows); found {
@@ -292,13 +293,6 @@ func (p *deletePlan) stuck(r *Tier, span model.Span, ordered, direct bool) (mode
 		}
 	}
 	return model.Span{}, false
-}
-
-func (r *Tier) allFrozen(span model.Span) bool {
-	for range r.frozen.Gaps(span, r.Window) {
-		return false
-	}
-	return true
 }
 
 func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
@@ -349,7 +343,7 @@ func (s *State) erase(erasure *logpb.Erasure, reaches []Reach, env jobs.Env) {
 			s.remake(s.Table(reach.Table).Rollup, span, env)
 		}
 		for _, span := range reach.Kept {
-			s.markSurplus(s.Table(reach.Table).Rollup, span, seriesOf(d))
+			s.markSurplus(s.Table(reach.Table).Rollup, span, windows.SeriesOf(d))
 		}
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
@@ -366,7 +360,7 @@ func (s *State) sealWidened(r *Tier, choice logpb.RowDelete_Cut, span model.Span
 	}
 	_, cuts := spans.Split(span, r.Window)
 	for _, cut := range cuts {
-		s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(cut))
+		s.windowsOf(r).Widened(cut)
 	}
 }
 

@@ -8,17 +8,15 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // A window that has landed becomes dirty only if its own inputs change, or it would land twice for the same rows.
 // One that has never landed may be marked with its neighbours, which saves both memory and jobs.
-const (
-	// maxStretches is the count of a rollup's dirty stretches from which a new one is joined to its neighbours.
-	maxStretches = 16_384
-	// MaxWaiting is the count from which a write that may add one between landed windows is refused.
-	MaxWaiting = 131_072
-)
+
+// MaxWaiting is the count of a rollup's dirty stretches from which a write that may add one between landed windows is refused.
+const MaxWaiting = 131_072
 
 // markAbove makes dirty the windows that a file has rows in.
 func (s *State) markAbove(f *model.File, env jobs.Env) {
@@ -53,7 +51,7 @@ func (v *View) touchedBy(f *model.File, r *Tier, files jobs.Lister) iter.Seq[mod
 
 // mayHaveLanded reports whether some of a span's windows may have rows in a rollup, or have had some.
 func (v *View) mayHaveLanded(r *Tier, span model.Span, files jobs.Lister) bool {
-	return r.taken.Overlaps(span) || v.mayHold(r, span, files)
+	return r.windows.Taken().Overlaps(span) || v.mayHold(r, span, files)
 }
 
 // mayHold reports whether a rollup's target has a file within a span, or an open job may yet land one
@@ -73,8 +71,8 @@ func (v *View) checkWaiting(f *model.File, files jobs.Lister) error {
 		return nil
 	}
 	for r := range v.fed(f.Table) {
-		if r.dirty.Len() >= MaxWaiting && hasFiles(files, r.Into, r.align(f.Span)) {
-			return model.Refuse(model.Precondition, "rollup %q has yet to revise %d separate spans, and takes no more late rows until it has caught up", r.Into, r.dirty.Len())
+		if r.windows.Dirty().Len() >= MaxWaiting && hasFiles(files, r.Into, r.align(f.Span)) {
+			return model.Refuse(model.Precondition, "rollup %q has yet to revise %d separate spans, and takes no more late rows until it has caught up", r.Into, r.windows.Dirty().Len())
 		}
 	}
 	return nil
@@ -89,56 +87,38 @@ func (s *State) mark(r *Tier, change spans.Stretch, env jobs.Env) {
 	if !counted {
 		return
 	}
-	if r = s.edit(r.Into).Rollup; !s.trusting && !r.whole.Covers(span) {
+	if r = s.edit(r.Into).Rollup; !s.trusting && !r.windows.Whole().Covers(span) {
 		change.Striping = model.Striping{} // The other series may be missing too.
-		for open := range r.frozen.Gaps(span, r.Window) {
+		for open := range r.windows.Frozen().Gaps(span, r.Window) {
 			s.grant(r, open)
 		}
 	}
-	if change.Span = span; r.dirty.IsHot(span) {
-		r.dirty.Blend(change)
-		return
-	}
-	changes := []spans.Stretch{change}
-	if r.dirty.Len() >= maxStretches && s.mayJoin(r, r.dirty.JoinNeighbours(span), change, env.Catalog) {
-		changes = s.join(r, change)
-	}
-	for _, change := range changes {
-		for change.Span = range r.frozen.Gaps(change.Span, r.Window) {
-			r.dirty.Blend(change)
+	change.Span = span
+	r.windows.Written(change, func(hull model.Span) windows.Joining {
+		switch {
+		case !s.mayJoin(r, hull, change, env.Catalog):
+			return windows.Apart
+		case s.trusting:
+			return windows.JoinOwed
 		}
-	}
+		return windows.Join
+	})
 }
 
 // mayJoin reports whether one stretch can stand for a change and its neighbours, and make nothing land again. Level 4
 // joins them whatever lies between. So does a cleared rollup at the limit, since it can refuse no write.
 func (v *View) mayJoin(r *Tier, hull model.Span, change spans.Stretch, files jobs.Lister) bool {
-	if v.level < level.Five || r.Cleared && r.dirty.Len() >= MaxWaiting || !v.mayHaveLanded(r, hull, files) {
+	if v.level < level.Five || r.Cleared && r.windows.Dirty().Len() >= MaxWaiting || !v.mayHaveLanded(r, hull, files) {
 		return true
 	}
-	covered := spans.TimelineOf(r.dirty.Spans(hull))
+	covered := spans.TimelineOf(r.windows.Dirty().Spans(hull))
 	covered.Add(change.Span)
-	for old := range r.dirty.Within(hull) {
+	for old := range r.windows.Dirty().Within(hull) {
 		if old.Striping != change.Striping {
 			return false
 		}
 	}
 	return covered.Covers(hull) && !v.isMaking(r, hull)
-}
-
-// join takes a change's neighbours out of a rollup's dirty windows, and returns fewer stretches that stand for them
-// all. One that is owed stays as wide as it was, or a delete would wait for windows that it has no part in.
-func (s *State) join(r *Tier, change spans.Stretch) []spans.Stretch {
-	joined := spans.Stretch{Span: r.dirty.JoinNeighbours(change.Span), Index: change.Index, Since: change.Since, Striping: change.Striping}
-	var owed []spans.Stretch
-	for _, old := range append(r.dirty.Cut(joined.Span), change) {
-		if old.IsOwed() && !s.trusting {
-			owed = append(owed, old)
-		} else {
-			joined = joined.With(old)
-		}
-	}
-	return append([]spans.Stretch{joined}, owed...)
 }
 
 func changeAt(span model.Span, env jobs.Env) spans.Stretch {
@@ -161,4 +141,6 @@ func (s *State) markData(r *Tier, span model.Span, env jobs.Env) {
 }
 
 // Clean yields, in order, the windows of a span that are not dirty.
-func (r *Tier) Clean(span model.Span) iter.Seq[model.Span] { return r.dirty.Gaps(span, r.Window) }
+func (r *Tier) Clean(span model.Span) iter.Seq[model.Span] {
+	return r.windows.Dirty().Gaps(span, r.Window)
+}

@@ -116,7 +116,7 @@ func (v *View) uncountable(table string, span model.Span, files jobs.Lister) (mo
 // closedIn returns windows of a span in which a rollup could count no more points. A frozen window that has
 // nothing to lose by being made again is open.
 func (v *View) closedIn(r *Tier, span model.Span, files jobs.Lister) (model.Span, bool) {
-	for frozen := range r.frozenWithin(span) {
+	for frozen := range r.windows.FrozenWithin(span) {
 		if v.early { // the old rules never thaw a window
 			return frozen, true
 		}
@@ -218,12 +218,12 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 // thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared
 // rollup or taking back lets it reach, stay frozen and lack it.
 func (s *State) thaw(r *Tier, span model.Span, env jobs.Env) {
-	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
+	for _, frozen := range slices.Collect(r.windows.FrozenWithin(span)) {
 		if _, held := s.protected(r, frozen, earlier{env.Catalog, env.At.Index}); held {
 			s.markShort(r, frozen)
 			s.markSurplus(r, frozen, nil) // The file may overwrite a point that they count.
 		} else {
-			s.edit(r.Into).Rollup.unfreeze(frozen)
+			s.windowsOf(r).Reopened(frozen)
 		}
 	}
 }

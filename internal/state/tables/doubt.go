@@ -71,7 +71,7 @@ func (v *View) planVouch(table string, span model.Span) (plan, error) {
 	return plan{apply: func(s *State, env jobs.Env) {
 		lost := spans.TimelineOf(s.Table(table).expired.Spans(span))
 		for r := range s.RollupsOf(table) {
-			lost.AddAll(r.frozen.Spans(span))
+			lost.AddAll(r.windows.Frozen().Spans(span))
 		}
 		for held := range lost.Gaps(span, 1) {
 			s.edit(table).gone.Cut(held)
@@ -93,16 +93,14 @@ func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
 		}
 	}
 	if covered.Min <= covered.Max {
-		for expired := range s.Table(r.Into).expired.Spans(covered) { // A doubt has cut these from taken.
-			r.taken.AddAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))
+		var bare []model.Span
+		for expired := range s.Table(r.Into).expired.Spans(covered) {
+			bare = append(bare, s.bare(env.Catalog, r.Into, expired, r.Window)...)
 		}
-		r.whole.AddAll(r.taken.Gaps(covered, r.Window))
-		for windows := range r.dropped.Gaps(covered, r.Window) {
-			r.surplus.Cut(windows)
-		}
+		r.windows.Vouched(covered, bare)
 	}
 	for _, cut := range cuts {
-		if !r.whole.Covers(cut) && !r.frozen.Overlaps(cut) && !r.taken.Overlaps(cut) {
+		if !r.windows.Whole().Covers(cut) && !r.windows.Frozen().Overlaps(cut) && !r.windows.Taken().Overlaps(cut) {
 			s.grant(r, cut)
 			s.markData(r, cut, env)
 		}
@@ -167,7 +165,7 @@ func (v *View) LossesSince(earlier *View) iter.Seq[Loss] {
 // stillCounts reports whether each rollup that an earlier state has above a table is whole in a span here.
 func (v *View) stillCounts(earlier *View, table string, span model.Span) bool {
 	for was := range earlier.above(table) {
-		if r := v.Table(was.Into).Rollup; r == nil || r.Cleared || v.Root(r.Into) != table || !r.whole.Covers(span) {
+		if r := v.Table(was.Into).Rollup; r == nil || r.Cleared || v.Root(r.Into) != table || !r.windows.Whole().Covers(span) {
 			return false
 		}
 	}

@@ -44,7 +44,7 @@ func (v *View) Due(r *Tier, from, wall int64) iter.Seq2[model.Span, model.Stripi
 		if closed.Min > closed.Max {
 			return
 		}
-		for waiting := range r.dirty.Within(closed) {
+		for waiting := range r.windows.Dirty().Within(closed) {
 			waiting.Span = spans.Clip(waiting.Span, closed)
 			unfed := v.unfed(r, waiting, schedule)
 			for fed := range unfed.Gaps(waiting.Span, r.Window) {
@@ -59,7 +59,7 @@ func (v *View) Due(r *Tier, from, wall int64) iter.Seq2[model.Span, model.Stripi
 // unfed returns the windows of a dirty stretch that wait for a rollup below.
 func (v *View) unfed(r *Tier, waiting spans.Stretch, schedule schedule) (unfed spans.Timeline) {
 	for below := range v.feeders(r.Source) {
-		for input := range below.dirty.Within(waiting.Span) {
+		for input := range below.windows.Dirty().Within(waiting.Span) {
 			span := spans.Clip(input.Span, waiting.Span)
 			if input.IsOwed() || input.Since <= spans.Plus(schedule.at(span.Max, waiting.Since), int64(feedPatience)) {
 				unfed.Add(r.align(span))
@@ -72,7 +72,7 @@ func (v *View) unfed(r *Tier, waiting spans.Stretch, schedule schedule) (unfed s
 // LatestDue returns the newest closed window that is dirty, if it is due.
 func (v *View) LatestDue(r *Tier, wall int64) (model.Span, bool) {
 	through := v.scheduleOf(r).through(wall)
-	if last, found := r.dirty.Last(through); found {
+	if last, found := r.windows.Dirty().Last(through); found {
 		for window := range v.Due(r, min(last.Max, through), wall) {
 			return window, true
 		}
@@ -85,7 +85,7 @@ func (v *View) LatestDue(r *Tier, wall int64) (model.Span, bool) {
 func (v *View) FirstMissed(r *Tier, before int64, stretches int) (first int64, found bool) {
 	schedule := v.scheduleOf(r)
 	for ; stretches > 0 && before > math.MinInt64; stretches-- {
-		waiting, more := r.dirty.Last(before - 1)
+		waiting, more := r.windows.Dirty().Last(before - 1)
 		if !more {
 			break
 		}
@@ -103,7 +103,7 @@ func (v *View) FirstMissed(r *Tier, before int64, stretches int) (first int64, f
 func (v *View) NextDue(r *Tier, wall int64) (int64, bool) {
 	schedule := v.scheduleOf(r)
 	open := model.Span{Min: spans.Plus(schedule.through(wall), 1), Max: math.MaxInt64}
-	next, found := r.dirty.First(open)
+	next, found := r.windows.Dirty().First(open)
 	return schedule.at(max(next.Min, open.Min), math.MinInt64), found
 }
 
@@ -113,7 +113,7 @@ func (v *View) Filling(r *Tier, wall int64) iter.Seq2[model.Span, int64] {
 	return func(yield func(model.Span, int64) bool) {
 		schedule := v.scheduleOf(r)
 		for open := (model.Span{Min: spans.Window(schedule.through(wall), r.Window).Min, Max: wall}); open.Min <= open.Max; {
-			next, found := r.dirty.First(open)
+			next, found := r.windows.Dirty().First(open)
 			window := spans.Window(max(next.Min, open.Min), r.Window)
 			if !found || !yield(window, schedule.at(window.Min, math.MinInt64)) || window.Max == math.MaxInt64 {
 				return
@@ -129,7 +129,7 @@ func (v *View) RollupLate(r *Tier, now time.Time) time.Duration {
 	oldest := now.UnixNano()
 	for below := range v.feeders(r.Into) {
 		schedule := v.scheduleOf(below)
-		for waiting := range below.dirty.Within(spans.Through(now.UnixNano())) {
+		for waiting := range below.windows.Dirty().Within(spans.Through(now.UnixNano())) {
 			oldest = min(oldest, schedule.at(waiting.Min, waiting.Since))
 		}
 	}

@@ -87,7 +87,7 @@ func (s *State) repair(r *Tier, damagedBelow spans.Timeline, lost map[string]spa
 	var damaged spans.Timeline
 	for below := range damagedBelow.Within(model.AllTime()) {
 		span := r.align(below.Span)
-		for waiting := range r.dirty.Within(span) {
+		for waiting := range r.windows.Dirty().Within(span) {
 			if waiting.IsOwed() { // An earlier loss may have taken its rows.
 				damaged.Add(spans.Clip(waiting.Span, span))
 			}
@@ -104,11 +104,9 @@ func (s *State) repair(r *Tier, damagedBelow spans.Timeline, lost map[string]spa
 		if r.Cleared {
 			damaged.Add(span)
 		}
-		for _, cause := range []*spans.Timeline{&r.frozen, &damagedBelow} {
-			for part := range cause.Within(span) {
-				damaged.Add(spans.Clip(r.align(part.Span), span))
-				s.withhold(r, spans.Clip(r.align(part.Span), span))
-			}
+		for _, part := range slices.AppendSeq(slices.Collect(r.windows.Frozen().Within(span)), damagedBelow.Within(span)) {
+			damaged.Add(spans.Clip(r.align(part.Span), span))
+			s.withhold(r, spans.Clip(r.align(part.Span), span))
 		}
 	}
 	for above := range s.RollupsOf(table) {

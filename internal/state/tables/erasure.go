@@ -125,7 +125,7 @@ func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 	for _, part := range erasure.Parts {
 		t, span := v.Table(part.Table), reachOf(erasure)
 		if t.Rollup != nil {
-			if span = t.Rollup.align(span); remade && t.Rollup.owes(span) {
+			if span = t.Rollup.align(span); remade && t.Rollup.windows.Owes(span) {
 				return part.Table
 			}
 		}

@@ -77,7 +77,7 @@ func filled(t *testing.T) *State {
 func TestEveryFieldOfATableIsStored(t *testing.T) {
 	table := *filled(t).Table("hours")
 	table.Targets = []string{"days"}
-	for _, value := range []reflect.Value{reflect.ValueOf(table), reflect.ValueOf(table.hiding), reflect.ValueOf(*table.Rollup), reflect.ValueOf(*table.Schema)} {
+	for _, value := range []reflect.Value{reflect.ValueOf(table), reflect.ValueOf(table.hiding), reflect.ValueOf(*table.Rollup), reflect.ValueOf(table.Rollup.windows), reflect.ValueOf(*table.Schema)} {
 		for i := range value.NumField() {
 			if value.Field(i).IsZero() {
 				t.Errorf("no record fills %s.%s", value.Type(), value.Type().Field(i).Name)
@@ -143,7 +143,7 @@ func TestEachRecordBesideTheTablesIsSwitchedOrIsKnownToStay(t *testing.T) {
 func TestTheCheckOfTheRecordsFindsEachContradiction(t *testing.T) {
 	for want, plant := range map[string]func(*State){
 		"<nil>":            func(*State) {},
-		"dirty and frozen": func(s *State) { s.edit("hours").Rollup.dirty = s.Table("hours").Rollup.frozen },
+		"dirty and frozen": func(s *State) { old := s.edit("hours").Rollup.windows.Old(); *old.Dirty = *old.Frozen },
 		"out of order":     func(s *State) { s.hide("hours", &logpb.RowDelete{}, jobs.Env{}) },
 		"twice":            func(s *State) { s.erasures = append(s.erasures, s.erasures...) },
 		"is pending":       func(s *State) { s.erasures[0].Finished, s.erasures[0].Delete = 1, s.Table("hours").Deletes[0].Record },

@@ -3,6 +3,8 @@ package tables
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 )
 
 // mirror shows the tables that the old rules have changed in today's form, so that one planner and
@@ -32,7 +34,9 @@ func (t *level2Table) targets() []string {
 func (s level2) convert(t *level2Table) Table {
 	converted := Table{Name: t.Name, Retention: t.Retention, Targets: t.targets(), Grain: time.Duration(t.grain), hiding: t.hiding}
 	if source := s.feeder(t); source != nil {
-		converted.Rollup = &Tier{Policy: source.Rollup, Source: source.Name, dirty: source.dirty, frozen: source.frozen}
+		converted.Rollup = &Tier{Policy: source.Rollup, Source: source.Name, windows: windows.New(source.Rollup.Window)}
+		old := converted.Rollup.windows.Old()
+		*old.Dirty, *old.Frozen = source.dirty, source.frozen
 	}
 	return converted
 }

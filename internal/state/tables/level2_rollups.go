@@ -8,6 +8,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// level2Stretches is the count of dirty stretches from which a new one is joined to its neighbours.
+const level2Stretches = 16_384
+
 // markDirty raises the input index of the windows that a span touches, unless they are frozen. It
 // returns those windows.
 func (t *level2Table) markDirty(span model.Span, index uint64, wall int64) model.Span {
@@ -16,7 +19,7 @@ func (t *level2Table) markDirty(span model.Span, index uint64, wall int64) model
 		t.dirty.Put(spans.Stretch{Span: span, Index: index, Since: min(wall, t.dueAt(t.dirty.Hot()))})
 		return span
 	}
-	if t.dirty.Len() >= maxStretches {
+	if t.dirty.Len() >= level2Stretches {
 		span = t.dirty.JoinNeighbours(span)
 	}
 	for thawed := range t.frozen.Gaps(span, t.Rollup.Window) {

@@ -11,15 +11,15 @@ import (
 
 // lapse sets aside the short windows of a span that has expired in a rollup's target.
 func (r *Tier) lapse(span model.Span) {
-	for _, short := range r.short.Cut(span) {
-		r.lapsed.Add(short.Span)
+	for _, short := range r.windows.Old().Short.Cut(span) {
+		r.windows.Old().Lapsed.Add(short.Span)
 	}
 }
 
 // relapse makes short again the lapsed windows of a span that has got rows.
 func (s *State) relapse(r *Tier, span model.Span) {
-	if span = r.align(span); r.lapsed.Overlaps(span) {
-		for _, lapsed := range s.edit(r.Into).Rollup.lapsed.Cut(span) {
+	if span = r.align(span); r.windows.Old().Lapsed.Overlaps(span) {
+		for _, lapsed := range s.windowsOf(r).Old().Lapsed.Cut(span) {
 			s.markShort(r, lapsed.Span)
 		}
 	}
@@ -34,10 +34,10 @@ func (s *State) startTrusting(r *Tier, env jobs.Env) {
 }
 
 func (s *State) reopenTrusting(r *Tier, span model.Span, env jobs.Env) {
-	r.frozen.Cut(r.align(span))
+	r.windows.Old().Frozen.Cut(r.align(span))
 	if whole, _ := spans.Split(span, r.Window); whole.Min <= whole.Max {
-		r.short.Cut(whole)
-		r.lapsed.Cut(whole)
+		r.windows.Old().Short.Cut(whole)
+		r.windows.Old().Lapsed.Cut(whole)
 	}
 	s.markData(r, r.align(span), env)
 	s.inheritShort(r, r.align(span))
@@ -60,7 +60,7 @@ func (s *State) missExpired(r *Tier, span model.Span, env jobs.Env) {
 // inheritShort marks the windows of a span that lack points because the source does.
 func (s *State) inheritShort(r *Tier, span model.Span) {
 	if below := s.Table(r.Source).Rollup; below != nil {
-		for short := range below.short.Within(span) {
+		for short := range below.windows.Old().Short.Within(span) {
 			s.markShort(r, spans.Clip(short.Span, span))
 		}
 	}

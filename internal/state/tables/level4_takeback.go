@@ -100,7 +100,7 @@ func (v *View) checkWindows(r *Tier, span model.Span) error {
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, maxPending)
 	}
 	for below := range v.chain(r.Into) {
-		if below.owes(span) {
+		if below.windows.Owes(span) {
 			return model.Refuse(model.Precondition, "rollup %q has yet to make windows again after a delete or a loss; repeat this once it has", below.Into)
 		}
 	}

@@ -76,7 +76,7 @@ func (p *deletePlan) descend(r *Tier) {
 // its windows wait. So those may freeze unmade, and the rows below stay for another rollup that has yet to count them.
 // The rollup must keep some row, or a clear would forget that they are frozen.
 func (p *deletePlan) sealsForOthers(r *Tier, span model.Span) bool {
-	if !p.trusting || len(p.delete.Tags) > 0 || p.delete.Shard != nil || r.owes(r.align(span)) {
+	if !p.trusting || len(p.delete.Tags) > 0 || p.delete.Shard != nil || r.windows.Owes(r.align(span)) {
 		return false
 	}
 	var through []string
@@ -99,9 +99,9 @@ func (s *State) seal(r *Tier, span model.Span, env jobs.Env) {
 			rows = spans.Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
 		}
 		span = r.align(rows)
-		s.edit(r.Into).Rollup.sealed.Add(span)
-	} else if windows, counted := r.counted(span); counted && r.dirty.Overlaps(windows) { // They lack nothing, as all of it is deleted.
-		s.edit(r.Into).Rollup.dirty.Cut(windows)
+		s.windowsOf(r).SealToFreeze(span)
+	} else if windows, counted := r.counted(span); counted && r.windows.Dirty().Overlaps(windows) { // They lack nothing, as all of it is deleted.
+		s.windowsOf(r).Old().Dirty.Cut(windows)
 	}
 	s.freeze(r, span, env)
 }
@@ -115,7 +115,7 @@ func (s *State) sealApart(erasure *logpb.Erasure, files jobs.Lister) {
 	span, reached := r.align(spans.Of(erasure.Delete)), slices.AppendSeq([]*Tier{r}, s.above(r.Into))
 	for other := range s.above(s.Root(r.Into)) {
 		if !slices.Contains(reached, other) && hasFiles(files, other.Into, other.align(span)) {
-			s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(span))
+			s.windowsOf(r).Widened(span)
 			return
 		}
 	}
@@ -146,7 +146,7 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string,
 		}
 		var waiting spans.Timeline
 		for below := range s.chain(r.Into) {
-			waiting.AddAll(below.dirty.Spans(r.align(spans.Of(d))))
+			waiting.AddAll(below.windows.Dirty().Spans(r.align(spans.Of(d))))
 		}
 		for current := range waiting.Gaps(r.align(spans.Of(d)), r.Window) {
 			s.freeze(r, current, env)

@@ -62,7 +62,7 @@ func (v *View) ShowsAny(files jobs.Lister, tables []string, span model.Span) boo
 func (v *View) othersWait(rollup string, through []string, span model.Span) bool {
 	for r := range v.above(through[len(through)-1]) {
 		for below := range v.chain(r.Into) {
-			if !v.isReached(r, rollup, through) && below.dirty.Overlaps(r.align(span)) {
+			if !v.isReached(r, rollup, through) && below.windows.Dirty().Overlaps(r.align(span)) {
 				return true
 			}
 		}

@@ -66,7 +66,7 @@ func (v *View) mayBeSurplus(r *Tier, lostDeletes bool, files jobs.Lister) iter.S
 		if rows == spans.Nowhere {
 			return
 		}
-		for frozen := range r.frozenWithin(rows) {
+		for frozen := range r.windows.FrozenWithin(rows) {
 			suspects := []model.Span{frozen}
 			if !lostDeletes {
 				suspects = slices.Collect(v.shortWithin(r, frozen))
@@ -145,7 +145,7 @@ func (v *View) Vouchable(doubts []OldDoubt) map[string][]model.Span {
 		var surplus spans.Timeline
 		for r := range v.above(root) {
 			hull = r.align(hull)
-			surplus.AddAll(r.surplus.Spans(model.AllTime()))
+			surplus.AddAll(r.windows.Surplus().Spans(model.AllTime()))
 		}
 		vouchable[root] = slices.Collect(surplus.Gaps(hull, 1))
 	}

@@ -132,7 +132,7 @@ func (s *State) withHeader(delta *logpb.Delta) (*State, error) {
 func (t *Table) timelines(to []*spans.Timeline) []*spans.Timeline {
 	to = append(to, &t.expired, &t.gone, &t.unchecked, &t.untouched)
 	if r := t.Rollup; r != nil {
-		to = append(to, &r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed)
+		to = r.windows.AppendPatched(to)
 	}
 	return to
 }

@@ -164,8 +164,7 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env jobs.Env) {
 		defer s.tidy(old.Source, env)
 	}
 	for above := range s.above(policy.Into) {
-		above = s.edit(above.Into).Rollup
-		*above = Tier{Policy: above.Policy, Source: above.Source, Cleared: above.Cleared, dirty: above.dirty}
+		s.windowsOf(above).Restarted()
 	}
 	if len(s.Table(table).Targets) == 0 {
 		s.markUnchecked(table)
@@ -191,7 +190,7 @@ func (v *View) planChange(order *logpb.Order, kind jobs.Kind, change func(*logpb
 		if err != nil {
 			return plan{}, err
 		}
-		if old = r.Policy; change(old) == nil && r.owes(model.AllTime()) {
+		if old = r.Policy; change(old) == nil && r.windows.Owes(model.AllTime()) {
 			return plan{}, model.Refuse(model.Precondition, "rollup %q has yet to make windows again after a delete or a loss; resume it and let them land, or drop that table", r.Into)
 		}
 	}

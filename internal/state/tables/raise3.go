@@ -85,7 +85,7 @@ func (s *State) guessWindows(t *level2Table, env jobs.Env) {
 		}
 	}
 	for expired := range s.Table(r.Source).expired.Within(model.AllTime()) {
-		s.edit(r.Into).Rollup.frozen.Add(r.align(expired.Span))
+		s.windowsOf(r).Old().Frozen.Add(r.align(expired.Span))
 		if expired.Overlaps(since) {
 			s.markShort(r, spans.Clip(expired.Span, since))
 		}
@@ -104,7 +104,7 @@ func (s *State) alignFrozen(t *level2Table, env jobs.Env) {
 		return
 	}
 	r := s.edit(t.Rollup.Into).Rollup
-	r.frozen = spans.Timeline{}
+	*r.windows.Old().Frozen = spans.Timeline{}
 	var found uint64
 	for frozen := range t.frozen.Within(model.AllTime()) {
 		span := r.align(frozen.Span)
@@ -134,7 +134,7 @@ func (s *State) guessMissed(t *level2Table, env jobs.Env) {
 	}
 	r := s.Table(t.Rollup.Into).Rollup
 	for expired := range t.expired.Within(model.AllTime()) {
-		for _, missed := range slices.Collect(r.frozen.Gaps(expired.Span, r.Window)) {
+		for _, missed := range slices.Collect(r.windows.Frozen().Gaps(expired.Span, r.Window)) {
 			s.missExpired(r, missed, env)
 		}
 	}
@@ -156,7 +156,7 @@ func (s *State) convertDeletes(t *level2Table, env jobs.Env) {
 					break
 				}
 			}
-			for _, waiting := range slices.Collect(r.dirty.Within(span)) {
+			for _, waiting := range slices.Collect(r.windows.Dirty().Within(span)) {
 				s.remake(r, spans.Clip(waiting.Span, span), env)
 				part.Remade = !r.Cleared
 			}
@@ -171,7 +171,7 @@ func (s *State) convertDeletes(t *level2Table, env jobs.Env) {
 func (s *State) keeps(r, below *Tier, span model.Span, files jobs.Lister) bool {
 	fixed := []model.Span{span}
 	if !below.Cleared {
-		fixed = slices.Collect(below.frozenWithin(span))
+		fixed = slices.Collect(below.windows.FrozenWithin(span))
 	}
 	return slices.ContainsFunc(fixed, func(windows model.Span) bool { return hasFiles(files, r.Into, windows) })
 }

@@ -90,7 +90,7 @@ func (m *mending) unlinkGuess(r *Tier) {
 // Any other may count deleted rows.
 func (m *mending) keepOldRows(r *Tier) {
 	erased := m.erasedBeforeClear(r)
-	for _, waiting := range slices.Collect(r.dirty.Within(model.AllTime())) {
+	for _, waiting := range slices.Collect(r.windows.Dirty().Within(model.AllTime())) {
 		switch {
 		case waiting.Index == m.reachedThree && !waiting.IsOwed():
 			for _, bare := range m.bare(m.env.Catalog, r.Source, waiting.Span, r.Window) {
@@ -179,7 +179,7 @@ func (m *mending) doubtOldDeletes(r *Tier) {
 // doubtFrozenBy stops vouching for the windows of a span that may have been frozen when an order came.
 func (m *mending) doubtFrozenBy(r *Tier, order *logpb.Order, span model.Span) {
 	if expired := m.expiredBy(r.Source, order.Index, order.At); expired != spans.Nowhere && expired.Overlaps(span) {
-		for _, frozen := range slices.Collect(r.frozenWithin(spans.Clip(expired, span))) {
+		for _, frozen := range slices.Collect(r.windows.FrozenWithin(spans.Clip(expired, span))) {
 			m.markShort(r, frozen)
 		}
 	}
@@ -244,11 +244,11 @@ func (m *mending) guessGone(t *Table) {
 	gone := spans.TimelineOf(t.expired.Spans(model.AllTime()))
 	for r := range m.RollupsOf(t.Name) {
 		if m.forgotten { // A file may have been lost there.
-			gone.AddAll(r.frozen.Spans(past))
+			gone.AddAll(r.windows.Frozen().Spans(past))
 		}
 		counted, _ := r.counted(model.AllTime()) // A drop takes the points of the future too.
-		gone.AddAll(r.short.Spans(counted))
-		gone.AddAll(r.lapsed.Spans(counted))
+		gone.AddAll(r.windows.Old().Short.Spans(counted))
+		gone.AddAll(r.windows.Old().Lapsed.Spans(counted))
 	}
 	for _, order := range m.given[t.Name] {
 		if lost := order.GetLost(); lost != nil {
@@ -262,17 +262,17 @@ func (m *mending) guessGone(t *Table) {
 // its rows could go. One that the target's own retention has taken may have been made again from a part.
 func (m *mending) guessWhole(r *Tier) {
 	m.grant(r, model.AllTime())
-	r.whole.Add(model.Span{Min: m.watchedFrom(r), Max: math.MaxInt64})
-	r.taken = spans.TimelineOf(m.Table(r.Into).expired.Spans(model.AllTime()))
-	for _, lacking := range []*spans.Timeline{&r.taken, &r.lapsed} {
+	r.windows.Old().Whole.Add(model.Span{Min: m.watchedFrom(r), Max: math.MaxInt64})
+	*r.windows.Old().Taken = spans.TimelineOf(m.Table(r.Into).expired.Spans(model.AllTime()))
+	for _, lacking := range []*spans.Timeline{r.windows.Old().Taken, r.windows.Old().Lapsed} {
 		for span := range lacking.Spans(model.AllTime()) {
-			r.whole.Cut(r.align(span))
+			r.windows.Old().Whole.Cut(r.align(span))
 		}
 	}
-	for short := range r.short.Spans(model.AllTime()) {
+	for short := range r.windows.Old().Short.Spans(model.AllTime()) {
 		m.withhold(r, short)
 	}
-	r.short, r.lapsed = spans.Timeline{}, spans.Timeline{}
+	*r.windows.Old().Short, *r.windows.Old().Lapsed = spans.Timeline{}, spans.Timeline{}
 }
 
 // watchedFrom returns the first window of a rollup that no table below it can have lost a row of before the chain was set.
@@ -314,7 +314,7 @@ func (m *mending) thawEmpty(r *Tier) {
 	if m.env.Restored && m.reachedThree != m.env.At.Index {
 		deleted := m.deletedFrom(r)
 		for windows := range deleted.Spans(spans.Through(spans.Window(m.env.Clock.Wall, r.Window).Min - 1)) {
-			r.sealed.AddAll(r.frozen.Spans(windows))
+			r.windows.Old().Sealed.AddAll(r.windows.Frozen().Spans(windows))
 		}
 	}
 	var kept, empty spans.Timeline
@@ -325,11 +325,11 @@ func (m *mending) thawEmpty(r *Tier) {
 	for short := range m.shortWithin(r, model.AllTime()) {
 		empty.AddAll(slices.Values(m.bare(files, r.Into, short, r.Window)))
 	}
-	for sealed := range r.sealed.Spans(model.AllTime()) {
+	for sealed := range r.windows.Sealed().Spans(model.AllTime()) {
 		empty.Cut(sealed)
 	}
 	for span := range empty.Spans(model.AllTime()) {
-		for _, thawed := range r.frozen.Cut(span) {
+		for _, thawed := range r.windows.Old().Frozen.Cut(span) {
 			if waiting := m.shown(files, r.Source, thawed.Span); waiting != spans.Nowhere {
 				m.mark(r, changeAt(waiting, m.env), m.env)
 			}
@@ -354,12 +354,12 @@ func (m *mending) deletedFrom(r *Tier) (windows spans.Timeline) {
 func (m *mending) remakeTaken(r *Tier) {
 	t := m.Table(r.Into)
 	for expired := range t.expired.Spans(model.AllTime()) {
-		for _, waiting := range slices.Collect(r.dirty.Spans(expired)) {
+		for _, waiting := range slices.Collect(r.windows.Dirty().Spans(expired)) {
 			m.mark(r, changeAt(waiting, m.env), m.env)
 		}
 		for file := range t.visible(m.env.Catalog, r.Into, expired) {
 			span := r.align(spans.Clip(file.Span, expired))
-			r.taken.Cut(span)
+			r.windows.Old().Taken.Cut(span)
 			m.mark(r, changeAt(span, m.env), m.env)
 		}
 	}

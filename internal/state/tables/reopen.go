@@ -26,7 +26,7 @@ func (v *View) planReopen(table string, span model.Span, files jobs.Lister, cloc
 	for r := range v.fed(table) {
 		_, cuts := spans.Split(span, r.Window)
 		for _, cut := range cuts {
-			if _, held := v.protected(r, cut, files); held && r.frozen.Overlaps(cut) {
+			if _, held := v.protected(r, cut, files); held && r.windows.Frozen().Overlaps(cut) {
 				return plan{}, model.Refuse(model.Precondition, "the range cuts the frozen window %s of rollup %q, all of which would be replaced; give whole windows of %s",
 					spans.Format(cut), r.Into, time.Duration(r.Window))
 			}
@@ -54,7 +54,7 @@ func (s *State) reopen(r *Tier, span model.Span, env jobs.Env) {
 	// The order does not reach a cleared rollup, however far above, which must not shrink with this one when it is set again.
 	for _, link := range slices.AppendSeq([]*Tier{r}, s.fed(r.Into)) {
 		for above := range s.RollupsOf(link.Into) {
-			for frozen := range r.frozenWithin(span) {
+			for frozen := range r.windows.FrozenWithin(span) {
 				if above.Cleared {
 					s.keepRows(above, frozen, env)
 				}
@@ -62,7 +62,7 @@ func (s *State) reopen(r *Tier, span model.Span, env jobs.Env) {
 		}
 	}
 	span = r.align(span)
-	r.unfreeze(span)
+	r.windows.Reopened(span)
 	s.grant(r, span)
 	s.markData(r, span, env)
 }

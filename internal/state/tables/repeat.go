@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,18 +33,18 @@ func WholeWindows(span model.Span, size time.Duration, widen bool) model.Span {
 }
 
 // HasFrozen reports whether a window of a span is frozen. It is false of nil.
-func (r *Tier) HasFrozen(span model.Span) bool { return r != nil && r.frozen.Overlaps(span) }
+func (r *Tier) HasFrozen(span model.Span) bool { return r != nil && r.windows.Frozen().Overlaps(span) }
 
 // CanRemake reports whether a rollup can make all windows of a span again from the rows below. The rollup may be nil.
 func (r *Tier) CanRemake(span model.Span) bool {
-	return r != nil && !r.Cleared && !r.frozen.Overlaps(r.align(span))
+	return r != nil && !r.Cleared && !r.windows.Frozen().Overlaps(r.align(span))
 }
 
 // IsFrozen reports whether every window of a span is frozen. It is false of nil.
-func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.allFrozen(r.align(span)) }
+func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.windows.AllFrozen(r.align(span)) }
 
 // Owes reports whether a window must be made again after a delete or a loss.
-func (r *Tier) Owes() bool { return r.owes(model.AllTime()) }
+func (r *Tier) Owes() bool { return r.windows.Owes(model.AllTime()) }
 
 // ExpiredAfter yields the spans that retention has taken from the table after an index.
 func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
@@ -126,7 +127,7 @@ func (s *State) noteUnasked(d *logpb.RowDelete, reaches []Reach) (repeated Repea
 		repeated.Widened = append(repeated.Widened, reach.Table)
 		for _, r := range slices.AppendSeq([]*Tier{s.Table(reach.Table).Rollup}, s.above(reach.Table)) {
 			for _, window := range reach.widened {
-				s.edit(r.Into).Rollup.sealed.AddAll(r.frozenWithin(window))
+				s.windowsOf(r).Widened(window)
 				s.withhold(r, window)
 			}
 		}
@@ -143,7 +144,7 @@ func (s *State) markKeptOutside(erasure *logpb.Erasure) {
 		return
 	}
 	for window := range erasures.KeptIn(record, []string{record.Named}) {
-		s.markSurplus(r, window, seriesOf(erasure.Delete))
+		s.markSurplus(r, window, windows.SeriesOf(erasure.Delete))
 	}
 }
 
@@ -151,7 +152,7 @@ func (s *State) markKeptOutside(erasure *logpb.Erasure) {
 // series that were deleted there go from those windows altogether, which then lack points.
 func (s *State) Forgo(rollup string, env jobs.Env) {
 	r := s.Table(rollup).Rollup
-	for _, owed := range slices.Collect(r.dirty.Within(model.AllTime())) {
+	for _, owed := range slices.Collect(r.windows.Dirty().Within(model.AllTime())) {
 		if !owed.IsOwed() {
 			continue
 		}
@@ -162,8 +163,7 @@ func (s *State) Forgo(rollup string, env jobs.Env) {
 		}
 		s.markShort(r, owed.Span)
 		s.deliver(r, owed, model.Striping{}, env)
-		owed.Owed = 0
-		s.edit(rollup).Rollup.dirty.Put(owed)
+		s.windowsOf(r).Forgiven(owed)
 	}
 	s.finishErasures(rollup, env)
 }
@@ -171,7 +171,7 @@ func (s *State) Forgo(rollup string, env jobs.Env) {
 // widen takes a delete's series from the windows of a span that it cut. Those that it covered lost them at once, and
 // may count later points.
 func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env jobs.Env) {
-	tags, blind := d.Tags, len(d.Tags) > 0 && (d.Opaque || r.untagged)
+	tags, blind := d.Tags, len(d.Tags) > 0 && (d.Opaque || r.windows.Untagged())
 	_, cuts := spans.Split(spans.Of(d), r.Window)
 	if blind || d.Shard != nil {
 		cuts = []model.Span{r.align(spans.Of(d))}

@@ -107,7 +107,7 @@ func (v *View) currentSpans(t *Table, now int64) iter.Seq[model.Span] {
 // awaitsRows reports whether rows have yet to be delivered to a table in a window of its rollups that a span touches.
 func (v *View) awaitsRows(t *Table, span model.Span) bool {
 	for below := range v.feeders(t.Name) {
-		if below.dirty.Overlaps(v.touched(t, span)) {
+		if below.windows.Dirty().Overlaps(v.touched(t, span)) {
 			return true
 		}
 	}
@@ -129,7 +129,7 @@ func yieldCurrent(rollups []*Tier, span model.Span, grain int64, yield func(mode
 	if len(rollups) == 0 {
 		return yield(span)
 	}
-	for current := range rollups[0].dirty.Gaps(span, grain) {
+	for current := range rollups[0].windows.Dirty().Gaps(span, grain) {
 		if !yieldCurrent(rollups[1:], current, grain, yield) {
 			return false
 		}
@@ -162,7 +162,7 @@ func (v *View) RetentionLate(t *Table, files jobs.Lister, now time.Time) (late t
 	}
 	past := v.Past(t, t.Retention, now.UnixNano())
 	for _, r := range v.holders(t) {
-		waiting, found := r.dirty.First(v.touched(t, past))
+		waiting, found := r.windows.Dirty().First(v.touched(t, past))
 		if !found {
 			continue
 		}

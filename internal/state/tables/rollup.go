@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,7 +35,7 @@ func (s *State) checkRollup(job *logpb.Job) (*Tier, error) {
 	switch counted, _ := r.counted(span); {
 	case counted != span:
 		return nil, model.Refuse(model.Invalid, "the rollup does not cover whole windows from its start on")
-	case r.frozen.Overlaps(span):
+	case r.windows.Frozen().Overlaps(span):
 		return nil, model.Refuse(model.Conflict, "the window at %s is frozen", spans.FormatTime(span.Min))
 	case r.InputIndex(span) == 0:
 		return nil, model.Refuse(model.Conflict, "the window at %s has already landed for its inputs", spans.FormatTime(span.Min))
@@ -58,7 +59,7 @@ func (s *State) openRollup(job *logpb.Job) error {
 // them would shrink, or would pass for rid of deleted rows. They may go wrong between its opening and its reading.
 func (v *View) CheckInputs(r *Tier, span model.Span, read uint64) error {
 	for below := range v.feeders(r.Source) {
-		for waiting := range below.dirty.Within(span) {
+		for waiting := range below.windows.Dirty().Within(span) {
 			if waiting.IsOwed() && waiting.Owed <= read {
 				return model.Refuse(model.Conflict, "table %q must first be rolled up again at %s", below.Into, spans.FormatTime(span.Min))
 			}
@@ -108,7 +109,7 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 		return err
 	}
 	if more {
-		revision := &logpb.RowDelete{Id: job.Id, MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Striping: job.Striping, Revision: true, Erases: r.owes(span)}
+		revision := &logpb.RowDelete{Id: job.Id, MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Striping: job.Striping, Revision: true, Erases: r.windows.Owes(span)}
 		for i := range add {
 			revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))
 		}
@@ -141,31 +142,19 @@ func (s *State) gotRows(r *Tier, span model.Span, untagged bool) {
 		s.relapse(r, span)
 		return
 	}
-	r = s.edit(r.Into).Rollup
-	r.taken.Cut(span)
-	r.untagged = r.untagged || untagged
+	s.windowsOf(r).GotRows(span, untagged)
 }
 
 // settle makes some of a job's windows current, as far as it read their changes, and returns what they were.
 func (s *State) settle(r *Tier, job *logpb.Job, span model.Span, read uint64) []spans.Stretch {
-	r = s.edit(r.Into).Rollup
-	made := r.dirty.Cut(span)
-	for _, left := range made {
-		rest, partly := left.Striping.Without(spans.StripingOf(job))
-		switch {
-		case left.Index <= read && !partly:
-			continue
-		case left.Index <= read:
-			left.Striping = rest
-		case !partly:
-			if left.Since = max(left.Since, job.At); left.Owed <= read {
-				left.Owed = 0
-			}
-		}
-		r.dirty.Put(left)
+	var source *windows.Record
+	if below := s.Table(r.Source).Rollup; below != nil {
+		source = &below.windows
 	}
-	for _, windows := range made {
-		s.inherit(r, windows.Span)
+	record := s.windowsOf(r)
+	made := record.Made(windows.Landing{Span: span, Striping: spans.StripingOf(job), Read: read, Began: job.At})
+	for _, stretch := range made {
+		record.Inherit(stretch.Span, source)
 	}
 	return made
 }

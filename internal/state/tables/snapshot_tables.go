@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -38,11 +38,8 @@ func (t *Table) proto() *logpb.TableRecord {
 		stored.Reserved = append(stored.Reserved, &logpb.Reservation{Into: r.into, Window: r.window, Windows: r.windows.Proto()})
 	}
 	if r := t.Rollup; r != nil {
-		stored.Rollup = &logpb.RollupRecord{
-			Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Untagged: r.untagged, Dirty: r.dirty.Proto(), Frozen: r.frozen.Proto(),
-			Sealed: r.sealed.Proto(), Whole: r.whole.Proto(), Taken: r.taken.Proto(), Short: r.short.Proto(), Lapsed: r.lapsed.Proto(),
-			Surplus: r.surplus.Proto(), Dropped: r.dropped.Proto(), SurplusOf: r.surplusOf,
-		}
+		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared}
+		r.windows.Store(stored.Rollup)
 	}
 	return stored
 }
@@ -104,17 +101,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 		t.reserved[i].windows.Load(r.Windows)
 	}
 	if r := stored.Rollup; r != nil {
-		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, untagged: r.Untagged}, time.Duration(r.Policy.GetWindow())
-		t.Rollup.dirty.Load(r.Dirty)
-		t.Rollup.frozen.Load(r.Frozen)
-		t.Rollup.sealed.Load(r.Sealed)
-		t.Rollup.whole.Load(r.Whole)
-		t.Rollup.taken.Load(r.Taken)
-		t.Rollup.surplus.Load(r.Surplus)
-		t.Rollup.surplusOf = r.SurplusOf
-		t.Rollup.dropped.Load(r.Dropped)
-		t.Rollup.short.Load(r.Short)
-		t.Rollup.lapsed.Load(r.Lapsed)
+		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, windows: windows.Load(r)}, time.Duration(r.Policy.GetWindow())
 	}
 }
 
@@ -154,10 +141,8 @@ func (v *View) verify(t *Table) error {
 			return errors.New("its rollups form a cycle")
 		}
 	}
-	for dirty := range r.dirty.Within(model.AllTime()) {
-		if r.frozen.Overlaps(dirty.Span) && !v.early {
-			return fmt.Errorf("the windows %s are dirty and frozen", spans.Format(dirty.Span))
-		}
+	if v.early {
+		return nil
 	}
-	return nil
+	return r.windows.Verify()
 }

@@ -4,12 +4,11 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -17,57 +16,12 @@ import (
 // raw table. It counts overwritten ones where it has missed a correction for good.
 // From level 6 it records those windows, so that no query of the raw table shows such points again.
 
-// seriesSet holds the series that carry the tags of one of some deletes. If it is empty, it holds all. It is never changed in place.
-type seriesSet []*logpb.RowDelete
-
-// A seriesSet that would pass maxSurplusDeletes comes to hold all series.
-const maxSurplusDeletes = 32
-
-func seriesOf(d *logpb.RowDelete) seriesSet {
-	if len(d.Tags) == 0 || d.Opaque {
-		return nil
-	}
-	return seriesSet{{Tags: d.Tags}}
-}
-
-func (s seriesSet) union(other seriesSet) seriesSet {
-	all := slices.Clip(s)
-	for _, d := range other {
-		if !slices.ContainsFunc(s, func(known *logpb.RowDelete) bool { return proto.Equal(known, d) }) {
-			all = append(all, d)
-		}
-	}
-	if len(s) == 0 || len(other) == 0 || len(all) > maxSurplusDeletes {
-		return nil
-	}
-	return all
-}
-
-func (s seriesSet) tags() (all []map[string]string) {
-	for _, d := range s {
-		tags := map[string]string{}
-		for _, tag := range d.Tags {
-			tags[tag.Name] = tag.Value
-		}
-		all = append(all, tags)
-	}
-	return all
-}
-
-func (r *Tier) addSurplus(span model.Span, of seriesSet) {
-	if r.surplus.Len() > 0 {
-		of = r.surplusOf.union(of)
-	}
-	r.surplusOf = of
-	r.surplus.Add(r.align(span))
-}
-
 // markSurplus records that some windows of a rollup may count deleted points, and so may those that are made from them.
-func (s *State) markSurplus(r *Tier, span model.Span, of seriesSet) {
+func (s *State) markSurplus(r *Tier, span model.Span, of windows.Series) {
 	if s.level < level.Six {
 		return
 	}
-	s.edit(r.Into).Rollup.addSurplus(span, of)
+	s.windowsOf(r).Kept(span, of)
 	for above := range s.RollupsOf(r.Into) {
 		s.markSurplus(above, r.align(span), of)
 	}
@@ -92,27 +46,7 @@ func (s *State) markDropped(r *Tier, files jobs.Lister) {
 		all = tier.align(all)
 	}
 	for _, tier := range tiers {
-		s.edit(tier.Into).Rollup.dropped.Add(tier.align(all))
-	}
-}
-
-// inherit is for windows that have been made again, and so count what their source does.
-func (s *State) inherit(r *Tier, span model.Span) {
-	r = s.edit(r.Into).Rollup
-	for current := range r.dirty.Gaps(span, r.Window) {
-		r.surplus.Cut(current)
-	}
-	r.dropped.Cut(span)
-	below := s.Table(r.Source).Rollup
-	if below == nil {
-		return
-	}
-	for surplus := range below.surplus.Spans(span) {
-		r.addSurplus(surplus, below.surplusOf)
-	}
-	if below.dropped.Overlaps(span) {
-		others := spans.TimelineOf(below.dropped.Gaps(span, 1))
-		r.dropped.AddAll(others.Gaps(span, r.Window))
+		s.windowsOf(tier).Outlived(all)
 	}
 }
 
@@ -125,12 +59,12 @@ func (v *View) CheckResumable(table string, policy *logpb.Policy, files jobs.Lis
 	}
 	root := v.Table(v.Root(table))
 	for _, r := range slices.AppendSeq([]*Tier{cleared}, v.fed(cleared.Into)) {
-		dropped := &r.dropped
+		dropped := r.windows.Dropped()
 		if root.dropped && v.level < level.Six && r.Source == root.Name {
-			dropped = &r.frozen
+			dropped = r.windows.Frozen()
 		}
 		for span := range dropped.Spans(model.AllTime()) {
-			for frozen := range r.frozenWithin(span) {
+			for frozen := range r.windows.FrozenWithin(span) {
 				if rows, found := v.shows(files, root.Name, frozen); found {
 					return model.Refuse(model.Precondition, "rollup %q could not count the rows that %q has at %s, since it holds those from before that table was dropped: "+
 						"drop the rollup first, or roll up into a new table", r.Into, root.Name, spans.FormatTime(rows.Min))
@@ -180,7 +114,7 @@ func (s *State) recallMissed(r *Tier, files jobs.Lister) {
 		return
 	}
 	for _, short := range slices.Collect(s.shortWithin(r, r.align(rows))) {
-		for _, frozen := range slices.Collect(r.frozenWithin(short)) {
+		for _, frozen := range slices.Collect(r.windows.FrozenWithin(short)) {
 			s.markSurplus(r, frozen, nil)
 		}
 	}
@@ -189,11 +123,11 @@ func (s *State) recallMissed(r *Tier, files jobs.Lister) {
 // recallKept takes all windows of a delete's span for kept, unless it is known to have taken its rows from those that it covers.
 func (s *State) recallKept(r *Tier, d *logpb.RowDelete) {
 	kept := []model.Span{spans.Of(d)}
-	if d.Cut == logpb.RowDelete_CUT_KEEP && d.Shard == nil && !d.Opaque && !r.untagged {
+	if d.Cut == logpb.RowDelete_CUT_KEEP && d.Shard == nil && !d.Opaque && !r.windows.Untagged() {
 		_, kept = spans.Split(spans.Of(d), r.Window)
 	}
 	for _, span := range kept {
-		s.markUnmade(r, span, seriesOf(d))
+		s.markUnmade(r, span, windows.SeriesOf(d))
 	}
 }
 
@@ -267,15 +201,15 @@ func (v *View) mayHaveBeenSetBefore(r *Tier, index uint64) bool {
 // recallUnreached is for a delete from below level 3. The raise to level 4 has stopped calling whole the windows that it may have missed.
 func (s *State) recallUnreached(table string, span model.Span) {
 	for _, r := range slices.Collect(s.above(table)) {
-		for _, doubtful := range slices.AppendSeq(slices.Collect(s.shortWithin(r, span)), r.dirty.Spans(span)) {
+		for _, doubtful := range slices.AppendSeq(slices.Collect(s.shortWithin(r, span)), r.windows.Dirty().Spans(span)) {
 			s.markUnmade(r, doubtful, nil)
 		}
 	}
 }
 
 // markUnmade marks as surplus the windows of a span that may not have been made again since a delete.
-func (s *State) markUnmade(r *Tier, span model.Span, of seriesSet) {
-	for _, windows := range slices.AppendSeq(slices.Collect(r.frozenWithin(span)), r.dirty.Spans(r.align(span))) {
+func (s *State) markUnmade(r *Tier, span model.Span, of windows.Series) {
+	for _, windows := range slices.AppendSeq(slices.Collect(r.windows.FrozenWithin(span)), r.windows.Dirty().Spans(r.align(span))) {
 		s.markSurplus(r, windows, of)
 	}
 }

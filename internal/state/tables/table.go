@@ -96,7 +96,7 @@ func (s *State) edit(name string) *Table {
 		}
 		if t.Rollup != nil {
 			r := new(*t.Rollup)
-			share(&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.surplus, &r.dropped, &r.short, &r.lapsed)
+			r.windows.Share()
 			t.Rollup = r
 		}
 		return t

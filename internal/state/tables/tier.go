@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/windows"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,22 +29,7 @@ type Tier struct {
 	// A Cleared rollup makes nothing, and its source does not wait for it. See cleared.go.
 	Cleared bool
 
-	dirty, frozen spans.Timeline
-	// sealed holds the frozen windows below which a table may still have rows that were deleted from them.
-	sealed spans.Timeline
-	// whole holds the windows that count every saved point, or will once the chain has no dirty window there.
-	whole spans.Timeline
-	// taken holds the windows that the target's own retention has taken, and that have got no row since.
-	taken spans.Timeline
-	// surplus holds the windows that may count deleted points, and dropped those that count none from after the raw table's drop.
-	surplus, dropped spans.Timeline
-	// surplusOf holds the series that any surplus window may count wrongly.
-	surplusOf seriesSet
-	// untagged is set once rows have landed that may lack the tags of those which they count.
-	untagged bool
-
-	// short and lapsed are level 3's, which has no whole and no taken. See level3.go.
-	short, lapsed spans.Timeline
+	windows windows.Record
 }
 
 // Active reports whether the rollup's due windows are to be made. It is false of nil.
@@ -139,6 +125,9 @@ func (v *View) InRollup(table string) bool {
 	return v.Table(table).Rollup != nil
 }
 
+// windowsOf returns the record of a rollup's windows, ready for an event.
+func (s *State) windowsOf(r *Tier) *windows.Record { return &s.edit(r.Into).Rollup.windows }
+
 // link makes a table the target of a new rollup.
 func (s *State) link(source string, policy *logpb.Policy) *Tier {
 	from := s.edit(source)
@@ -146,7 +135,7 @@ func (s *State) link(source string, policy *logpb.Policy) *Tier {
 	from.Targets = slices.Insert(slices.Clone(from.Targets), i, policy.Into)
 	into := s.edit(policy.Into)
 	into.gone, into.unchecked, into.dropped = spans.Timeline{}, spans.Timeline{}, false
-	into.Rollup, into.Grain = &Tier{Policy: policy, Source: source}, time.Duration(policy.Window)
+	into.Rollup, into.Grain = &Tier{Policy: policy, Source: source, windows: windows.New(policy.Window)}, time.Duration(policy.Window)
 	return into.Rollup
 }
 
@@ -173,12 +162,10 @@ func (s *State) freeze(r *Tier, span model.Span, env jobs.Env) {
 		return
 	}
 	s.forfeit(r, span)
-	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.dirty.Spans(span)) { // They may have waited for a delete or a correction.
+	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.windows.Dirty().Spans(span)) { // They may have waited for a delete or a correction.
 		s.markSurplus(r, waiting, nil)
 	}
-	r = s.edit(r.Into).Rollup
-	r.frozen.Add(span)
-	if slices.ContainsFunc(r.dirty.Cut(span), spans.Stretch.IsOwed) {
+	if owed := s.windowsOf(r).Freeze(span); owed {
 		s.keepErased(r.Into, span, env)
 	}
 }
@@ -193,7 +180,7 @@ func (s *State) freezeRows(r *Tier, span model.Span, env jobs.Env) {
 // forfeit marks as short the windows of a span that wait for points, here or further down.
 func (s *State) forfeit(r *Tier, span model.Span) {
 	for below := range s.chain(r.Into) {
-		for _, waiting := range slices.Collect(below.dirty.Within(span)) {
+		for _, waiting := range slices.Collect(below.windows.Dirty().Within(span)) {
 			s.markShort(r, spans.Clip(waiting.Span, span))
 		}
 	}
@@ -204,7 +191,7 @@ func (s *State) forfeit(r *Tier, span model.Span) {
 func (v *View) protected(r *Tier, span model.Span, files jobs.Lister) (model.Span, bool) {
 	held, found := v.shows(files, r.Into, span)
 	for below := range v.chain(r.Into) {
-		if !found && (v.trusting || r.sealed.Overlaps(span)) {
+		if !found && (v.trusting || r.windows.Sealed().Overlaps(span)) {
 			held, found = v.shows(files, below.Source, span)
 		}
 	}
@@ -213,36 +200,8 @@ func (v *View) protected(r *Tier, span model.Span, files jobs.Lister) (model.Spa
 
 // keepsOut reports whether a rollup's record is all that keeps deleted rows, which a table below still shows, from being counted again.
 func (v *View) keepsOut(r *Tier, files jobs.Lister) bool {
-	for sealed := range r.sealed.Spans(model.AllTime()) {
+	for sealed := range r.windows.Sealed().Spans(model.AllTime()) {
 		if _, held := v.protected(r, sealed, files); held {
-			return true
-		}
-	}
-	return false
-}
-
-// unfreeze lets some windows be made again.
-func (r *Tier) unfreeze(span model.Span) {
-	r.frozen.Cut(span)
-	r.sealed.Cut(span)
-}
-
-// frozenWithin yields the frozen windows among those that a span touches.
-func (r *Tier) frozenWithin(span model.Span) iter.Seq[model.Span] {
-	return func(yield func(model.Span) bool) {
-		span = r.align(span)
-		for frozen := range r.frozen.Within(span) {
-			if !yield(spans.Clip(r.align(frozen.Span), span)) {
-				return
-			}
-		}
-	}
-}
-
-// owes reports whether a window of a span must be made again before its rows may be used.
-func (r *Tier) owes(span model.Span) bool {
-	for waiting := range r.dirty.Within(span) {
-		if waiting.IsOwed() {
 			return true
 		}
 	}
@@ -252,7 +211,7 @@ func (r *Tier) owes(span model.Span) bool {
 // InputIndex is the last change to the windows of a span that no rollup has read. It is zero if
 // they are current.
 func (r *Tier) InputIndex(span model.Span) (index uint64) {
-	for s := range r.dirty.Within(span) {
+	for s := range r.windows.Dirty().Within(span) {
 		index = max(index, s.Index)
 	}
 	return index
@@ -261,7 +220,7 @@ func (r *Tier) InputIndex(span model.Span) (index uint64) {
 // WaitingSince yields the parts of a span that wait for a change from an index on.
 func (r *Tier) WaitingSince(span model.Span, index uint64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
-		for waiting := range r.dirty.Within(span) {
+		for waiting := range r.windows.Dirty().Within(span) {
 			if waiting.Index >= index && !yield(spans.Clip(waiting.Span, span)) {
 				return
 			}

@@ -20,27 +20,23 @@ import (
 // lacks yields the parts of a span in which a table may lack points that were saved for it.
 func (t *Table) lacks(span model.Span) iter.Seq[model.Span] {
 	if t.Rollup != nil {
-		return t.Rollup.whole.Gaps(span, 1)
+		return t.Rollup.windows.Whole().Gaps(span, 1)
 	}
 	return t.gone.Spans(span)
 }
 
 // grant calls whole those windows of a span whose source lacks nothing. The caller has them made in all series.
 func (s *State) grant(r *Tier, span model.Span) {
-	lacking := spans.TimelineOf(s.Table(r.Source).lacks(span))
-	for intact := range lacking.Gaps(span, r.Window) {
-		s.edit(r.Into).Rollup.whole.Add(intact)
-	}
+	s.windowsOf(r).Granted(span, s.Table(r.Source).lacks(span))
 }
 
 // withhold stops calling the windows of a span whole.
 func (s *State) withhold(r *Tier, span model.Span) {
-	if r, span = s.edit(r.Into).Rollup, r.align(span); s.trusting {
-		r.short.Add(span)
+	if s.trusting {
+		s.windowsOf(r).Old().Short.Add(r.align(span))
 		return
 	}
-	r.whole.Cut(span)
-	r.taken.Cut(span)
+	s.windowsOf(r).Withheld(span)
 }
 
 // markShort records that a rollup lacks saved points for good, and so does every one above it.
@@ -90,12 +86,10 @@ func (s *State) shed(table string, span, rows model.Span, env jobs.Env) {
 		}
 		if t.Rollup == nil {
 			s.markGone(table, rows)
-		} else {
-			s.edit(table).Rollup.whole.Cut(t.Rollup.align(rows))
 		}
 	}
 	if r := s.edit(table).Rollup; r != nil {
-		r.taken.Add(span)
+		r.windows.Expired(span, rows)
 	}
 	for r := range s.RollupsOf(table) {
 		if rows != spans.Nowhere {
@@ -112,27 +106,18 @@ func (s *State) keepRows(r *Tier, span model.Span, env jobs.Env) {
 	if rows == spans.Nowhere {
 		return
 	}
-	if earlier, found := r.frozen.First(span); found {
+	if earlier, found := r.windows.Frozen().First(span); found {
 		rows.Min = min(rows.Min, max(earlier.Min, span.Min))
 	}
 	s.freeze(r, rows, env)
 }
 
-// shortWithin yields the windows of a span that stop WholeUntil for good. Those that the target's own retention
-// has taken do not, since they have no rows to pass off as whole.
+// shortWithin yields the windows of a span that stop WholeUntil for good.
 func (v *View) shortWithin(r *Tier, span model.Span) iter.Seq[model.Span] {
 	if v.trusting {
-		return r.short.Spans(span)
+		return r.windows.Old().Short.Spans(span)
 	}
-	return func(yield func(model.Span) bool) {
-		for gap := range r.whole.Gaps(span, 1) {
-			for short := range r.taken.Gaps(gap, 1) {
-				if !yield(r.align(short)) {
-					return
-				}
-			}
-		}
-	}
+	return r.windows.Short(span)
 }
 
 // WholeFrom returns where a rollup's whole windows begin: at its start, and after any that lacked points
@@ -170,7 +155,7 @@ func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, boo
 	stopAt(v.shortWithin(r, r.align(span)))
 	stopAt(v.Table(v.Root(table)).unchecked.Spans(r.align(span)))
 	for below := range v.chain(table) {
-		stopAt(below.dirty.Spans(r.align(span)))
+		stopAt(below.windows.Dirty().Spans(r.align(span)))
 	}
 	return max(until, span.Min), true
 }
