@@ -117,7 +117,27 @@ var restorePlants = []plant{
 }
 
 func TestPlantedRestoreBugsAreFound(t *testing.T) {
-	for i, p := range restorePlants {
+	findPlants(t, restorePlants, "^TestMany(Restores|Undos)$", "-restore-seeds")
+}
+
+const erasuresCode = "internal/state/erasures/erasures.go"
+
+var recordPlants = []plant{
+	{"a copy repeats no delete from a rollup beside it", "the copy of", []edit{
+		{recoveryCode + "copy_deletes.go", "case finding == erasures.Untouched:", "case finding == erasures.Untouched, !slices.Contains(s.Tables, erasure.Table):"},
+	}},
+	{"a restore keeps a window that it cannot make again", "the copy of", []edit{{rules + "repeat.go", "direct && taken.Covers(cut) {", "direct && taken.Covers(cut) && false {"}}},
+	{"a record forgets the kept windows", "the copy of|" + shrunk, []edit{{erasuresCode, "!kept.Covers(spans.Clip(cut, points))", "!kept.Covers(spans.Clip(cut, points)) || true"}}},
+	{"a delete spares the rollups beside the one that it names", undeleted, []edit{{rules + "delete.go", "if beside == link {", "if true {"}}},
+}
+
+func TestPlantedBugsOfADeletesRecordAreFound(t *testing.T) {
+	findPlants(t, recordPlants, "^TestACopyEqualsItsTableAfterGoingBack$", "-seeds")
+}
+
+// findPlants runs some tests over each plant. A flag tells those how many seeds to draw.
+func findPlants(t *testing.T, plants []plant, tests, seedsFlag string) {
+	for i, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			patched := patch.New(t) // Even a plant that is skipped must still fit the code.
 			for _, e := range p.edits {
@@ -129,7 +149,7 @@ func TestPlantedRestoreBugsAreFound(t *testing.T) {
 				patched.Compile()
 				t.Skip("run with -plants")
 			}
-			output := patched.Test("-run", "^TestMany(Restores|Undos)$", ".", "-restore-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)
+			output := patched.Test("-run", tests, ".", seedsFlag, fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)
 			found := regexp.MustCompile(`seed \d+: .*`).FindString(output)
 			if found == "" {
 				t.Fatalf("it was not found:\n%s", output)
