@@ -23,7 +23,7 @@ func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
 
 	c.Bucket.Kill()
 	// The order is saved and takes effect, but only the archive could confirm it.
-	c.try("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m", "--timeout", "10s").expect(t, 1, "the outcome is unknown", "archive does not have it yet")
+	c.try("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m", "--timeout", "20s").expect(t, 1, "the outcome is unknown", "archive does not have it yet")
 	c.eventually("status blames the bucket", func(context.Context) error { return c.try("status").is(3, "sick: bucket") })
 	if err := c.postLines(c.ctx(), c.leader(), lineProtocol("unsaved", points)); err == nil {
 		t.Error("ingest was acknowledged with no bucket")

@@ -84,7 +84,10 @@ func TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop(t *tes
 		return err
 	})
 	// The reader now has stubs in the place of half a million tombstones.
-	for _, command := range [][]string{{"status"}, {"job"}, {"job", "deletes"}, {"backups"}} {
+	c.eventually("the status is healthy", func(context.Context) error { // The load may have left the writer short of CPU.
+		return c.try("status", "--url", reader.URL()).is(0)
+	})
+	for _, command := range [][]string{{"job"}, {"job", "deletes"}, {"backups"}} {
 		c.keelson(append(command, "--url", reader.URL())...)
 	}
 }

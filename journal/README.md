@@ -128,6 +128,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The simulator](simulator.md): What is real in it, and what has it found?
 - [The lasting phase](lasting.md): Why do some seeds keep their faults for 45 s?
 - [Planted bugs](planted-bugs.md): Does the search catch a bug that is put back?
+- [The time that the tests take](test-times.md): What does a quick run leave out, and how does CI share the cores?
 - [Eased tests](eased-tests.md): Is each changed or deleted test as strict as it was, and what did new seeds find?
 - [The model of points](model-of-points.md): How is a wrong answer noticed?
 - [Checking the promises on real processes](chaos.md): How are faults injected from outside a node?

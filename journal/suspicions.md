@@ -24,7 +24,7 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Status | Read only: nothing names readers that keep crashing and return within 10 s, or a compactor that always dies before its first claim. | [A member that a namesake replaces is not lost](bugs/compactor-that-dies-at-each-merge.md) |
 | Memory | A writer with `--memory 384MiB` once peaked at 385 MiB, with 240,000 series. | Not traced |
 | Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
-| Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and three others each failed once. `TestTheCatalogOutlastsABucketOutage` reached its command's limit of 10 s before the writer's answer. `TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop` found its writer sick for want of CPU. `TestTheMainJobSurvivesTheLeadersDeath` waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The writer counts its 8 s for the archive only while it runs. The last failure was not traced; calls to the bucket had timed out. |
+| Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and `TestTheMainJobSurvivesTheLeadersDeath` once waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The last failure was not traced; calls to the bucket had timed out. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Undo | With three clients undoing at once on full cores, undos took over 15 s. A client that hung up at 15 s did not get its undo through in 100 s, in three runs. | Each loser begins its redo again. |
 | Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |

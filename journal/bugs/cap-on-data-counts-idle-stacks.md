@@ -35,6 +35,9 @@ So the least margin of the first test went from 64 to 108 MiB, and its median fr
 **Measured again**, on four crowded cores, with a build that took them for 32 and so had as many threads. All 29 runs passed. Eight plain ones mapped 761 to 845 MiB. In 21 more the writer was paused for up to 2 s every few seconds, and mapped 740 to 973.
 About 100 MiB are alive at the peak. A late collection counts up to 260 as alive, and the brake then lets the heap reach about 550, which would pass the cap. So the test can still fail. A tighter brake would make work wait more often on every node, and was not tried.
 
+**The test since then.** It starts the writer with a limit of 1 MiB on stacks, so that 50 threads map 50 MiB and not 400. The cap is still 1 GiB. On 32 cores that leaves the heap 350 MiB more than it had, which is about what it always had on two.
+Three runs on four cores mapped at most 351 MiB. It was not tried under pauses again.
+
 **Cost.** Each JSON reply is measured before it is written. Work can wait for a collection on a node of any size.
 
 **Tests.** `TestAListingMakesNoListOfDeletesForEachFile` and `TestWorkWaitsForALateCollectionFarBelowTheLimit`. The sizes of the lists and the renewal of the setting have only the measurements above.

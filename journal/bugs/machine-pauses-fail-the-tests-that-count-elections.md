@@ -12,6 +12,17 @@ A longer wait hides short silences of the product's own making, so each has a tw
 The setting was first allowed up to 1.5 s, which every chain of timers permits. The new script refuted that: in one seed of ten a change that waited for the failover got an unknown outcome, since it waits for just 1.5 s. So the most is 1 s.
 It also showed that a pause of 950 ms still moves the lead, by a handover for `sick: cpu`. That is by design, and the manual says so.
 
+**Checks.** These were made by the author, on four cores of a crowded host.
+
+| Build | Result |
+|---|---|
+| Unchanged | All 15 cases of the six tests passed. They passed in a run of all tests too, at a load average of up to 170 on 32 cores. |
+| A leader steps down, once in its process's life, if any peer is in trouble | All 15 failed in their first run, each at its count of terms or leaders. |
+| A leader sends nothing for 200 ms in every 5 s | All six twins failed. This plant is among the long tests. |
+| Every writer of the random seeds waits 1 s | 200 seeds kept every promise. |
+
+The six have not been counted at the default wait on an idle machine. `-min-silence 40ms` plays them so.
+
 ## The replay that this replaced
 
 It was in the sixth release, and commits cf145d5f and 54ed26cf have its code. One thread for each core recorded when the kernel let it wait.

@@ -30,4 +30,15 @@ So the test's own process measured its pauses with the writer's meter, and did n
 | `checkNoCommit` | The refusal is as strict, and its wording a little weaker. The simulator demands the bucket's name at once only after a restart of all writers without it, and not in the middle of a restore. |
 | [The sample](sample-ends-at-a-shed-write.md) | The tests that seed it no longer notice needless shedding. By reading, one writer that sheds beside one that is dead can still end the start. |
 
+**Since then.** These checks are back, and nobody else has reviewed that.
+
+| Check | How |
+|---|---|
+| The resignation | The real test is beside its twin, and waits generously for a call that succeeds. |
+| Linearizable random queries | Every tenth is one. The writer and its bucket have their files in memory. |
+| The first refusal's cause | The simulator demands it after a restore, beside a writer that ran on through one, in the middle of one, and on a copy that shows only its claim. |
+| No needless shedding | `TestNoWriterOfAHealthyClusterShedsAWrite` watches each writer from its start. It sees only the shedding that protects consensus, since the simulator has no ingest. |
+
+Two tests of `e2e` now wait longer: an order has 20 s for the writer's 8 s, and a status may be sick for a while after a bulk load.
+
 **Not changed.** The tests that still failed are in [the suspicions](../suspicions.md). The root package, `client`, `internal/server` and `internal/cli` passed.
