@@ -56,6 +56,8 @@ func TestPickMerge(t *testing.T) {
 	}
 }
 
+const plainRowBytes = 6
+
 // history is a table of files that have only sizes, whose series are spread evenly over the stripes.
 type history struct {
 	picker
@@ -63,8 +65,9 @@ type history struct {
 	written, rewritten, made uint64
 }
 
-func (h *history) add(span model.Span, bytes uint64, stripes model.Stripes) {
-	file := model.File{ID: model.NewIDAt(h.Now), Shard: h.shard, Span: span, Bytes: bytes, Rows: bytes / 6, Striping: model.Striping{Tag: "t", Stripes: stripes}}
+// add takes the bytes that the points would have in plain files, and the share of those that this file has.
+func (h *history) add(span model.Span, bytes, percent uint64, stripes model.Stripes) {
+	file := model.File{ID: model.NewIDAt(h.Now), Shard: h.shard, Span: span, Bytes: bytes * percent / 100, Rows: bytes / plainRowBytes, Striping: model.Striping{Tag: "t", Stripes: stripes}}
 	at, _ := slices.BinarySearchFunc(h.Files, span.Min, func(f model.File, time int64) int { return cmp.Compare(f.Span.Min, time) })
 	h.Files = slices.Insert(h.Files, at, file)
 }
@@ -73,7 +76,7 @@ func (h *history) add(span model.Span, bytes uint64, stripes model.Stripes) {
 func (h *history) run(length, step time.Duration, bytes uint64) {
 	for end := h.Now.Add(length); h.Now.Before(end); h.Now = h.Now.Add(step) {
 		if h.written += bytes; bytes > 0 {
-			h.add(model.Span{Min: h.Now.Add(-time.Second).UnixNano(), Max: h.Now.UnixNano()}, bytes, 0)
+			h.add(model.Span{Min: h.Now.Add(-time.Second).UnixNano(), Max: h.Now.UnixNano()}, bytes, flushPercent, 0)
 		}
 		for more := h.Now.UnixNano()%int64(5*time.Second) == 0; more; {
 			more = h.merge()
@@ -86,16 +89,22 @@ func (h *history) merge() bool {
 	if len(merge.Inputs) == 0 {
 		return false
 	}
+	var bytes uint64
 	span, gone, stripes := merge.Inputs[0].Span, map[model.ID]bool{}, uint64(0)
 	for _, f := range merge.Inputs {
 		span, gone[f.ID], stripes = model.Span{Min: min(span.Min, f.Span.Min), Max: max(span.Max, f.Span.Max)}, true, stripes|f.Striping.Stripes.Bits()
+		bytes += f.Rows * plainRowBytes
 	}
 	h.Files = slices.DeleteFunc(h.Files, func(f model.File) bool { return gone[f.ID] })
 	b, files := blockOf(model.Stripes(stripes)), max(merge.Files, 1)
-	for i := range files {
-		h.add(span, bytesOf(merge.Inputs)/uint64(files), model.Stripes(uint64(math.MaxUint64)>>(64-b.count/files)<<(b.first+i*b.count/files)))
+	percent := uint64(100 / denseGain)
+	if h.shard == model.RollupShard { // Its files are not dense.
+		percent = 100
 	}
-	h.rewritten, h.made = h.rewritten+bytesOf(merge.Inputs), h.made+uint64(files)
+	for i := range files {
+		h.add(span, bytes/uint64(files), percent, model.Stripes(uint64(math.MaxUint64)>>(64-b.count/files)<<(b.first+i*b.count/files)))
+	}
+	h.rewritten, h.made = h.rewritten+bytes, h.made+uint64(files)
 	return true
 }
 
@@ -110,7 +119,7 @@ func TestATableSettlesIntoAsManyStripesAsItFills(t *testing.T) {
 	}{
 		"the customer's": {10 * time.Minute, 50 * time.Millisecond, 530_000, 64, 1, 2},
 		"a hundredth":    {time.Hour, time.Second, 100_000, 64, 1, 4},
-		"small":          {time.Hour, 5 * time.Second, 4000, 4, 16, 6},
+		"small":          {time.Hour, 5 * time.Second, 4000, 2, 32, 4},
 		"a meter":        {32 * 24 * time.Hour, time.Hour, 600, 1, 64, 3},
 	} {
 		h := history{picker: picker{Offer: model.Offer{Now: time.Unix(0, 0).Add(700*model.MergeMonth + time.Second*5), StripeTag: "t"}, cutoff: math.MinInt64}}
@@ -135,7 +144,7 @@ func TestOneSeriesOfARollupLiesInFewFiles(t *testing.T) {
 	for range minutes {
 		start := h.Now.Truncate(time.Minute).UnixNano()
 		h.Now, h.written = h.Now.Add(time.Minute), h.written+minuteBytes
-		for h.add(model.Span{Min: start, Max: start}, minuteBytes, 0); h.merge(); {
+		for h.add(model.Span{Min: start, Max: start}, minuteBytes, 100, 0); h.merge(); {
 			continue
 		}
 		files := len(slices.DeleteFunc(slices.Clone(h.Files), func(f model.File) bool { return !f.Striping.Stripes.Overlaps(1) }))
