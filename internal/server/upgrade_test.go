@@ -32,7 +32,7 @@ func TestTheFinishWaitsForNewsOfALearner(t *testing.T) {
 	hear(nil)
 	defer time.AfterFunc(50*time.Millisecond, func() { hear(map[uint64]roster.Report{5: {Live: true}}) }).Stop()
 	_, err := finish()
-	if r.expectRefusal(err, model.Precondition); err == nil || !strings.Contains(err.Error(), "reader-2") || r.getStatus().Level != 4 {
+	if r.expectRefusal(err, model.Precondition); err == nil || !strings.Contains(err.Error(), "reader-2") || r.getStatus().Level != uint32(level.Served) {
 		t.Fatalf("with an old reader: %v", err)
 	}
 

@@ -2,12 +2,6 @@ package state
 
 import "github.com/tidewell-grid/keelson/internal/level"
 
-// RaiseObstacles says what must be done before a state of level 6 may rise to level 7, in one sentence for each thing.
-// "keelson upgrade finish" refuses while there is any.
-func (v *View) RaiseObstacles() (obstacles []string) {
-	return obstacles
-}
-
 // raiseToSeven resolves, once, what older levels have left in a state of level 6.
 func (s *State) raiseToSeven() {
 	s.jobs.MarkOldDoubts(s.View().OldDoubts())

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,7 +35,7 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		if err := s.awaitSupport(ctx); err != nil {
 			return nil, err
 		}
-		if err := s.checkData(ctx); err != nil {
+		if _, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true}); err != nil { // The data is judged as it is now.
 			return nil, err
 		}
 		var err error
@@ -60,18 +59,6 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		}
 	}
 	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised, Doubted: doubted}), nil
-}
-
-// checkData refuses while the cluster's data is not ready for the newest level.
-func (s Cluster) checkData(ctx context.Context) error {
-	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
-	if err != nil || view.Level() == level.Newest {
-		return err
-	}
-	if obstacles := view.RaiseObstacles(); len(obstacles) > 0 {
-		return model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet. %s", level.Newest, strings.Join(obstacles, " "))
-	}
-	return nil
 }
 
 // awaitSupport refuses unless every voter, and every other member that is live, supports the newest level.
