@@ -209,6 +209,13 @@ func aRestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
 	restoreWith(b.current).expect(t, 0)
 	resumeWith(b.current, level.Newest)
 
+	// The release must take a state that has repeated the deletes of the newer level.
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.erase(turbineNames[0])
+	points = except(turbineNames[0], points)
 	restoreWith(b.current, "--from", unfinished, "--keep-level").expect(t, 0)
 	resumeWith(b.released, b.level)
+	c.switchTo(b.current, writer)
+	c.keelson("upgrade", "finish", "--yes")
+	resumeWith(b.current, level.Newest)
 }
