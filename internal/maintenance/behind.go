@@ -71,7 +71,7 @@ func describeFailure(job *logpb.Job, failure string) string {
 // not name it. A job that has not passed the gate is not to blame yet.
 func (l *leader) recordStalls(ctx context.Context, view *state.View, holdups []holdup) {
 	for _, h := range holdups {
-		if h.job != nil && l.fence.passed.reached(h.job.Index) && l.markStalled(h.job.Id) && !isFailing(view, h.job) {
+		if h.job != nil && l.fence.HasPassed(h.job.Index) && l.markStalled(h.job.Id) && !isFailing(view, h.job) {
 			l.tasks.Go(func() { l.setBack(ctx, h.job, h.err) })
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -199,11 +200,11 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 		c.elect()
 		kept = append(kept,
 			c.put("theirs/"+idAged(time.Hour), "x"), c.put("database/"+idAged(time.Hour), "x"), c.put(model.OwnPrefix+idAged(time.Hour), "x"),
-			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(SealLife-time.Hour), ""),
+			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(fence.SealLife-time.Hour), ""),
 			c.put("data/guest/"+layout.HeadKey, "x"), c.put("data/guest/data/"+idAged(time.Hour), "x"),
 			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
 			c.put("data/"+model.OwnPrefix+idAged(-2*longestLead), "x"), c.write("raw", point(0, "a", 1)).Key)
-		orphans := []string{c.put(own+"seal/"+idAged(SealLife+time.Hour), ""), c.put("zebra/inner/"+idAged(time.Hour), "x")}
+		orphans := []string{c.put(own+"seal/"+idAged(fence.SealLife+time.Hour), ""), c.put("zebra/inner/"+idAged(time.Hour), "x")}
 		for range jobs.MaxFiles {
 			orphans = append(orphans, c.put("data/"+idAged(time.Hour), "x"), c.put(own+idAged(time.Hour), "x"))
 		}

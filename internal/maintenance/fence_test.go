@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -240,9 +241,9 @@ func TestAHeadOfAnEarlierEpochIsTakenOver(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		roster := c.view().Roster()
 		restoredOver := layout.Head{Cluster: roster.Cluster, Epoch: roster.Epoch - 1, Term: 99, Index: 1 << 40}
-		c.check(checkHead(restoredOver, 2, c.view()))
+		c.check(fence.CheckHead(restoredOver, 2, c.view()))
 		for _, h := range []layout.Head{{Cluster: roster.Cluster, Epoch: roster.Epoch + 1}, {Cluster: "another", Epoch: roster.Epoch}} {
-			if err := checkHead(h, 2, c.view()); !errors.Is(err, errOvertaken) {
+			if err := fence.CheckHead(h, 2, c.view()); !errors.Is(err, fence.ErrOvertaken) {
 				t.Errorf("%+v: got %v", h, err)
 			}
 		}
@@ -374,7 +375,7 @@ func TestAJobThatHasPassedTheGateWaitsForNoLaterSwap(t *testing.T) {
 		<-n.done
 		n.set(latency(bucketTrip))
 		l := newLeader(n.runner, n)
-		_, err := l.fence.inspect(c.ctx)
+		_, err := l.fence.Inspect(c.ctx)
 		c.check(err)
 		intend := func() uint64 {
 			view, err := l.intend(c.ctx)
@@ -382,15 +383,15 @@ func TestAJobThatHasPassedTheGateWaitsForNoLaterSwap(t *testing.T) {
 			return view.Position().Index
 		}
 		began, first := time.Now(), intend()
-		l.tasks.Go(func() { c.check(l.fence.pass(c.ctx, first)) })
+		l.tasks.Go(func() { c.check(l.fence.Pass(c.ctx, first)) })
 		time.Sleep(bucketTrip / 2)
 		later := intend()
-		l.tasks.Go(func() { c.check(l.fence.pass(c.ctx, later)) })
+		l.tasks.Go(func() { c.check(l.fence.Pass(c.ctx, later)) })
 		time.Sleep(time.Millisecond)
-		c.check(l.fence.pass(c.ctx, first))
-		c.equal("its wait", time.Since(began), gatherWait+bucketTrip)
+		c.check(l.fence.Pass(c.ctx, first))
+		c.equal("its wait", time.Since(began), fence.GatherWait+bucketTrip)
 		l.tasks.Wait()
-		c.equal("the later job's wait", time.Since(began), gatherWait+2*bucketTrip)
+		c.equal("the later job's wait", time.Since(began), fence.GatherWait+2*bucketTrip)
 	})
 }
 

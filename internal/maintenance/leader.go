@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -21,7 +22,7 @@ type leader struct {
 	worker
 	runner *Runner
 	term   Term
-	fence  *fence
+	fence  *fence.Gate
 	// stop ends every task, with the reason.
 	stop  context.CancelCauseFunc
 	tasks machine.Group
@@ -45,7 +46,7 @@ func newLeader(w *Runner, term Term) *leader {
 		tasks:       w.deps.Runtime.NewGroup(),
 		collectPace: newCollectPace(),
 	}
-	l.fence = newFence(w, term, l.progress)
+	l.fence = w.newGate(term, l.progress)
 	l.gate, l.ends = l.passGate, newEnds(l)
 	l.sweeper.worker, l.checkpointer.worker = &l.worker, &l.worker
 	return l
@@ -105,7 +106,7 @@ func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, 
 	for _, job := range batch {
 		l.own(job.Id)
 	}
-	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.nonce, Jobs: batch, Each: len(batch) > 1}
+	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.Nonce(), Jobs: batch, Each: len(batch) > 1}
 	view, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: intent}})
 	if err != nil {
 		for _, job := range batch {
@@ -138,7 +139,7 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 }
 
 func (l *leader) passGate(ctx context.Context, index uint64) error {
-	err := l.fence.pass(ctx, index)
+	err := l.fence.Pass(ctx, index)
 	if err != nil {
 		l.stop(err)
 	}

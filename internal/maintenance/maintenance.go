@@ -1,17 +1,8 @@
 // Package maintenance carries out retention, rollups, deletes, garbage collection and the orphan
 // sweep on the leading writer, and compaction on compactors.
 //
-// Every job of a leader takes the same four steps (see leader.carryOut):
-//
-//  1. Intend: commit the job, with the fresh keys it will write or the dead keys it will delete.
-//  2. Gate: swap the head object. A higher term there ends this leader's maintenance.
-//  3. Act: create the reserved keys, or delete the dead ones.
-//  4. Land: commit the result. This is the only point at which a job takes effect.
-//
-// S3 cannot tie one key to another, so a leader may pause between gate and act and wake in a later
-// term. Its successor therefore seals each key that an open job reserved, with an empty object,
-// before it swaps the head, and the late write gets 412. A late delete needs no fence: its keys can
-// never be live again.
+// A leader takes each job through the four steps of package fence (see leader.carryOut), and first seals what earlier
+// terms have left open (see leader.takeOver).
 //
 // A leader that does not get due work done says so (Term.Behind), and a trial shows whether a follower
 // would do better (Runner.Trial and Runner.Match). Whether the lead then moves is not decided here.
@@ -24,6 +15,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
@@ -69,16 +61,9 @@ type Log interface {
 	Propose(ctx context.Context, command []byte) (model.Position, error)
 }
 
-// Term is one term of a leader that has applied an entry of it. Propose never commits in another.
+// Term is one term of a leader.
 type Term interface {
-	Log
-	Term() uint64
-	// AwaitArchived returns nil once a restore would replay the log up to a saved index.
-	AwaitArchived(ctx context.Context, index uint64) error
-	// ArchiveNeedsCheckpoint reports whether the archive cannot go on until a new checkpoint has landed.
-	ArchiveNeedsCheckpoint() bool
-	// CheckArchiveEnd returns nil if the bucket shows just now that the archive has no fence, and nothing that this log lacks.
-	CheckArchiveEnd(ctx context.Context) error
+	fence.Term
 	// Behind says why this node is not doing work that is due, or with "" that it is again. Each call
 	// holds until the next.
 	Behind(reason string)

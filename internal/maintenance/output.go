@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -67,7 +68,7 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 
 // sealKeys returns those that had an object already.
 func (w *worker) sealKeys(ctx context.Context, keys []string) (taken []string, err error) {
-	return w.keysWhere(keys, func(key string) (bool, error) { return w.seal(ctx, key) })
+	return w.keysWhere(keys, func(key string) (bool, error) { return fence.Seal(ctx, w.Bucket, key) })
 }
 
 // withContent returns the keys that are seen to have an object which is no seal. The sweep finds any other.
@@ -89,14 +90,4 @@ func (w *worker) keysWhere(keys []string, test func(string) (bool, error)) ([]st
 		return err
 	})
 	return slices.DeleteFunc(passed, func(key string) bool { return key == "" }), err
-}
-
-// seal makes the bucket refuse every later write of a key. An object that is already there does
-// that just as well, and must be left alone: its job may have landed after all.
-func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
-	_, err = w.Bucket.Create(ctx, key, nil)
-	if taken = errors.Is(err, bucket.ErrPrecondition); err != nil && !taken {
-		return false, fmt.Errorf("seal %s: %w", key, err)
-	}
-	return taken, nil
 }

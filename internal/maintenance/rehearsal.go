@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -190,7 +191,7 @@ func (r *rehearsal) passGate(ctx context.Context) error {
 		if i == 0 { // the head
 			_, err = r.Bucket.Create(ctx, o.key, nil)
 		} else {
-			_, err = r.seal(ctx, o.key)
+			_, err = fence.Seal(ctx, r.Bucket, o.key)
 		}
 		return err
 	})
@@ -206,7 +207,7 @@ func (r *rehearsal) readGate(ctx context.Context) ([]object, error) {
 	case err != nil:
 		return nil, err
 	case head.Epoch != view.Roster().Epoch || head.Term != term: // The leader's own may be ahead of this log.
-		if err := checkHead(head, term, view); err != nil {
+		if err := fence.CheckHead(head, term, view); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -36,7 +37,7 @@ type Runner struct {
 	trials      trials
 	comparisons *comparisons
 	folds       *plan.Folds
-	peeked      atomic.Pointer[peek]
+	peeks       fence.Peeks
 }
 
 // NewRunner starts nothing.
@@ -74,7 +75,7 @@ func (w *Runner) Lead(ctx context.Context, term Term) error {
 		switch err := l.run(ctx); {
 		case errors.Is(err, bucket.ErrUnfit):
 			return err
-		case errors.Is(err, errOvertaken):
+		case errors.Is(err, fence.ErrOvertaken):
 			l.halt(ctx, err)
 		}
 	}

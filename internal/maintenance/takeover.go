@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -64,7 +65,7 @@ func (l *leader) shutOut(ctx context.Context, unsealed []*logpb.Job) {
 	for failures := 0; len(unsealed) > 0 && ctx.Err() == nil; failures++ {
 		_, err := l.intend(ctx)
 		if err == nil {
-			err = l.fence.swapInspected(ctx)
+			err = l.fence.SwapInspected(ctx)
 		}
 		if err == nil {
 			for _, job := range unsealed {
@@ -72,7 +73,7 @@ func (l *leader) shutOut(ctx context.Context, unsealed []*logpb.Job) {
 			}
 			return
 		}
-		if step.fail(err); l.Runtime.Sleep(ctx, retryPause(failures)) == nil {
+		if step.fail(err); l.Runtime.Sleep(ctx, fence.RetryPause(failures)) == nil {
 			unsealed = l.sealAll(ctx, unsealed)
 		}
 	}
@@ -89,7 +90,7 @@ func (l *leader) sealAll(ctx context.Context, old []*logpb.Job) (unsealed []*log
 			}
 		})
 	}
-	if _, err := l.fence.inspect(ctx); err != nil {
+	if _, err := l.fence.Inspect(ctx); err != nil {
 		l.stop(err)
 	}
 	sealing.Wait()
@@ -113,25 +114,23 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 			return true
 		}
 		step.fail(err)
-		if head, err := l.fence.inspect(ctx); err != nil || shutsOut(head, job, l.Replica.View().Roster().Epoch) {
+		if head, err := l.fence.Inspect(ctx); err != nil || fence.ShutsOut(head, job, l.Replica.View().Roster().Epoch) {
 			return false
 		}
 		if !sealBacksOff(l.Replica.View(), job) {
 			l.setBack(ctx, job, err)
 		}
-		if l.Runtime.Sleep(ctx, retryPause(failures)) != nil {
+		if l.Runtime.Sleep(ctx, fence.RetryPause(failures)) != nil {
 			return false
 		}
 	}
 }
 
-// sealOrFind is seal, and also succeeds if the bucket denies the seal, and has an object at the key.
+// sealOrFind is fence.Seal, and also succeeds if the bucket denies the seal, and has an object at the key.
 //
 // All maintenance waits for these seals, so their repeats must not be rationed like those of a table that fails.
 func (l *leader) sealOrFind(ctx context.Context, key string) error {
-	urgent := l.worker
-	urgent.Bucket = l.Bucket.As(transfer.Archive)
-	_, err := urgent.seal(ctx, key)
+	_, err := fence.Seal(ctx, l.Bucket.As(transfer.Archive), key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
 			return nil
@@ -143,7 +142,7 @@ func (l *leader) sealOrFind(ctx context.Context, key string) error {
 // ensureGate puts this term into the head even if no work is due.
 func (l *leader) ensureGate(ctx context.Context) {
 	for l.Runtime.Sleep(ctx, firstGateWait) == nil {
-		if index, found := l.Replica.View().Jobs().LatestIntent(l.term.Term(), l.fence.nonce); found {
+		if index, found := l.Replica.View().Jobs().LatestIntent(l.term.Term(), l.fence.Nonce()); found {
 			_ = l.gate(ctx, index) // fails only when this leader stops
 			return
 		}

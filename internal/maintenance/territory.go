@@ -7,17 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// SealLife is how long a seal stays. No state is kept for it: it is an empty object, and its id gives
-// its age. A write that arrives later still, from a process paused that long, makes an orphan, since
-// its job is closed and its id is spent.
-const SealLife = 30 * 24 * time.Hour
 
 // territory is the prefixes under which an object that was never registered is the cluster's own: its
 // folder, and those that an operator has declared. They are in order, and none lies within another.
@@ -92,11 +88,7 @@ func (c *Claims) Owns(ctx context.Context, key string) (bool, error) {
 }
 
 func isKeptSeal(o bucket.Object, id model.ID, view *state.View) bool {
-	return o.Size == 0 && needsSeal(id, view)
-}
-
-func needsSeal(id model.ID, view *state.View) bool {
-	return !id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now))
+	return fence.IsKeptSeal(o, id, time.Unix(0, view.Clock().Now))
 }
 
 // inOtherCluster reports whether a folder lies within the prefix of another cluster, whose live files

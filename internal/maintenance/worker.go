@@ -21,6 +21,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+const (
+	// A call to the bucket that a job can do without gets minPatience, and one that it needs gets maxPatience.
+	minPatience, maxPatience = 750 * time.Millisecond, 30 * time.Second
+	// A command that the log has not taken is tried again after firstRetry, or after lastRetry if it is costly.
+	firstRetry, lastRetry = 20 * time.Millisecond, time.Second
+)
+
 // worker is what leaders and compactors have in common: the steps of a job after its gate.
 type worker struct {
 	Deps

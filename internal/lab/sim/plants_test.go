@@ -7,10 +7,10 @@ var essentialPlants = []plant{
 			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
 	}},
 	{"skipping the seal", Once, nil, []edit{
-		{"maintenance/output.go", "return w.seal(ctx, key)", "return false, nil"},
+		{"maintenance/output.go", "return fence.Seal(ctx, w.Bucket, key)", "_ = fence.Seal; return false, nil"},
 	}},
 	{"copies of an upload that share its key", Once, nil, []edit{
-		{"maintenance/copies.go", "if w.keepsCopiesApart(job) {", "if false {"},
+		{"maintenance/copies.go", "store = store.Apart(", "_ = store.Apart("},
 	}},
 	{"skipping the term check on landing", Once, nil, []edit{
 		{"state/tables/landing.go", "jobs.CheckTerm(job.Term, env)", "error(nil)"},
@@ -62,7 +62,7 @@ var basicPlants = []plant{
 		{"maintenance/copies.go", "end.Unsettled = sent.unsettled", ""},
 	}},
 	{"a gate that ignores the head", Once, nil, []edit{
-		{"maintenance/fence.go", "checkHead(head, f.term.Term(), view)", "error(nil)"},
+		{"fence/gate.go", "CheckHead(head, g.Term.Term(), view)", "error(nil)"},
 	}},
 	{"deleting within the grace", Once, nil, []edit{
 		{"state/garbage/tombstone.go", "spans.Plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},

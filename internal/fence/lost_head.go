@@ -1,4 +1,4 @@
-package maintenance
+package fence
 
 import (
 	"context"
@@ -19,21 +19,21 @@ var lostHead = layout.Head{Node: "lost"}
 // entry, which it cannot after a later term. It then waits for the archive, which takes none after a restore's
 // fence, and none from a log that was rolled back. An archive that waits for a checkpoint, which needs the head, shows
 // both by its end. If a restore fences it after either proof, only one of the two can create the head.
-func (f *fence) doWithoutHead(ctx context.Context) error {
-	view := f.Replica.View()
-	id := ulid.MustNew(ulid.Timestamp(view.Clock().Present()), f.Runtime)
-	at, err := f.term.Propose(ctx, state.EncodeMark(id))
+func (g *Gate) doWithoutHead(ctx context.Context) error {
+	view := g.View()
+	id := ulid.MustNew(ulid.Timestamp(view.Clock().Present()), g.Runtime)
+	at, err := g.Term.Propose(ctx, state.EncodeMark(id))
 	switch {
 	case err != nil:
-	case f.term.ArchiveNeedsCheckpoint():
-		err = f.term.CheckArchiveEnd(ctx)
+	case g.Term.ArchiveNeedsCheckpoint():
+		err = g.Term.CheckArchiveEnd(ctx)
 	default:
-		err = f.term.AwaitArchived(ctx, at.Index)
+		err = g.Term.AwaitArchived(ctx, at.Index)
 	}
 	if err != nil {
-		return fmt.Errorf("%w, since the archive does not vouch for this log: %w", errHeadMissing, err)
+		return fmt.Errorf("%w, since the archive does not vouch for this log: %w", ErrHeadMissing, err)
 	}
-	f.Logger.Warn(layout.HeadKey + " is lost; writing it again")
-	f.etag, f.found = "", lostHead
+	g.Logger.Warn(layout.HeadKey + " is lost; writing it again")
+	g.etag, g.found = "", lostHead
 	return nil
 }

@@ -1,7 +1,8 @@
-package maintenance
+package fence
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -20,21 +21,24 @@ type peek struct {
 	err  error
 }
 
-// Peek reads the head for a term that this node may be about to lead.
-func (w *Runner) Peek(ctx context.Context) {
-	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, minPatience)
+// Peeks holds a node's latest peek, until a Gate takes it. The zero value is ready for use.
+type Peeks struct{ latest atomic.Pointer[peek] }
+
+// Read reads the head for a term that this node may be about to lead.
+func (ps *Peeks) Read(ctx context.Context, runtime machine.Runtime, store transfer.Store) {
+	ctx, cancel := runtime.WithTimeout(ctx, minPatience)
 	defer cancel()
-	p := &peek{began: w.deps.Runtime.Now(), done: w.deps.Runtime.NewSignal()}
+	p := &peek{began: runtime.Now(), done: runtime.NewSignal()}
 	defer p.done.Raise()
-	w.peeked.Store(p)
-	p.head, p.etag, p.err = layout.ReadHead(ctx, w.deps.Bucket.As(transfer.Control))
+	ps.latest.Store(p)
+	p.head, p.etag, p.err = layout.ReadHead(ctx, store.As(transfer.Control))
 }
 
-// DropOldPeek must be called when this node wins a term. It reports whether a long election has left the peek out of
+// DropOld must be called when this node wins a term. It reports whether a long election has left the peek out of
 // date. A new one can then go beside the term's first commit.
-func (w *Runner) DropOldPeek() bool {
-	p := w.peeked.Load()
-	return p != nil && w.deps.Runtime.Now().Sub(p.began) > minPatience && w.peeked.CompareAndSwap(p, nil)
+func (ps *Peeks) DropOld(now time.Time) bool {
+	p := ps.latest.Load()
+	return p != nil && now.Sub(p.began) > minPatience && ps.latest.CompareAndSwap(p, nil)
 }
 
 // result finds nothing in a peek that is nil, or has failed.
