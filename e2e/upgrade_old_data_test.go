@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
@@ -92,12 +95,20 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 func TestAnUndoBringsBackNoWrongFooterAfterTheFinish(t *testing.T) {
 	o := startAtLevel(t, level.Five)
 	o.adoptWithWrongFooter()
+	sound := readings(hoursAgo(3), 60)
+	o.upload("other/f.parquet", o.parquetOf(sound))
+	o.old("adopt", "sound", "other", "--time", "at", "--tag", "turbine", "--yes")
 	o.convertWriter()
 	o.awaitCheckpoint(level.Six)
-	drop := o.dropWind()
-	o.finish().expect(t, 0, "is at level 7")
+	var soundDrop api.DropTableResponse
+	o.check(protojson.Unmarshal([]byte(o.keelson("drop", "sound", "--yes", "--json")), &soundDrop))
+	wrongDrop := o.dropWind()
+	o.awaitFileCount("sound", 0)
 	o.awaitFileCount("wind", 0)
-	o.try("undo", drop, "--yes").expect(t, 1, "outside the bounds that its footer states")
+	o.finish().expect(t, 0, "is at level 7")
+	o.try("undo", wrongDrop, "--yes").expect(t, 1, "outside the bounds that its footer states")
+	o.keelson("undo", fmt.Sprint(soundDrop.Index), "--yes")
+	o.check(holdsExactly(o.ctx(), o.client(), "sound", time.Second, sound))
 }
 
 // copyHours has level 5 make the table copy from an hourly rollup.
@@ -241,4 +252,15 @@ func TestARestoreOfOldDataWaitsForTheFinish(t *testing.T) {
 	o.restore("--from", backup)
 	o.awaitLevel(level.Six)
 	o.eventually("the finish names the file", func(context.Context) error { return o.finish().is(1, "old/wrong.parquet") })
+}
+
+func TestARestoreUndoesNoDropOfAnOriginalThatTheFinishDidNotRead(t *testing.T) {
+	o := startAtLevel(t, level.Five)
+	o.adoptWithWrongFooter()
+	o.convertWriter()
+	o.awaitCheckpoint(level.Six)
+	drop := o.dropWind()
+	o.finish().expect(t, 0, "is at level 7")
+	o.killWriters()
+	o.tryRestore("--undo", drop, "--dry-run").expect(t, 1, `table "wind"`, "has not checked")
 }

@@ -26,6 +26,7 @@ Level 6 is frozen, and its release must be able to run beside this build. So the
 
 The last was built. The others were only weighed. Its price is that every other way to level 7 must be closed.
 A restore keeps its source's level. An undo before the finish starts the pass again, and one after it reads the originals that it brings back.
+A restore reads no originals, so it refuses to undo the drop of old ones across the finish.
 
 The catalog says which files can be unsound: an original's meta shows that it was adopted unread, and a file's id whether it can be from below level 3. So any other cluster pays no read at all.
 
@@ -38,5 +39,4 @@ The catalog says which files can be unsound: an original's meta shows that it wa
 ## What is left
 
 - All of this takes effect at the finish. Until then a wrong footer, an old mean and a forgotten order give the answers of the last release.
-- `restore --undo` of a drop from just before the finish replays the raise, and so can bring back an original that the pass did not see. It was not tried.
 - The pass was run on hundreds of files, and not on millions.

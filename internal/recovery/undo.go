@@ -18,6 +18,9 @@ var errNotRedoable = errors.New("cannot be applied again")
 // redo returns the state at an index of the history in which some commands were never given.
 func (r *Restore) redo(ctx context.Context, to uint64, undo []uint64) (*state.State, error) {
 	result, err := r.history.redo(ctx, to, undo, r.past.latest)
+	if err == nil {
+		err = result.CheckCertified()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,8 @@ type Redo struct {
 	freed map[original]bool
 	// occupied says whether a table had rows when the last copy into it began.
 	occupied map[string]bool
+	// uncertified is as in CheckCertified.
+	uncertified error
 }
 
 // Conflict is a command that depends on one which is undone.
@@ -138,6 +140,9 @@ func (r *Redo) Apply(e Logged) {
 	case cmd.GetJobs() != nil:
 		r.maintain(e, cmd.GetJobs())
 	default:
+		if cmd.GetRaise() != nil {
+			r.noteUncertified()
+		}
 		r.s.Apply(e.Entry) // The time, the members and the level owe nothing to any order.
 	}
 }
