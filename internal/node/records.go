@@ -61,7 +61,12 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 	own := w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)
 	own.Count = w.id.Count // The stored witness may have been lost.
 	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, own), Last: last}
-	keeper.Vet = w.node.compareWitness
+	keeper.Vet = func(stored discovery.Witness, damaged bool) error {
+		if stored.Left.Index != 0 {
+			w.mayHaveTail.Store(true)
+		}
+		return w.node.compareWitness(stored, damaged)
+	}
 	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 		continue // The rest of the log may add writers.
 	}

@@ -26,39 +26,44 @@ var errTailTooLong = errors.New("the archive lacks more of this log than one obj
 // keepTail keeps the tail of the log in the bucket while there is no leader, and only then.
 func (w *writer) keepTail(ctx context.Context) error {
 	runtime := w.cfg.Runtime
-	ledAt, stored := runtime.Now(), false
+	ledAt := runtime.Now()
 	for runtime.Sleep(ctx, timers.Witness/4) == nil {
 		switch {
 		case w.node.led():
 			ledAt = runtime.Now()
-			w.left.Store(nil)
-			stored = stored && w.records.Delete(ctx, []string{layout.TailKey(w.self.ID)}) != nil
+			w.takeTailBack(ctx)
 		case runtime.Now().Sub(ledAt) >= tailPatience && w.mayLeaveTail():
-			stored = w.leaveTail(ctx) || stored
+			w.leaveTail(ctx)
 		}
 	}
 	return nil
+}
+
+func (w *writer) takeTailBack(ctx context.Context) {
+	w.left.Store(nil)
+	if w.mayHaveTail.Load() && w.records.Delete(ctx, []string{layout.TailKey(w.self.ID)}) == nil {
+		w.mayHaveTail.Store(false)
+	}
 }
 
 func (w *writer) mayLeaveTail() bool {
 	return w.applied() > 0 && w.cfg.Replica.Roster().Level >= level.Seven && w.node.mayArchive() && !w.bucketFails.Load()
 }
 
-// leaveTail reports whether it has tried to store an object. After a failure the witness names no tail, so a restore does not count on it.
-func (w *writer) leaveTail(ctx context.Context) (tried bool) {
+// leaveTail stores the tail, unless that has not changed. After a failure the witness names none, so a restore does not count on it.
+func (w *writer) leaveTail(ctx context.Context) {
 	tail, err := w.tail(ctx)
 	if left := w.left.Load(); err == nil && left != nil && *left == tail.Last() {
-		return false
+		return
 	}
 	w.left.Store(nil)
-	tried = err == nil && len(tail.Entries) > 0
-	if tried {
+	if err == nil && len(tail.Entries) > 0 {
+		w.mayHaveTail.Store(true)
 		err = archive.LeaveTail(ctx, w.archiver.chain.Store, w.self.ID, tail)
 	}
 	if err == nil {
 		w.left.Store(new(tail.Last()))
 	}
-	return tried
 }
 
 // tail returns the part of the log that the archive lacks.

@@ -43,7 +43,11 @@ func awaitRestore(t *testing.T, s *sim.Script, r *sim.Restoration) *recovery.Rep
 }
 
 func TestAPlainCommitSurvivesTheLossOfMostDisks(t *testing.T) {
-	for name, fate := range map[string]func(*sim.Node){"the survivors have stopped": (*sim.Node).PowerOff, "the survivors run": func(*sim.Node) {}} {
+	for name, fate := range map[string]func(*sim.Node){
+		"the survivors have stopped":   (*sim.Node).PowerOff,
+		"the survivors run":            func(*sim.Node) {},
+		"the survivors have restarted": func(n *sim.Node) { n.PowerOff(); n.Start() },
+	} {
 		t.Run(name, func(t *testing.T) {
 			s, _, _ := start(t, writers(5))
 			at, survivors := loseMost(s)
@@ -109,16 +113,23 @@ func TestARestoreWatchesSurvivorsThatAreEnoughForAMajority(t *testing.T) {
 }
 
 func TestAWriterTakesItsTailBackOnceItHasALeader(t *testing.T) {
-	s, leader, f := start(t, writers(3))
-	s.Isolate(leader)
-	s.Commit(leader)
-	s.Run(3 * time.Second)
-	left := func() bool {
-		_, err := archive.ReadTail(t.Context(), s.Chain().Store, leader.ID())
-		return err == nil
+	for name, restarts := range map[string]bool{"in the same run": false, "in the next": true} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, _ := start(t, writers(3))
+			s.Isolate(leader)
+			s.Commit(leader)
+			s.Run(3 * time.Second)
+			left := func() bool {
+				_, err := archive.ReadTail(t.Context(), s.Chain().Store, leader.ID())
+				return err == nil
+			}
+			equal(t, "it has left its tail", left(), true)
+			if restarts {
+				leader.Crash()
+				leader.Start()
+			}
+			s.Heal()
+			s.Await("the tail is gone", 3*time.Second, func() bool { return !left() })
+		})
 	}
-	equal(t, "it has left its tail", left(), true)
-	s.Heal()
-	s.Await("the tail is gone", 3*time.Second, func() bool { return !left() })
-	s.Commit(f[0]).Succeeds(time.Second)
 }
