@@ -141,5 +141,8 @@ The first version dropped the finish's refusal while points await `take-back`, a
 A restore used to raise its source to the level that the cluster had reached. It now stops at level 6, because the finish reads the old files before it raises, and a backup lists other files than those that the finish read.
 A restore also passed over the deletes from before the latest raise when their orders were lost. That was meant for the raise that began the archive, and after a finish it would have let erased rows return.
 
-Level 6 was recorded in a checkout of b27aac5c602d, in the same way as level 5. A history may now also begin at the snapshot of a restored state. The quick tests of the packages that use the state and some seeds of the model of points gave 4,992 histories.
-Most were played again with one command of maintenance in eight mutated, which made 9,679. The unpatched release computed every sum. `testdata/level6` keeps 110, which reach every statement that they all reach.
+Level 6 was recorded in a checkout of b27aac5c602d, in the same way as level 5. A history may now also begin at the snapshot of a restored state. The tests of the packages that use the state and some seeds of the model of points gave 6,344 histories.
+Most were played again with one command of maintenance in eight mutated, which made about 12,000. The unpatched release computed every sum. `testdata/level6` keeps 143, picked for the statements that they reach.
+
+Each of the 29 comparisons with level 6 in package `state` was then moved up a level, one at a time, and the histories caught 22. Two of those needed a history that reaches no new statement, so coverage alone is a poor guide.
+Of the other seven, some are in code that no entry runs, such as the encoding of a tick. The rest need a state that no recorded test makes. The first recording had left out the tests of `tables`, and this trial showed that.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -23,7 +24,7 @@ func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
 	c.stop("w3")
 	c.must(os.RemoveAll(filepath.Join(c.dir, "w3")))
 	n := c.start("w3", model.Writer)
-	command := c.orderOfLevelFive()
+	command := c.orderOfTheNewestLevel()
 	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 		if _, err := n.Propose(t.Context(), command); err != nil && strings.Contains(err.Error(), "at level 0") {
 			t.Fatalf("the order got %v", err)
@@ -31,14 +32,14 @@ func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
 	}
 }
 
-func (c *cluster) orderOfLevelFive() []byte {
+func (c *cluster) orderOfTheNewestLevel() []byte {
 	command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{
 		Order: &logpb.Order{Table: "t", Action: &logpb.Order_Resume{Resume: jobs.Retention}},
 	}})
 	c.must(err)
 	var raised logpb.Command
 	c.must(proto.Unmarshal(command, &raised))
-	raised.Version += 4
+	raised.Version += uint32(level.Newest - level.One)
 	command, err = proto.Marshal(&raised)
 	c.must(err)
 	return command

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,30 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+func TestAWriterThatLagsBehindTheFinishRefusesNoOrderForItsLevel(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.Served}
+	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
+		t.Fatal(err)
+	}
+	c := newClusterIn(t, store, 3)
+	lagging := c.follower()
+	c.stop(lagging)
+	c.await("the upgrade is finished", func() bool {
+		_, err := c.nodes[c.leader()].Propose(t.Context(), state.EncodeRaise(level.Newest))
+		return err == nil
+	})
+	n, command := c.start(lagging, model.Writer), c.orderOfTheNewestLevel()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); runtime.Gosched() {
+		if at, err := n.Propose(t.Context(), command); at.Index != 0 {
+			return
+		} else if refusedFor(err, model.Precondition) {
+			t.Fatalf("the order got %v", err)
+		}
+	}
+	t.Error("the order never reached the log")
+}
 
 func TestADirectoryIsUpgradedWithItsCluster(t *testing.T) {
 	need.Long(t)

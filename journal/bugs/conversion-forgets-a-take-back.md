@@ -13,4 +13,4 @@ But its runbook ends with the release of the sweep, which does show, and its tak
 
 **Cost.** A cluster that has run its take-back must also release the sweep first. A restored cluster at level 3 needs the bucket for its conversion.
 
-**Tests.** `TestTheObjectsThatTheThirdReleaseMayNotHaveTakenBackAreCounted`, `TestNoConversionStrandsThePointsThatAwaitATakeBack`, and with that release `TestAConversionWaitsForTheTakeBackOfTheThirdRelease`.
+**Tests.** `TestTheObjectsThatTheThirdReleaseMayNotHaveTakenBackAreCounted`, `TestNoConversionStrandsThePointsThatAwaitATakeBack`, and with that release `TestAConversionWaitsForATakeBack`.

@@ -27,3 +27,5 @@ On real processes with a grace of 10 s, an undo was denied the packs of its chec
 The notice was worded from the replicated state, with no wait for the archive. It now waits, as the answer to any order does. If the archive does not take the entry in time, the refusal promises nothing, and says to run the undo again. So a failure can be answered up to 10 s later.
 The notice also named the later of two orders that end together, and now names the earlier.
 The tests are `TestTheDayThatAFailedUndoPromisesOutlastsARestore`, `TestAFailedUndoPromisesNoDayThatTheArchiveLacks` and `TestAFailedUndoOfTwoOrdersNamesTheEarlier`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

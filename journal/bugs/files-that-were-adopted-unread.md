@@ -14,4 +14,4 @@
 
 **Cost.** One read of each such file, a small note, and one GET of that note in each later run.
 
-**Test.** `TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved`, `TestAFileWithAWrongFooterWasNotAdoptedBefore`, `TestACopyOfAnEncryptedOriginalIsRecognizedOnceThatHasBeenVouchedFor`, `TestFilesThatTheLastReleaseAdoptedAreReadOnce`.
+**Test.** `TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved`, `TestAFileWithAWrongFooterWasNotAdoptedBefore`, `TestACopyOfAnEncryptedOriginalIsRecognizedOnceThatHasBeenVouchedFor`, `TestFilesThatTheFifthReleaseAdoptedAreReadOnce`.

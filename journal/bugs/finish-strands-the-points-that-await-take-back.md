@@ -13,3 +13,5 @@
 **Test.** `TestADisasterInMidUpgradeLosesNoMoreThanTheReleaseWould`.
 
 A conversion from level 3 has no such check, since that level keeps no mark of a take-back that is awaited. That was not tried.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests. The conversion refuses in place of the finish, which `TestAConversionWaitsForATakeBack` shows.

@@ -17,3 +17,5 @@ Under a leader of `13e2537` the grace still runs. A newer follower could hold an
 **Cost.** Retention and the forgetting of ids are late by the outage, for as long again. Level 5 does not record an order's destructive time, so `history` ends its offer at the printed time although the undo still works.
 
 **Test.** `TestTheGraceStandsStillAtLevel5`, `TestASecondOutageDoesNotUseUpTheGraceAtLevel5`, `TestTimeStaysStoppedThroughALongOutageAtLevel5`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

@@ -31,3 +31,5 @@ A tester (a model) found a cost during a roll. Nodes of 13e2537 lack this rule, 
 
 Each node works that out from the state, with its own code. It would be silent only if the rows expired, which is the race above, or if the leader paused or changed the operator's policy. So it stays.
 `TestAnOldNodeCallsNoRetentionLateThatWaitsForAClearedRollupsWindow` shows it on that release's program, and is expected to fail.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

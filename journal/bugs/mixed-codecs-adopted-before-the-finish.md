@@ -11,3 +11,5 @@
 **Cost.** Such files wait for the finish.
 
 **Test.** `TestAFileWithMixedCodecsWaitsForLevelSix`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

@@ -11,3 +11,5 @@
 **Cost.** Such a state has no doubts, and below level 3 no holds.
 
 **Test.** `TestABackupFromBeforeAConversionIsRestoredAtItsOwnLevel`.
+
+**Since.** This build keeps no level that it [does not serve](../levels.md#level-7-and-serving-one-old-level). A conversion ends at level 6, from which the program of b27aac5c can go back.

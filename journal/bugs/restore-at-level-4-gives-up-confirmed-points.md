@@ -11,3 +11,5 @@
 **Cost.** This build still cannot bring them back itself. An upload that was never committed causes a refusal too, since nothing tells the two apart.
 
 **Test.** `TestABucketWithNoArchiveRestoresToItsCheckpointOnlyIfThatIsNamed` and `TestADisasterInMidUpgradeLosesNoMoreThanTheReleaseWould`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

@@ -24,3 +24,5 @@ and the objects of the released programs have no mark.
 
 **Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestNothingIsCommittedUntilItIsUploaded`, `TestManyRestores`,
 `TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused`. That replaces an expected failure which asked `take-back` to leave such an object, and so to leave a confirmed write's too.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

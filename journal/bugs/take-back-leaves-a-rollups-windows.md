@@ -77,3 +77,5 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 
 **Found** by a tester (a model), in the fix above: `reserved-windows-of-an-unwanted-rollup-stay-closed`. The refusal named `policy reopen`, which was itself refused as the table had no rollup. It is now accepted wherever the table is closed.
 `TestWindowsOfARollupThatIsNotSetAgainCanBeReopened` shows it.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

@@ -12,3 +12,5 @@ Below level 6 the node checks again after its uploads.
 **Left.** Below level 6 two copies still both begin if each checks before the other commits, which takes milliseconds. Those levels cannot mark a change as a copy's. `TestOnlyOneOfTwoCopiesIntoATableBeginsAtLevel5` is expected to fail.
 
 **Test.** `TestOnlyOneOfTwoCopiesIntoATableBegins`. No tester has tried the fix.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

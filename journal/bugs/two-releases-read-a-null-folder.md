@@ -11,3 +11,5 @@
 **Cost.** Those files wait for `keelson upgrade finish`. The others of the run are adopted.
 
 **Test.** `TestAFolderThatTwoReleasesReadDifferentlyWaitsForLevelSix`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.

@@ -16,3 +16,5 @@
 | Refuse deletes while builds are mixed | An old writer takes them all the same. |
 
 **Test.** `TestAnUndoBringsBackAWriteThatTheLastReleaseConfirmedUnsaved`, which is expected to fail.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests. No undo crosses a conversion, which `TestNoUndoCrossesAConversion` shows.

@@ -11,3 +11,5 @@
 **Cost.** After the next finish, such an original can be adopted as new, with its erased rows.
 
 **Test.** `TestAStateThatIsKeptAtLevel4InheritsNoAdoption`.
+
+**Since.** Levels 4 and 5 are [no longer served](../levels.md#level-7-and-serving-one-old-level), so what is said here of serving them has gone, with its tests.
