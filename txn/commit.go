@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
@@ -27,8 +28,9 @@ var errUnwanted = errors.New("a write is no longer to be saved")
 var errRemoves = model.Refuse(model.Invalid, "a write may only add files: remove them with Node.Commit")
 
 // CommitAll saves writes of one node, in one change if it can, and returns once each has its outcome for [Write.Wait].
-// A write that fails by itself costs the others only time. If a client leaves, it builds again without that
-// one. If the writes are refused as Invalid or for a Precondition, or build panics, it halves them until those at
+// A write that fails by itself costs the others only time. If a client leaves just after the writes have taken their place, it
+// builds again without that one. One that leaves later is saved with the rest, unless all have left.
+// If the writes are refused as Invalid or for a Precondition, or build panics, it halves them until those at
 // fault stand alone. So build may be called concurrently, for different writes.
 func CommitAll(writes []*Write, build Build) {
 	if len(writes) == 0 {
@@ -38,7 +40,7 @@ func CommitAll(writes []*Write, build Build) {
 	defer cancel()
 	members := make([]member, len(writes))
 	for i, w := range writes {
-		members[i] = member{w, i}
+		members[i] = member{Write: w, position: i}
 	}
 	batch{writes[0].log, guarded(build)}.save(ctx, members)
 }
@@ -64,6 +66,8 @@ type batch struct {
 type member struct {
 	*Write
 	position int
+	// settled is set once its client has been seen well after the write took its present place. It is nil before that place.
+	settled *atomic.Bool
 }
 
 func (b batch) save(ctx context.Context, members []member) {
@@ -76,6 +80,7 @@ func (b batch) save(ctx context.Context, members []member) {
 		if members, left = recheck(ctx, members); len(left) > 0 {
 			others.Go(func() { b.save(ctx, left) })
 		}
+		defer settle(b.log, members).Stop()
 	}
 	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
 		if members = dropUnwanted(members, b.log.Now()); len(members) == 0 {
@@ -104,17 +109,6 @@ func (b batch) save(ctx context.Context, members []member) {
 func mayPassApart(err error) bool {
 	reason := model.ReasonOf(err)
 	return reason == model.Invalid || reason == model.Precondition || errors.Is(err, ErrNotTogether) || errors.Is(err, guard.ErrPanicked)
-}
-
-func dropUnwanted(members []member, now time.Time) (wanted []member) {
-	for _, m := range members {
-		if err := m.unwanted(now); err != nil {
-			m.outcome <- err
-		} else {
-			wanted = append(wanted, m)
-		}
-	}
-	return wanted
 }
 
 func leaveOut(members []member, leftOut LeftOut) (rest, apart []member) {
@@ -149,7 +143,12 @@ func (b batch) draw(ctx context.Context, at place, members []member) (model.Chan
 	for _, m := range members {
 		draft.Writes = append(draft.Writes, m.position)
 	}
+	ctx, stop := whileAwaited(ctx, members)
+	defer stop()
 	change, err := b.build(withArrival(ctx, b.log, members), draft)
+	if err != nil && errors.Is(context.Cause(ctx), ErrAbandoned) {
+		err = ErrAbandoned
+	}
 	if err == nil && len(change.Remove) > 0 {
 		err = fmt.Errorf("%w: %w", ErrRefused, errRemoves)
 	}
@@ -186,7 +185,7 @@ func (b batch) commit(ctx context.Context, change *model.Change, members []membe
 		switch {
 		case ctx.Err() != nil:
 			return ErrTooLate
-		case slices.ContainsFunc(members, func(m member) bool { return m.unwanted(now) != nil }):
+		case anyUnwanted(members, now):
 			return errUnwanted
 		}
 		change.ID, change.NotAfter = model.NewIDAt(now), min(now.Add(lease).UnixNano(), latest.UnixNano())

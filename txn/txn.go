@@ -49,7 +49,7 @@ func (l LeftOut) Error() string { return fmt.Sprintf("%d writes were left out", 
 // Build uploads the files of a draft, and returns the change that adds them. It needs no ID, NotAfter or AsOf.
 // A change with no file says that no row is left.
 //
-// Build is called again if a client leaves or a delete overtakes the write. It must then use new files, unless
+// Build is called again if a client leaves early, or a delete overtakes the write. It must then use new files, unless
 // they would hold the same rows with the same Version. The sweep removes those that are never committed.
 // A panic fails only the writes that cause it.
 type Build func(context.Context, Draft) (model.Change, error)
@@ -133,10 +133,17 @@ func (w *Write) unwanted(now time.Time) error {
 	switch {
 	case w.client.Context.Err() != nil:
 		return ErrAbandoned
-	case now.Sub(w.client.Arrived) > Timeout:
+	case w.tooLate(now) != nil:
 		return ErrTooLate
 	case w.client.HeldUp != nil && w.client.HeldUp():
 		return ErrHeldUp
+	}
+	return nil
+}
+
+func (w *Write) tooLate(now time.Time) error {
+	if now.Sub(w.client.Arrived) > Timeout {
+		return ErrTooLate
 	}
 	return nil
 }

@@ -35,6 +35,7 @@ func TestAnAnnouncedLengthHoldsMemoryOnlyForAMoment(t *testing.T) {
 		defer client.Close()
 		r := httptest.NewRequest(http.MethodPost, version2.path, body)
 		r.ContentLength = maxBodyBytes
+		r.Header.Set("Authorization", "Token t") // Without one, nothing is held until the first line has come.
 		go n.Serve(r)
 		time.Sleep(2 * depositTime)
 		if held := n.Held(model.IngestMemory); held != requestBytes {

@@ -3,10 +3,12 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
@@ -30,8 +32,30 @@ func (f *flusher) flush(writes []write) {
 		for _, i := range draft.Writes {
 			wanted = append(wanted, writes[i])
 		}
+		defer timeFlush(wanted)()
 		return f.build(ctx, draft, wanted)
 	})
+}
+
+// timeFlush tells the writes' tickets how long they take to be encoded and uploaded.
+func timeFlush(writes []write) (end func()) {
+	var tickets []*ticket
+	var bytes int64
+	for _, w := range writes {
+		if w.ticket != nil {
+			tickets, bytes = append(tickets, w.ticket), bytes+w.ticket.bytes
+		}
+	}
+	if len(tickets) == 0 {
+		return func() {}
+	}
+	began, late := time.Now(), tasks.After(slowFlush, func() { tickets[0].room.overdue(tickets) })
+	return func() {
+		late.Stop()
+		for _, t := range tickets {
+			t.flushed(bytes, time.Since(began))
+		}
+	}
 }
 
 // build uploads the points of some writes that no delete has taken. A table keeps its last upload if that holds just those.

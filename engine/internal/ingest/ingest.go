@@ -4,6 +4,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,8 @@ import (
 const (
 	// bodyTimeout keeps a stalled client from holding on to the buffer.
 	bodyTimeout = time.Minute
-	// writePatience bounds the wait for a core, so that a write which gets none is refused within a second.
-	writePatience = 700 * time.Millisecond
+	// writePatience bounds the wait for a core, which the room keeps to about half of it once it has a bound.
+	writePatience = 2 * slowCore
 )
 
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
@@ -31,6 +32,7 @@ type Service struct {
 	catalog  host.Catalog
 	memory   model.Memory
 	cores    model.Cores
+	room     room
 	queue    *flushQueue
 	deposits deposits
 }
@@ -40,7 +42,7 @@ func New(c host.Catalog, objects host.Uploader) *Service {
 	resources := c.Resources()
 	return &Service{
 		catalog: c, memory: resources.Memory(model.IngestMemory), cores: resources.Cores(model.IngestWork),
-		queue: newFlushQueue(newFlusher(c, objects)),
+		room: room{bySender: map[sender]int64{}}, queue: newFlushQueue(newFlusher(c, objects)),
 	}
 }
 
@@ -73,33 +75,63 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 	}
 }
 
-func (in *Service) write(r *http.Request, o options) error {
+func (in *Service) write(r *http.Request, o options) (err error) {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
-	}
-	// Keeping a body costs a third as much as parsing it, so one that would wait in vain is not kept.
-	if in.cores.Backlog() > writePatience/2 {
-		return cores.ErrBusy
 	}
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
-	held, turn := openAccount(r, in.memory, &in.deposits), &cores.Turn{Cores: in.cores}
+	// Keeping a body costs a third as much as parsing it, so one that has no room is not kept.
+	from := senderOf(r)
+	if err := in.room.check(from, requestBytes+max(r.ContentLength, 0)); err != nil {
+		return err
+	}
+	held := openAccount(r, in.memory, &in.deposits)
 	defer held.close()
-	defer turn.End()
 	text := bodyBuffers.Get().(*bytes.Buffer)
 	zipped, err := readBody(r, text, held)
 	if err != nil {
 		return in.unlessHopeless(err, held.used)
 	}
 	begun := in.catalog.BeginWrite(r) // Its deadline runs while it waits for a core.
+	admitted, err := in.room.admit(from, int64(requestBytes+cmp.Or(zipped, text).Len()))
+	if err != nil {
+		return err
+	}
+	defer func() { in.discharge(admitted, err) }()
+	turn := &cores.Turn{Cores: timedCores{in.cores, admitted}}
+	defer turn.End()
 	if zipped != nil {
 		if err := unzip(r.Context(), zipped, text, held, turn); err != nil {
 			return in.unlessHopeless(err, held.used)
 		}
 	}
 	defer recycle(text) // Not sooner: a flood of refused writes would fill the pool, which no budget counts.
-	return in.saveLines(r.Context(), newWrite(begun, requestBytes+text.Len()), held, turn, text.Bytes(), o)
+	w := newWrite(begun, requestBytes+text.Len())
+	w.ticket = admitted
+	return in.saveLines(r.Context(), w, held, turn, text.Bytes(), o)
+}
+
+// discharge tells the room of a write's outcome.
+func (in *Service) discharge(admitted *ticket, outcome error) {
+	lines, _ := errors.AsType[*linesError](outcome)
+	admitted.end(outcome == nil || lines != nil && lines.saved > 0)
+	if errors.Is(outcome, txn.ErrHeldUp) { // What was slow has waited through a freeze, after which all the cores are back.
+		in.room.forget()
+	}
+}
+
+// timedCores tells a write's ticket how long it waits for them.
+type timedCores struct {
+	model.Cores
+	ticket *ticket
+}
+
+func (c timedCores) Acquire(ctx context.Context) (release func(), err error) {
+	began := time.Now()
+	defer func() { c.ticket.waitedForCore(time.Since(began)) }()
+	return c.Cores.Acquire(ctx)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since

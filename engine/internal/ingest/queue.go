@@ -83,6 +83,7 @@ func (q *flushQueue) add(w write) error {
 }
 
 // fits reports whether the next flush may have more tables. Each costs a file, and further points in one cost nothing.
+// The room cannot do this: it counts bytes, and learns only from a flush that is late.
 func (q *flushQueue) fits(now time.Time, added int) bool {
 	if added == 0 {
 		return true

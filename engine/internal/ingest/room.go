@@ -1,0 +1,222 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// A write is slow if its flush takes over slowFlush to be encoded and uploaded, or if it waits over slowCore for
+	// a core. The rest of its time is the log's and the pause before a flush, which fewer points would not shorten.
+	slowFlush, slowCore = 2 * time.Second, time.Second
+	// leastRoom is what a writer may hold that has confirmed nothing.
+	leastRoom = 64 << 10
+	// A quick write widens the room by at most this share of its size. The first flushes on an empty link are all quick.
+	mostGain = 0.25
+	// A sender gets no more while it holds over shareOfFree times the free room. So one that floods leaves a fifth.
+	shareOfFree = 4
+	// The room has no bound once no write has been slow or refused for this long. That outlasts an agent's wait for its next attempt.
+	pressureMemory = 30 * time.Second
+	// turnMemory is how long a sender that was refused is expected back.
+	turnMemory = 2 * time.Second
+)
+
+var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points as it has lately saved in 2 s")
+
+// room is the one rule that admits points. It goes by outcomes, and so sees whichever bottleneck there is.
+//
+// It has no bound until a write is slow, so that an idle writer takes any burst. It then shrinks to what was confirmed
+// meanwhile, which is about what can be confirmed in time. Each write that is quick widens it again.
+type room struct {
+	mu sync.Mutex
+	// size holds only within pressureMemory of pressed.
+	size    int64
+	pressed time.Time
+	// confirmed counts all bytes that ever were.
+	confirmed int64
+	// held adds up what the tickets are charged, and bySender their bytes.
+	held     int64
+	bySender map[sender]int64
+	outside  outside
+}
+
+// outside is the place of one write beside the room, so that none is too large, and none that hangs keeps all others out.
+type outside struct {
+	ticket *ticket
+	// last has had the place, and another sender last asked for it in vain at wanted.
+	last   sender
+	wanted time.Time
+}
+
+// ticket is the place of one write, from when its body has arrived until it is answered. Its room's lock guards it.
+type ticket struct {
+	room   *room
+	sender sender
+	// bytes is its size as it was sent, and charged what it counts for in the room.
+	bytes, charged int64
+	// It was admitted at since, when the room had confirmed so many bytes.
+	since           time.Time
+	confirmedBefore int64
+	// heldBefore is what the room then held, if it had a bound.
+	heldBefore int64
+	// coreWait and flushTime are what it has taken so far.
+	coreWait, flushTime time.Duration
+	// flushBytes counts the writes of its last flush.
+	flushBytes int64
+	ended      bool
+}
+
+// check refuses a write that admit would, and takes nothing. It spares keeping the body.
+func (r *room) check(from sender, bytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, err := r.place(from, bytes)
+	return err
+}
+
+// admit returns a ticket that must be ended.
+func (r *room) admit(from sender, bytes int64) (*ticket, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	inside, err := r.place(from, bytes)
+	if err != nil {
+		return nil, err
+	}
+	t := &ticket{room: r, sender: from, bytes: bytes, since: time.Now(), confirmedBefore: r.confirmed}
+	if r.isBound(t.since) {
+		t.heldBefore = min(r.held, r.size)
+	}
+	r.bySender[from] += bytes
+	if r.charge(t, bytes); !inside {
+		r.moveOutside(t)
+	}
+	return t, nil
+}
+
+func (r *room) isBound(now time.Time) bool { return now.Sub(r.pressed) <= pressureMemory }
+
+func (r *room) place(from sender, bytes int64) (inside bool, _ error) {
+	now := time.Now()
+	if !r.isBound(now) || r.fits(r.bySender[from], bytes) {
+		return true, nil
+	}
+	r.pressed = now
+	// A smaller write has its chance in the part that a flood leaves free.
+	if large := bytes > r.size/(shareOfFree+1); large && r.outside.takes(from, now) {
+		return false, nil
+	}
+	return false, errNoRoom
+}
+
+// fits reports whether a sender that holds some bytes may have more. Each has its part of half the room, even
+// while a flood still holds what it got before the room shrank.
+func (r *room) fits(holds, more int64) bool {
+	free, others := r.size-r.held, int64(max(1, len(r.bySender)-1))
+	return more <= free && holds <= shareOfFree*free || holds+more <= r.size/2/others
+}
+
+// takes lets senders have the place in turns.
+func (o *outside) takes(from sender, now time.Time) bool {
+	if from == o.last {
+		return o.ticket == nil && now.Sub(o.wanted) > turnMemory
+	}
+	if o.ticket != nil {
+		o.wanted = now
+	}
+	return o.ticket == nil
+}
+
+func (r *room) moveOutside(t *ticket) {
+	r.outside.ticket, r.outside.last = t, t.sender
+	r.charge(t, 0)
+}
+
+// charge sets what a ticket counts for in the room.
+func (r *room) charge(t *ticket, bytes int64) {
+	r.held += bytes - t.charged
+	t.charged = bytes
+}
+
+func (r *room) shrink(to int64) { r.size, r.pressed = max(to, leastRoom), time.Now() }
+
+// forget lifts the bound.
+func (r *room) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pressed = time.Time{}
+}
+
+// waitedForCore records a wait.
+func (t *ticket) waitedForCore(wait time.Duration) {
+	t.room.mu.Lock()
+	defer t.room.mu.Unlock()
+	t.coreWait += wait
+}
+
+// flushedFor records an attempt to encode and upload the write, in a flush of so many bytes.
+func (t *ticket) flushed(bytes int64, took time.Duration) {
+	t.room.mu.Lock()
+	defer t.room.mu.Unlock()
+	t.flushBytes = bytes
+	t.flushTime += took
+}
+
+// overdue says that the flush of some writes is still under way after slowFlush. To wait for its outcome would be too late.
+func (r *room) overdue(flush []*ticket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	largest := slices.MaxFunc(flush, func(a, b *ticket) int { return cmp.Compare(a.bytes, b.bytes) })
+	if largest.ended {
+		return
+	}
+	// Flushes that share a store end together, so 2 s may pass with few. A bound that has been learned is only halved.
+	r.shrink(max(r.confirmed-largest.confirmedBefore, largest.heldBefore/2))
+	if r.outside.ticket == nil {
+		r.moveOutside(largest)
+	}
+	// Uploads share a link equally, so a large flush would wait behind ever new small ones. It now counts twice.
+	for _, t := range flush {
+		if !t.ended && t != r.outside.ticket {
+			r.charge(t, 2*t.bytes)
+		}
+	}
+}
+
+// end gives the place back. A write that has failed says nothing of the writer's pace.
+func (t *ticket) end(saved bool) {
+	r := t.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.charge(t, 0)
+	if t.ended = true; r.outside.ticket == t {
+		r.outside.ticket = nil
+	}
+	if r.bySender[t.sender] -= t.bytes; r.bySender[t.sender] == 0 {
+		delete(r.bySender, t.sender)
+	}
+	if !saved {
+		return
+	}
+	r.confirmed += t.bytes
+	stay := max(time.Since(t.since), time.Millisecond).Seconds()
+	if spare := t.spareTime().Seconds() / stay; spare < 0 {
+		// By Little's law, what was confirmed during its stay is about what the writer held, and stays grow with that.
+		r.shrink(int64(float64(r.confirmed-t.confirmedBefore) * (1 + spare)))
+	} else {
+		// Its flush alone has shown a rate. That brings a small room back in a step or two.
+		shown := float64(t.flushBytes) * spare
+		r.size = max(r.size+int64(float64(t.bytes)*min(spare, mostGain)), int64(shown))
+	}
+}
+
+// spareTime returns how much longer the write could have taken without being slow.
+func (t *ticket) spareTime() time.Duration {
+	if t.coreWait < slowCore/10 { // The cores are not the bottleneck.
+		return slowFlush - t.flushTime
+	}
+	return min(slowFlush-t.flushTime, slowCore-t.coreWait)
+}
