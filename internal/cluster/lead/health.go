@@ -15,10 +15,6 @@ const (
 	// average been at its present write for this share of timers.SlowDisk.
 	sickLostTime = 0.3
 	sickWait     = 0.2
-	// A writer is starved, well before it is sick, once pauses have cost it this share. A pause of over
-	// freeze counts towards that only if the writer has run for less than freezeGap since the last such pause.
-	starvedLostTime   = 0.18
-	freeze, freezeGap = 300 * time.Millisecond, 10 * time.Second
 	// recent is the time constant of those means.
 	recent = 2 * time.Second
 
@@ -42,9 +38,6 @@ type Meter struct {
 	peak    roster.Health
 
 	lostTime, diskWait float64
-	// starvation is lostTime without the freezes that came alone. wary is what is left of the last one's freezeGap.
-	starvation float64
-	wary       time.Duration
 	// lastWrite is the strain of the disk's last write, and slowWrite that of the slower of its recent ones.
 	// stalled is set while the present one is far slower than that.
 	lastWrite, slowWrite float64
@@ -91,7 +84,6 @@ func (m *Meter) Tick(s Sample) {
 		lost = 0
 	}
 	m.lostTime += weight * (ratio(lost, s.Elapsed) - m.lostTime)
-	m.starvation += weight * (ratio(m.unlessAlone(lost, s.Awake), s.Elapsed) - m.starvation)
 	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
 	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= m.DeadDisk()
 	if m.calling {
@@ -105,28 +97,12 @@ func (m *Meter) Tick(s Sample) {
 	m.peak = combine(m.peak, m.Present, func(peak, present float64) float64 { return max(peak*decay, min(present, maxPeak)) })
 }
 
-// unlessAlone notes a pause, and returns its length, or zero for a freeze that has come alone.
-func (m *Meter) unlessAlone(pause, awake time.Duration) time.Duration {
-	alone := m.wary == 0
-	if m.wary = max(m.wary-awake, 0); pause <= freeze {
-		return pause
-	}
-	if m.wary = freezeGap; alone {
-		return 0
-	}
-	return pause
-}
-
 // Peak returns each strain as the other writers should see it. An idle disk is taken to be as slow as it last was.
 func (m *Meter) Peak() roster.Health {
 	peak := combine(m.peak, m.Present, math.Max)
 	peak.Disk = max(peak.Disk, m.lastWrite, ratio(m.usualSync, timers.SlowDisk))
 	return peak
 }
-
-// Starved reports whether the writer keeps being paused. One pause does not count, however long it was: a machine
-// that was frozen has all of its cores again, and refusing work would cure nothing.
-func (m *Meter) Starved() bool { return m.starvation >= starvedLostTime }
 
 // Wrote reports how long a write to the disk took.
 func (m *Meter) Wrote(took time.Duration) {

@@ -253,6 +253,25 @@ func TestSlowDisksOnEveryWriterShedNothing(t *testing.T) {
 	}
 }
 
+func TestAHostThatPausesEveryWriterShedsNothing(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	var replies []*sim.Reply
+	for range 50 {
+		for _, n := range s.Nodes {
+			n.Pause()
+		}
+		s.Run(100 * ms)
+		for _, n := range s.Nodes {
+			n.Resume()
+		}
+		replies = append(replies, s.Commit(leader))
+		s.Hold("no writer sheds", 300*ms, func() bool { return !slices.ContainsFunc(s.Nodes, (*sim.Node).Sheds) })
+	}
+	for _, reply := range replies {
+		reply.Succeeds(time.Second)
+	}
+}
+
 func TestARemovedReaderThatThawsIsAMemberAgain(t *testing.T) {
 	need.Long(t)
 	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})

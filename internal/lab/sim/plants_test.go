@@ -184,7 +184,7 @@ var releasedBugs = []plant{
 		{"cluster/lead/failings.go", "r.Bucket >= 2*min(1, c.health.Bucket)", "r.Bucket >= 1"},
 	}},
 	{"slow disks shed ingest", Lead, []string{"SlowDisksOnEveryWriterShedNothing"}, []edit{
-		{"cluster/voter/core.go", "c.Lead.Starved()", "c.Lead.Starved() || c.Lead.Present.Disk >= 0.6"},
+		{"cluster/voter/core.go", "> maxRequests/2", "> maxRequests/2 || c.Lead.Present.Disk >= 0.6"},
 	}},
 	{"a follower's restart costs a term", Lead, []string{"RestartingAFollowerCostsNoTerm"}, []edit{
 		{"cluster/trust/restart.go", "term = max(term, a.Term)\n		}", "term = max(term, a.Term)\n}\nif len(r.answers) < len(voters.New)-1 { term++ }"},
