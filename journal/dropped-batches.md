@@ -18,8 +18,9 @@ Testers (models) lost points in four ways with stock settings. So every path to 
 | Latin-1 or zero bytes in a tag, a field's name or a string | 400, and the line was lost | Fixed. All is saved, with those bytes spelled out. |
 | The same in a measurement; a tag named `time`; other malformed lines | 400 for that line | Right. Zero bytes at the start of a line are what a crash leaves in a file, and would found a table. |
 | Over 100,000 malformed lines | 400, and the rest is not read | Right: it is not line protocol. |
-| A body over 32 MiB, or 2^20 columns | 413 | Stays. |
-| A body that a small writer has no memory for | 413 | Stays. |
+| A body over 32 MiB, or 2^20 columns | 413 | **Stays.** A write is ordered once its whole body has come, so some limit must bound that. Parts would be saved one after another, and the later ones would miss the deadline. |
+| A large body for which other writes leave no memory | 413 | Fixed. Versions 1 and 3 say that the writer is busy. |
+| A body that a small writer has no memory for, even alone | 413 | **Stays.** The text itself is half of what it needs, so a split would gain little. A 503 would hold up all of the agent's later points for good. |
 | A bad parameter, encoding or `Keelson-Deadline`; gzip that is cut within a whole body; headers over 16 KiB | 400, 431 | Right. It fails from the first request on, and says why. |
 | A body that is cut, or takes over a minute | 503 | Right. |
 | No memory, core or upload to spare; too many requests | 429, or 503 on `/write` | Right. |

@@ -40,6 +40,8 @@ const (
 	shownFaults = 20
 	// leastPieceBytes is as far as pieces shrink while the cluster does not save them in time.
 	leastPieceBytes = 64 << 10
+	// Pieces grow again to just below a size that has failed, or to modestPieceBytes.
+	modestPieceBytes = 1 << 20
 )
 
 // importRun sends one piece at a time, since a later line of an export overwrites an earlier one.
@@ -47,7 +49,7 @@ type importRun struct {
 	*importCommand
 	session *session
 	reader  *export.Reader
-	// size is that of the next piece, and largest what has not been refused as too large.
+	// size is that of the next piece, and largest as far as that may grow.
 	size, largest int
 	// renamed is the section that is saved under As.
 	renamed *export.Section
@@ -191,6 +193,7 @@ func (r *importRun) prepareRetry(ctx context.Context, piece export.Piece, failur
 		return explain(failure)
 	}
 	fmt.Fprintf(r.session.Err, "Trying line %d again: %v\n", piece.Line, failure)
+	r.largest = min(max(r.size*3/4, modestPieceBytes), r.largest)
 	r.size = min(max(r.size/2, leastPieceBytes), r.largest)
 	return nil
 }

@@ -42,9 +42,10 @@ func memoryFor(text []byte) int64 {
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // unlessHopeless turns a want of memory into a request to split, if the write had come to hold more than one should
-// plan for. Its client would otherwise send it again for ever.
-func (in *Service) unlessHopeless(err error, held int64) error {
-	if errors.Is(err, errBufferFull) && held > in.memory.Size() {
+// plan for. Its client would otherwise send it again for ever. A client that would drop it instead is told so
+// only if no other write took the memory.
+func (in *Service) unlessHopeless(err error, held int64, o options) error {
+	if errors.Is(err, errBufferFull) && held > in.memory.Size() && (o.halves || in.accounts.Load() == 1) {
 		return fmt.Errorf("%w (it needs over %d MiB)", errOverMemory, held>>20)
 	}
 	return err

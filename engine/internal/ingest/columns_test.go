@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
@@ -92,6 +96,37 @@ func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
 		}
 	}
 	n.MustWrite(t, strings.Repeat("m f=1 1\n", 12_000)) // It is over its part's ceiling, and has the node to itself.
+}
+
+func TestALargeWriteIsNotDroppedForTheMemoryThatOthersHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Heap: 8 << 20})
+		n.Ingest = New(n, n)
+		lines := func(share float64) string {
+			line := "m f=1 1" + strings.Repeat(" ", lineBytes) + "\n"
+			return strings.Repeat(line, int(share*float64(n.Ingest.memory.Size()/memoryFor([]byte(line)))))
+		}
+		n.OnUpload = func(apply func()) error {
+			time.Sleep(time.Second)
+			apply()
+			return nil
+		}
+		go n.Post(lines(0.2))
+		synctest.Wait()
+		// It arrives in pieces, as from a network.
+		send := func() int {
+			return n.Serve(httptest.NewRequest(http.MethodPost, version1.path, iotest.OneByteReader(strings.NewReader(lines(1.3))))).Code
+		}
+		if code := send(); code != http.StatusServiceUnavailable {
+			t.Errorf("beside another write it got %d", code)
+		}
+		time.Sleep(time.Minute)
+		if code := send(); code != http.StatusNoContent {
+			t.Errorf("alone it got %d", code)
+		}
+		time.Sleep(maxPause)
+	})
 }
 
 func TestAWriteIsChargedForTheCopiesOfItsStrings(t *testing.T) {

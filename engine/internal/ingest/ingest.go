@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
@@ -35,6 +36,8 @@ type Service struct {
 	room     room
 	queue    *flushQueue
 	deposits deposits
+	// accounts counts the writes that hold memory.
+	accounts atomic.Int64
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -89,10 +92,12 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	}
 	held := openAccount(r, in.memory, &in.deposits)
 	defer held.close()
+	in.accounts.Add(1)
+	defer in.accounts.Add(-1)
 	text := bodyBuffers.Get().(*bytes.Buffer)
 	zipped, err := readBody(r, text, held)
 	if err != nil {
-		return in.unlessHopeless(err, held.used)
+		return in.unlessHopeless(err, held.used, o)
 	}
 	begun := in.catalog.BeginWrite(r) // Its deadline runs while it waits for a core.
 	admitted, err := in.room.admit(from, int64(requestBytes+cmp.Or(zipped, text).Len()))
@@ -104,7 +109,7 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	defer turn.End()
 	if zipped != nil {
 		if err := unzip(r.Context(), zipped, text, held, turn); err != nil {
-			return in.unlessHopeless(err, held.used)
+			return in.unlessHopeless(err, held.used, o)
 		}
 	}
 	defer recycle(text) // Not sooner: a flood of refused writes would fill the pool, which no budget counts.
@@ -144,7 +149,7 @@ func (in *Service) saveLines(client context.Context, w write, held *account, tur
 	for tried, current := -1, false; ; {
 		batch, err := in.parseStamped(client, turn, &parser, columns, text, read)
 		if err != nil {
-			return in.unlessHopeless(err, held.used)
+			return in.unlessHopeless(err, held.used, o)
 		}
 		switch again, err := followExport(batch, &parser, &o); {
 		case err != nil:
