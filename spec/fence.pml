@@ -1,5 +1,5 @@
 /*
- * The fence on plain S3 (internal/maintenance, internal/state/tables): the leaders of successive terms roll
+ * The fence on plain S3 (internal/fence, internal/maintenance): the leaders of successive terms roll
  * up one window while a writer ingests a file, a compactor rewrites it and garbage is collected.
  *
  * Any process may pause between any two steps, for ever. Any write to the bucket or proposal to the
@@ -8,6 +8,7 @@
  * sequence, and takes a leader's own proposals only during its term.
  *
  * A leader seals while it reads the head, and swaps the head only once its seals have been answered.
+ * Both requests of an upload go to one key here, as a checkpoint's do. The simulator checks the keys of other jobs' copies.
  */
 
 #ifndef TERMS

@@ -46,6 +46,9 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 	end := func(job *logpb.Job) *peerpb.Op {
 		return work(&logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id}}})
 	}
+	copyOf := func(job *logpb.Job) *peerpb.Op {
+		return work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Copy_{Copy: &logpb.JobsCommand_Copy{Job: job.Id, Key: log.ID().String()}}})
+	}
 	own, others := job("me", "wind"), job("other", "solar")
 	for _, open := range []*logpb.Job{own, others} {
 		if err := log.Apply(claim(open).Command).Err(); err != nil {
@@ -72,6 +75,8 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 		{"the end of a closed claim, sent again", end(job("me", "wind")), false, true},
 		{"a claim in another's name", claim(job("other", "hydro")), false, false},
 		{"the end of another's claim", end(others), false, false},
+		{"a key for a copy of its own upload", copyOf(own), false, true},
+		{"a key for another's claim", copyOf(others), false, false},
 		{"a claim of more keys than stripes", claim(manyKeys), false, false},
 		{"a huge claim", claim(job("me", strings.Repeat("t", 1<<20))), false, false},
 		{"an intent", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{}}}), false, false},

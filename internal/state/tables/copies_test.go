@@ -1,68 +1,77 @@
 package tables_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestTheCopyOfARollupTakesNoRawFileAndExpiresByItsWindows(t *testing.T) {
+func (p *planner) reserveCopy(id []byte, key string) error {
+	return p.send(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Copy_{Copy: &logpb.JobsCommand_Copy{Job: id, Key: key}}})
+}
+
+// openWithOneKey opens the rollup of a window.
+func (p *planner) openWithOneKey() *logpb.Job {
+	window := p.minuteAgo(time.Hour)
+	p.must(p.rollUp("raw", "sums", time.Minute))
+	p.add("raw", window)
+	job := p.job(jobs.Rollup, "raw", window)
+	job.Outputs = []string{p.ID().String()}
+	return p.open(job)
+}
+
+func TestACopyGetsOnlyAFreshKeyAndOnlyInItsJobsTerm(t *testing.T) {
+	p := newPlanner(t)
+	job, key := p.openWithOneKey(), p.ID().String()
+	before := p.jobs()
+	p.must(p.reserveCopy(job.Id, key))
+	if !p.jobs().Reserved(key) || before.Reserved(key) {
+		t.Error("the key must be reserved from that entry on, and in no earlier view")
+	}
+	p.refused(p.reserveCopy(job.Id, key), model.Conflict, "cannot be reserved")
+	p.refused(p.reserveCopy(p.ID().Bytes(), p.ID().String()), model.Fenced, "not open")
+	p.Term++
+	p.refused(p.reserveCopy(job.Id, p.ID().String()), model.Fenced, "term 2")
+}
+
+func TestTheCopiesOfAJobAreBounded(t *testing.T) {
+	p := newPlanner(t)
+	job := p.openWithOneKey()
+	for range 19 {
+		p.must(p.reserveCopy(job.Id, p.ID().String()))
+	}
+	p.refused(p.reserveCopy(job.Id, p.ID().String()), model.Overloaded, "19 times")
+}
+
+func TestNoCopyIsReservedAtLevelSix(t *testing.T) {
 	p := plannerAt(t, level.Six)
-	p.must(p.writeFrom(tables.OriginOfCopy(time.Hour), 0, "copy"))
-	p.refused(p.write("copy", p.minuteAgo(day)), model.Precondition, "copy of a rollup")
-	p.equal("its grain", p.jobs().ExpiryGrain(p.jobs().Table("copy")), int64(time.Hour))
-}
-
-// withEarlierPointInOlderCopy returns the copy's file of windows.
-func (p *planner) withEarlierPointInOlderCopy() model.File {
-	start := p.minuteAgo(day).Min
-	windows := p.File("copy", model.RollupShard, model.Span{Min: start, Max: start})
-	p.Commit([]model.File{windows}, nil)
-	p.add("copy", p.minuteAgo(2*day))
-	return windows
-}
-
-func (p *planner) doorTakes(table string) bool {
-	view := p.State.View()
-	_, reason := p.jobs().Policy(table, view, jobs.Clock(view.Clock())).Door.Closed(p.minuteAgo(time.Hour))
-	return reason == nil
-}
-
-func TestTheRaiseFindsAnOlderCopyBehindAnEarlierRawPoint(t *testing.T) {
-	p := plannerAt(t, level.Five)
-	windows := p.withEarlierPointInOlderCopy()
-	p.add("wind", p.minuteAgo(day))
-	p.Commit([]model.File{p.File("dropped", model.RollupShard, p.minuteAgo(day))}, nil)
-	p.must(p.order(&logpb.Order{Table: "dropped", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}}))
-	p.must(p.Apply(state.EncodeRaise(level.Six)).Err())
-	for table, isCopy := range map[string]bool{"copy": true, "wind": false, "dropped": false} {
-		p.equal(table+" is an older copy", p.jobs().Lineage(table).OldCopy, isCopy)
-		p.equal(table+" takes writes", p.doorTakes(table), !isCopy)
+	job, key := p.openWithOneKey(), p.ID().String()
+	if p.reserveCopy(job.Id, key) == nil || p.jobs().Reserved(key) {
+		t.Error("the release of that level would reach another state")
 	}
-
-	p.Commit(nil, []model.File{windows})
-	p.equal("with no window left, it is an older copy", p.jobs().Lineage("copy").OldCopy, false)
-	p.equal("with no window left, it takes writes", p.doorTakes("copy"), true)
 }
 
-func TestTheFinishFindsAnOlderCopyBehindMoreRawFilesThanTheRaiseReads(t *testing.T) {
-	p := plannerAt(t, level.Five)
-	p.withEarlierPointInOlderCopy()
-	for i := range 1000 {
-		p.add("copy", p.minuteAgo(2*day))
-		p.add(fmt.Sprint("other", i), p.minuteAgo(day))
+// A remainder's keys can be condemned, so it must never have that of a live file.
+func TestARemainderHasOnlyItsJobsUnusedKeysAndCannotLand(t *testing.T) {
+	p := newPlanner(t)
+	job, key := p.openWithOneKey(), p.ID().String()
+	p.must(p.reserveCopy(job.Id, key))
+	result := func(key string) *logpb.JobResult {
+		output := &logpb.JobResult_Output{Key: key, Shard: model.RollupShard, MinTime: job.MinTime, MaxTime: job.MinTime, Rows: 1, Bytes: 1}
+		return &logpb.JobResult{ReadIndex: p.index(), InputIndex: p.jobs().RollupOf(job).InputIndex(p.minuteAgo(time.Hour)), Inputs: 1, Outputs: []*logpb.JobResult_Output{output}}
 	}
-	p.must(p.Apply(state.EncodeRaise(level.Six)).Err())
-	p.equal("the raise has marked it", p.jobs().Lineage("copy").OldCopy, false)
-	p.equal("the finish, which asks this of every table, finds it", p.jobs().IsOldCopy("copy", p.State.View()), true)
-	p.must(p.jobs().CheckWindow("copy", time.Minute, p.State.View()))
-	p.must(p.writeFrom(tables.OriginOfCopy(time.Minute), 0, "copy"))
-	p.equal("once its window is declared, it takes writes", p.doorTakes("copy"), false)
+	end := &logpb.JobEnd{Id: job.Id, Result: result(key), Unsettled: []string{job.Outputs[0], key, p.ID().String()}}
+	p.must(p.send(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}}))
+
+	remainder := p.jobs().Job(jobs.RemainderID(job))
+	if len(p.jobs().Open()) != 1 || !slices.Equal(remainder.GetOutputs(), job.Outputs) {
+		t.Fatalf("these are open: %v", p.jobs().Open())
+	}
+	p.refused(p.end(remainder, result(job.Outputs[0])), model.Conflict, "")
+	p.refused(p.reserveCopy(remainder.Id, p.ID().String()), model.Invalid, "can land no file")
 }
