@@ -32,6 +32,8 @@ type erasure struct {
 	index  uint64
 	// spread is that of a delete which has named a rollup from level 7 on.
 	spread meaning.Spread
+	// keeping holds the rollups in which it is sure to have kept each window that it cuts, with their windows.
+	keeping map[string]time.Duration
 }
 
 func (e erasure) picks(series string) bool {
@@ -83,6 +85,9 @@ func (p *player) erase(e erasure, method string, request fields) (err error) {
 		if e.spread, err = p.model.SpreadOf(e.table, e.span, e.choice); err != nil {
 			return err
 		}
+	}
+	if e.choice == "keep" {
+		e.keeping = p.model.Keeping(e.table, e.span)
 	}
 	// A rollup that is dropped or empty may be made again from the same points.
 	lasts := e.table == raw || !e.drops && len(p.sights[e.table].Points) > 0

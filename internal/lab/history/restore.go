@@ -148,8 +148,7 @@ func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
 func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id })
 	if i >= 0 && report.Deletes[i].Record != nil && !e.drops {
-		p.eraseByRecord(e, report.Deletes[i])
-		return nil
+		return p.eraseByRecord(e, report.Deletes[i])
 	}
 	if i >= 0 && report.Deletes[i].Stands {
 		d := report.Deletes[i]
@@ -187,7 +186,7 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 }
 
 // eraseByRecord takes the delete's points from their raw table, whichever rollup it named.
-func (p *player) eraseByRecord(e erasure, d recovery.Delete) {
+func (p *player) eraseByRecord(e erasure, d recovery.Delete) error {
 	e.tellSpread(p.model)
 	switch {
 	case d.NotApplied != "":
@@ -199,12 +198,16 @@ func (p *player) eraseByRecord(e erasure, d recovery.Delete) {
 		p.Reached["a restore repeats a delete from a rollup on the raw table"] = true
 	}
 	for _, rollup := range d.Widened {
+		if e.keeping[rollup] == p.model.Window(rollup) {
+			return fmt.Errorf("%s has lost a window in a restore that the delete had kept", rollup)
+		}
 		for _, span := range e.spans() {
 			p.model.Widen(rollup, span, e.picks)
 		}
 		p.Reached["a restore widens a delete"] = true
 	}
 	p.Reached["a restore repeats a delete"] = true
+	return nil
 }
 
 func (p *player) pickVictims(w words) (keys []string, err error) {

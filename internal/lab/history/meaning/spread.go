@@ -3,6 +3,7 @@ package meaning
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Spread is what a delete that names a rollup takes from the raw table below, and so from every other rollup of that.
@@ -40,6 +41,29 @@ func (m *Model) SpreadOf(name string, span Span, choice string) (Spread, error) 
 		}
 	}
 	return spread, nil
+}
+
+// Keeping comes before a Delete that keeps the windows which cannot be made again. It returns, with its window, each rollup
+// of the family in which all that the delete cuts are sure to be such.
+func (m *Model) Keeping(name string, span Span) map[string]time.Duration {
+	keeping := map[string]time.Duration{}
+	for _, t := range m.upward(m.table(name)) {
+		mayBeRemade := func(row Span) bool { return !m.isFixed(t, row) }
+		if !t.raw() && !slices.ContainsFunc(t.cutRows(span), mayBeRemade) {
+			keeping[t.name] = t.Window
+		}
+	}
+	return keeping
+}
+
+// isFixed reports whether a window counts a point, and is cleared or is the last record of that.
+func (m *Model) isFixed(t *table, row Span) bool {
+	for p, s := range t.points {
+		if below := m.source(t).points[p]; s.shown && s.duty == owed && row.holds(p.Time) && (t.filling == Cleared || !below.shown && below.cause == expired) {
+			return true
+		}
+	}
+	return false
 }
 
 // cutRows returns the windows of which a span holds a part.
