@@ -36,3 +36,10 @@ The rules of level 6 are frozen, so `descend`, `sealApart` and standing deletes 
 ## How it was checked
 
 The model of points has a new step. It copies each table out of a backup, goes back to that backup, and demands that the two show the same points. They may differ only in a cut window that the restored rollup can make again.
+
+| What was tried | Result |
+|---|---|
+| Four planted bugs | Three were found at once. The model missed the fourth, a record that forgets its kept windows, since it believed a restore that reported a widened window. It now knows which windows a delete was sure to keep, and finds that one in seed 65. |
+| The first 200 histories | One found [an older bug](bugs/restore-misses-a-reloaded-point.md) that needs no delete. |
+| About 1,800 histories | Two showed a flaw in the argument for widening. A lower rollup had expired when the delete came, and the one above kept its window. The restore widened the lower one, and the upper lost points that the old cluster still had. It now freezes such a window. |
+| Seed 1091 of those | A restore doubts a window in the future that no given-up point was in, so a later rollup is not whole there until someone vouches. That errs on the safe side, and was not traced. A delete had rewritten a file with such a point since the backup. |

@@ -35,6 +35,8 @@ type Reach struct {
 	span model.Span
 	// widened holds the cut windows from which the series go altogether.
 	widened []model.Span
+	// pinned holds the kept windows that a restore must freeze. See pin.
+	pinned []model.Span
 	// blind is set if the rollup's rows do not tell the delete's shard or tags from others.
 	blind bool
 	// below is set if the delete named a rollup above the table, whose files hold only hidden rows there.
@@ -233,6 +235,12 @@ func (p *deletePlan) tellsSeries(r *Tier) bool {
 func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	ordered := len(p.reaches) == 0
 	reach := Reach{Table: r.Into, span: p.entrySpan(r, span), blind: !direct, named: ordered}
+	reach.pinned = p.pin(r, reach.span, span)
+	reach.Kept = slices.Clone(reach.pinned)
+	if span = erasures.Without(span, reach.pinned); span == spans.Nowhere {
+		p.reaches = append(p.reaches, reach)
+		return nil
+	}
 	whole, cuts := spans.Split(span, r.Window)
 	if !direct {
 		whole, cuts = model.Span{Min: 1}, []model.Span{r.align(span)}

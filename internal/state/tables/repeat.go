@@ -80,6 +80,11 @@ func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (Repeated, error)
 	if len(p.reaches) == 0 {
 		p.reaches = []Reach{{Table: table, below: true}}
 	}
+	for _, reach := range p.reaches {
+		for _, window := range reach.pinned {
+			s.freeze(s.Table(reach.Table).Rollup, window, env)
+		}
+	}
 	repeated := s.noteUnasked(d, p.reaches)
 	s.erase(erasure, p.reaches, env)
 	s.markKeptOutside(erasure)
@@ -104,6 +109,23 @@ func (p *deletePlan) choose(r *Tier, cut model.Span, direct bool) logpb.RowDelet
 		return logpb.RowDelete_CUT_WIDEN
 	}
 	return logpb.RowDelete_CUT_KEEP
+}
+
+// pin returns the windows that a repeated delete had kept in a rollup, and within which one below has now widened its span.
+// They would lose what that one does, so the delete leaves them out, and they freeze.
+func (p *deletePlan) pin(r *Tier, span, widened model.Span) (pinned []model.Span) {
+	if p.repeated == nil {
+		return nil
+	}
+	_, cuts := spans.Split(span, r.Window)
+	for _, cut := range cuts {
+		_, hasRows := p.shows(p.files, r.Into, cut)
+		isWidened := widened.Overlaps(cut) && !span.Covers(spans.Clip(widened, cut))
+		if hasRows && isWidened && p.choose(r, cut, true) == logpb.RowDelete_CUT_KEEP {
+			pinned = append(pinned, cut)
+		}
+	}
+	return pinned
 }
 
 // SourceOf describes a table's rows as they are now.
