@@ -240,3 +240,26 @@ func convertsOnlyAfterTheTakeBack(t *testing.T, b builds) {
 	c.awaitLevel(level.Served)
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 }
+
+func TestTheLastReleaseGoesBackFromAConversion(t *testing.T) {
+	t.Parallel()
+	last := fromTheLastRelease(t).released
+	fromEachOlderRelease(t, func(t *testing.T, b builds) {
+		t.Parallel()
+		c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
+		writer, points, backup := c.leader(), readings(hoursAgo(2), 5), filepath.Join(t.TempDir(), "backup")
+		c.write("wind", points)
+		c.releasedCommand(b, "backup", backup)
+		c.convert(b)
+		c.write("wind", readings(hoursAgo(1), 5))
+		c.awaitCheckpoint(level.Served)
+
+		c.check(writer.Wipe())
+		restore := []string{last, "restore", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL, "--from", backup, "--keep-level", "--yes"}
+		run(t, c.Environ(), restore...).expect(t, 0)
+		writer.Flags = nil
+		c.switchTo(b.released, writer)
+		c.awaitLevel(b.level)
+		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
+	})
+}
