@@ -123,7 +123,6 @@ func (u *unfinished) finish() {
 		u.awaitLevel(level.Served)
 		u.release()
 	}
-	// The held uploads hold up a new leader's seals, and with them the checkpoint that a first archive begins with.
 	u.eventually("the level has risen", func(context.Context) error {
 		u.try("upgrade", "finish", "--yes", "--timeout", "6s")
 		return u.try("upgrade").is(0, fmt.Sprint("is at level ", level.Newest))
@@ -185,6 +184,7 @@ func TestUnfinishedMaintenanceOpensFromAReleasesDirectories(t *testing.T) {
 			n.Kill()
 		}
 		toConvert(b, u.Nodes()...)
+		u.sealsPass.Store(b.level < level.Five) // No writer is ready before the checkpoint that begins the archive.
 		u.check(u.Start(u.ctx()))
 		u.finish()
 	})
