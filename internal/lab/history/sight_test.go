@@ -69,6 +69,24 @@ func TestARepeatedDeleteFromARollupTakesItsSeriesFromEveryTable(t *testing.T) {
 	})
 }
 
+// At level 6 the delete misses the raw file, since its rollup has none left in the window that it cuts.
+func TestTheRaiseFinishesADeleteThatLeftItsPointsInARawFile(t *testing.T) {
+	const history = "level 6\nwrite raw a@-69m59s b@-69m59s a@-62m\nrollup raw t1 2s 0s\nsettle\nretain t1 10s\nretain raw 66m\nsleep 5s\ndelete t1 -70m -69m58.5s turbine=a\nsettle"
+	for steps, want := range map[string]int{history: 1, history + "\nraise\nsettle": 0} {
+		afterPlaying(t, steps, func(p *player) {
+			held := 0
+			for _, file := range must(p.node.files(raw)) {
+				if slices.ContainsFunc(must(p.pointsIn(file.Key)), func(p meaning.Point) bool { return p.Serial == 1 }) {
+					held++
+				}
+			}
+			if held != want {
+				t.Errorf("%d live files hold the deleted point, after\n%s", held, strings.Join(p.Trace, "\n"))
+			}
+		})
+	}
+}
+
 const oldDelete = "level 2\nrollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\nretain raw 2s\nsleep 5s\ndelete raw -1h 1h turbine=a\nraise\nsettle"
 
 // The raise to level 3 freezes a window of a cleared rollup over a point that came after the expiry there.
