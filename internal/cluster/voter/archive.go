@@ -83,9 +83,9 @@ func (l appliedLog) Contradicts(saved model.Position) bool { return l.contradict
 // archived returns the index up to which the applied log is known to be in the archive.
 func (c *Core) archived() uint64 { return c.archive.End().Through(appliedLog{c}) }
 
-// archives is false only while this writer has no state, or one that is yet to be converted.
+// archives is false only while this writer has no state, or awaits a conversion from a level that had no archive.
 func (c *Core) archives() bool {
-	if c.roster.Level >= level.Served {
+	if c.roster.Level >= level.Five {
 		c.startArchive()
 	}
 	return c.archive.on
@@ -130,7 +130,7 @@ func (c *Core) keepArchive() {
 	a := &c.archive
 	a.schedule.Enter(c.term())
 	end := a.End()
-	if c.roster.Level < level.Served || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
+	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
 		return
 	}
 	if end.Number == 0 && !a.empty {

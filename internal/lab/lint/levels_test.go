@@ -20,6 +20,7 @@ var mayCompareLevels = []string{
 	"internal/state/", "internal/level/",
 	// A conversion.
 	"internal/node/convert.go", "internal/node/take_back.go", "internal/node/storage.go", "internal/node/unarchived.go",
+	"internal/cluster/voter/archive.go",
 	// The source of a restore.
 	"internal/recovery/", "internal/cli/restore.go", "internal/cli/restore_report.go",
 	// Where a command is made.
