@@ -201,7 +201,7 @@ func TestALatePointThatAClearedRollupCouldNeverCountIsRefused(t *testing.T) {
 	check(t, c.clearPolicy("wind", "rollup", ""))
 	c.expire("wind", hour(13), hour(12))
 	lines := fmt.Sprintf("wind,turbine=t2 kw=1 %d\nwind,turbine=t2 kw=1 %d", hour(20).UnixNano(), hour(30).UnixNano())
-	if r := c.offer("/write", lines); r.status != http.StatusBadRequest || !strings.Contains(r.body, "saved 1 of 2") {
+	if r := c.offer("/write?db=grid", lines); r.status != http.StatusBadRequest || !strings.Contains(r.body, "saved 1 of 2") {
 		t.Errorf("got %d %s", r.status, r.body)
 	}
 	c.rollUp("wind", "wind_1d", day)

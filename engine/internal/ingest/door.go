@@ -15,7 +15,7 @@ func doorOf(table string, policy model.Policy, o options) func(at int64) error {
 	if first := origin(policy.Origin); !first.agrees(o.origin) {
 		always = closed("table %q takes points from %s, which those from %s would overwrite: name the same bucket, or another measurement", table, first, o.origin)
 	}
-	if o.origin == "" && policy.Origin != "" {
+	if o.origin == "" && origin(policy.Origin).isBucket() {
 		always = closed("table %q takes points from %s, and the request names no bucket or database: name it", table, policy.Origin)
 	}
 	if policy.Full && o.origin != "" {

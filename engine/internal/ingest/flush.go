@@ -115,7 +115,7 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 		for table := range w.tables {
 			named, first := w.origin, origin(f.catalog.Policy(table).Origin)
 			switch {
-			case named == "" && first != "": // The table has got its bucket since the write passed the door.
+			case named == "" && first.isBucket(): // The table has got its bucket since the write passed the door.
 				return nil, model.Refuse(model.Precondition, "table %q takes points from %s", table, first)
 			case named == "":
 				continue

@@ -31,6 +31,9 @@ func newOrigin(org, bucket, retentionPolicy string) (origin, error) {
 	return origin(spelled), nil
 }
 
+// isBucket tells those that newOrigin spells from what else a table may have, such as the copy of a rollup.
+func (o origin) isBucket() bool { return strings.HasPrefix(string(o), "bucket=") }
+
 // agrees reports whether nothing that both name differs. Only version 2 has organisations.
 func (o origin) agrees(other origin) bool {
 	a, b := string(min(o, other)), string(max(o, other))
