@@ -107,6 +107,8 @@ func (w *writer) publishEpoch(core *voter.Core) {
 // awaitsBucket says why a writer whose bucket answers is not ready, though its Core is. Without the bucket it serves what it can.
 func (w *writer) awaitsBucket() string {
 	switch log := w.node.unchecked.Load(); {
+	case w.node.lack() != "":
+		return w.node.lack()
 	case !w.node.confirmed():
 	case log != nil && log.waiting != "" && !w.bucketFails.Load():
 		return log.waiting

@@ -33,6 +33,8 @@ type history struct {
 	fork model.Position
 	// holders are the ids that have ever made an entry durable.
 	holders map[model.Position][]uint64
+	// ends holds each position at which a log has ended, synced or not.
+	ends map[model.Position]bool
 	// changes are those of clients, by their commands.
 	changes map[string]*Change
 	// archived is the end of the chain in the bucket.
@@ -77,7 +79,7 @@ type Change struct {
 }
 
 func newHistory() history {
-	return history{records: map[string]model.Position{}, holders: map[model.Position][]uint64{}, changes: map[string]*Change{}}
+	return history{records: map[string]model.Position{}, holders: map[model.Position][]uint64{}, ends: map[model.Position]bool{}, changes: map[string]*Change{}}
 }
 
 // found starts the history from the first state that any writer has, which is the founder's.

@@ -104,7 +104,11 @@ func (o observer) Sending(m proto.Message) {
 
 func (o observer) Flushed(core *voter.Core) {
 	c, w := o.c, o.node.writer
-	if o.dead || c.history.forked() {
+	if o.dead {
+		return
+	}
+	c.history.ends[core.Last()] = true
+	if c.history.forked() {
 		return
 	}
 	w.metFence = core.Epoch.Standing() == epoch.Ended

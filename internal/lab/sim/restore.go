@@ -142,7 +142,7 @@ func restoreAtOnce(store bucket.Store) (*recovery.Report, error) {
 // waited for the archive, and that each of its files can be read.
 func (c *Cluster) checkRestored(report *recovery.Report, store *bucket.Memory, waited uint64) {
 	h, source := &c.history, model.Position{Index: report.Source.Index, Term: report.Source.Term}
-	if !h.has(source) && (report.Recovered == 0 || len(h.holders[source]) == 0) {
+	if !h.has(source) && !h.ends[source] && len(h.holders[source]) == 0 {
 		c.violate(Restored, "a restore ends at %v, which was never saved, and is in no survivor's log", source)
 		return
 	}
