@@ -33,7 +33,8 @@ func TestOutsideToolsWork(t *testing.T) {
 		rpc("QueryService/Query", `{"table": "solar", "field": "power"}`).expect(t, 0, "3.5")
 		body, fileID := commit()
 		first := rpc("CatalogService/Commit", body).expect(t, 0, "index", "term")
-		rpc("CatalogService/Commit", body).expect(t, 0, first.out)
+		position, _, _ := strings.Cut(first.out, `"archivedIndex"`) // The archive may have grown since.
+		rpc("CatalogService/Commit", body).expect(t, 0, position)
 		rpc("CatalogService/ListFiles", `{"table": "other", "maxStaleness": "90s"}`).expect(t, 0, fileID)
 		curl("/metrics").expect(t, 0, "keelson_")
 	})
