@@ -38,7 +38,7 @@ func (c cluster) dialAs(role model.Role, id uint64, members roster.Roster, purpo
 	c.check(err)
 	from := peer.Identity{
 		Member: roster.Member{ID: id, Name: "stranger", Role: role, Address: "127.0.0.1:1"},
-		Boot:   strangersBoot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch),
+		Boot:   strangersBoot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch), Bucket: c.Store.InHandshake(),
 	}
 	conn, err := peer.TCP{Credentials: credentials}.Dial(c.ctx(), from, members.Writers()[0], purpose)
 	c.check(err)

@@ -51,7 +51,7 @@ func (r *run) feeds(ctx context.Context) error {
 	fleet, address := make([]standIn, r.Feeds), cluster.processes.Running(model.Reader)[0].Listen
 	for i := range fleet {
 		self := roster.Member{Name: fmt.Sprint("stand-in-", i), Role: model.Reader, Address: address}
-		if fleet[i].conn, err = dialFeed(feeding, self, followers[i%len(followers)]); err != nil {
+		if fleet[i].conn, err = dialFeed(feeding, self, cluster.processes.Store, followers[i%len(followers)]); err != nil {
 			return err
 		}
 		running.Go(func() { fleet[i].ask(feeding, at) })
@@ -89,7 +89,7 @@ func (l *load) measureFeeds(ctx context.Context, name string, fleet []standIn) e
 }
 
 // dialFeed opens a feed from a writer of a cluster that has never been restored.
-func dialFeed(ctx context.Context, member roster.Member, writer *local.Node) (peer.Conn, error) {
+func dialFeed(ctx context.Context, member roster.Member, store local.Store, writer *local.Node) (peer.Conn, error) {
 	var stored struct {
 		Identity struct {
 			ID      uint64 `json:"id,string"`
@@ -103,7 +103,7 @@ func dialFeed(ctx context.Context, member roster.Member, writer *local.Node) (pe
 	if err != nil {
 		return nil, err
 	}
-	self := peer.Identity{Member: member, Boot: rand.Uint64() >> 1, Cluster: stored.Identity.Cluster + "/1"}
+	self := peer.Identity{Member: member, Boot: rand.Uint64() >> 1, Cluster: stored.Identity.Cluster + "/1", Bucket: store.InHandshake()}
 	self.ID = rights.LearnerID(self.Boot)
 	return peer.TCP{}.Dial(ctx, self, roster.Member{ID: stored.Identity.ID, Name: writer.Name, Role: model.Writer, Address: writer.Listen}, peer.Purpose{Kind: peer.Feed})
 }
@@ -112,7 +112,7 @@ func dialFeed(ctx context.Context, member roster.Member, writer *local.Node) (pe
 func (s *standIn) ask(ctx context.Context, after model.Position) {
 	defer s.conn.Close()
 	const caughtUp = 1 << 40 // No writer keeps its log for a reader at this index.
-	err := s.conn.Send(&peerpb.Subscribe{After: peerpb.NewPosition(after), Patched: after.Index, Form: peerpb.Subscribe_FORM_EFFECTS})
+	err := s.conn.Send(&peerpb.Subscribe{After: peerpb.NewPosition(after), Patched: after.Index, Form: peerpb.Subscribe_FORM_EFFECTS, TakesChunks: true})
 	for seq, pause := uint64(1), rand.N(learner.TickInterval); err == nil && s.conn.Flush() == nil && machine.Sleep(ctx, pause); seq++ {
 		err, pause = s.conn.Send(&peerpb.Ask{Seq: seq, Applied: caughtUp}), learner.TickInterval
 	}
