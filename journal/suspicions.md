@@ -30,3 +30,4 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
 | Adoption | An `adopt` that ran across a power cut once called a file "adopted before" that its own retry seems to have saved. The rows were there. | Not traced |
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
+| Restore | In seeds 1091, 2152 and 2543 of `TestACopyEqualsItsTableAfterGoingBack`, a restore that goes back leaves a window in doubt that the model expects to be whole. No answer is wrong. | In two, a delete had rewritten a file with points of the future, which then looks new. In the other, the backup is from the cluster's first instant. |
