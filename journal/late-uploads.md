@@ -23,6 +23,8 @@ A job can no longer repeat an upload while the log has no majority, but it could
 
 **A race that the design opens.** A compactor can reserve a key after the leader has sealed its claim's keys, and before the claim is closed. So an end says how many keys its sender sealed, and is refused if there are more.
 
+Seed 575 of the restores found another. An upload was answered while its copy's key was being reserved, the job landed, and only then was the copy handed to the bucket's client, with a context that had ended. A copy now looks at its context after it has recorded its key.
+
 **The check.** The simulator takes each upload that the bucket has not stored for one that is still on its way. No DELETE may name its key, and no job may end and leave that key free.
 The old design broke that in its first seed, though its seal usually followed in time. Two planted bugs keep it honest: copies that share a key, and a landing that leaves no remainder.
 

@@ -51,10 +51,11 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 	if w.keepsCopiesApart(job) {
 		store = store.Apart(func(ctx context.Context) (string, error) {
 			key, err := w.reserveCopy(ctx, job, o.shard)
-			if err == nil {
-				use(key)
+			if err != nil {
+				return "", err
 			}
-			return key, err
+			use(key)
+			return key, ctx.Err() // If the call has ended meanwhile, its job may have landed without knowing of this key.
 		})
 	}
 	use(o.key)

@@ -18,4 +18,4 @@ The cancelled request itself left no trace, so it is inferred. A connection that
 **Tests.** `TestASealForARequestThatTheBucketNeverSawIsNoGarbage` swallows one of each upload's two requests, and announces no fault. Under the old check it failed on 9 seals. Four new planted records must fail: one with no line, and those whose line is of another key, of another node, or of the seal itself.
 A build that sealed every job's key failed the original test on 93 seals. The unchanged build passed it twice.
 
-**Since removed.** [Nothing is sealed after a delete any more](../late-uploads.md), so the checker needs neither the log nor the allowance.
+**Since removed.** [Nothing is sealed after a delete any more](../late-uploads.md), so the checker needs neither the log nor the allowance. The test now waits for the seal at the swallowed request's own key.
