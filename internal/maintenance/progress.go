@@ -179,6 +179,15 @@ func (p *progress) abandonStalled(job *logpb.Job) {
 	}
 }
 
+// abandonProbe ends the attempt at the probe, if one is under way.
+func (p *progress) abandonProbe() {
+	for s := range p.own {
+		if s.what == theProbe {
+			s.abandon()
+		}
+	}
+}
+
 // abandonCalls ends the calls to the executor that have stalled for so long, and whose jobs are picked.
 func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*logpb.Job) bool) {
 	before := p.runtime.Now().Add(-stalledFor)

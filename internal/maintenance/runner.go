@@ -14,6 +14,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
+// theProbe names the step that waits for the store to pass.
+const theProbe = "the probe of the bucket"
+
 const (
 	// probeTime is the extra time for a probe's round trips.
 	probeTime    = 2 * time.Second
@@ -100,12 +103,15 @@ func onlyUnfit(err error) error {
 func (w *Runner) awaitProbe(ctx context.Context, progress *progress) error {
 	attempts, abandon := context.WithCancel(ctx) // They are abandoned only once another probe has passed.
 	defer abandon()
-	step := progress.add(&step{what: "the probe of the bucket", abandon: abandon}, probeTime)
+	step := progress.add(&step{what: theProbe, abandon: abandon}, probeTime)
 	defer step.end()
 	for !w.probed.Load() {
 		err := w.probe(attempts)
-		if err == nil || errors.Is(err, bucket.ErrUnfit) {
+		if errors.Is(err, bucket.ErrUnfit) {
 			return err
+		}
+		if w.probed.Load() {
+			break
 		}
 		step.fail(err)
 		if err := w.deps.Runtime.Sleep(ctx, probePause); err != nil {
@@ -127,8 +133,12 @@ func (w *Runner) probe(ctx context.Context) error {
 	_, err := machine.Hedge(ctx, w.deps.Runtime, hedging, func(ctx context.Context, _ int) (none struct{}, _ error) {
 		return none, bucket.ProbeAndWarn(ctx, w.deps.Runtime, w.deps.Bucket.As(transfer.Control).Once(), w.deps.Node, w.deps.Logger)
 	})
-	if err == nil {
-		w.probed.Store(true)
+	if err != nil {
+		return err
 	}
-	return err
+	w.probed.Store(true)
+	if leader := w.leading.Load(); leader != nil { // It would wait for a probe of its own, which began later.
+		leader.abandonProbe()
+	}
+	return nil
 }
