@@ -115,7 +115,7 @@ func TestReadersAndCompactorsThatDieAreMissedAndThoseThatLeaveAreNot(t *testing.
 		}
 		return err
 	})
-	c.try("status", "--url", leader.URL()).expect(t, 3, "2 of 2 readers", "1 problem")
+	c.awaitStatus(leader, 3, "2 of 2 readers", "1 problem") // A busy host can make the writer sick for a while.
 	for _, reader := range readers {
 		c.check(reader.Restart())
 	}
@@ -124,7 +124,8 @@ func TestReadersAndCompactorsThatDieAreMissedAndThoseThatLeaveAreNot(t *testing.
 
 func TestHistoryHasTransfersAndChangesOfWriters(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Writers: 3})
+	// If a pause of the host gave the lead to that writer first, there would be no transfer.
+	c := start(t, local.Config{Writers: 3, Flags: []string{"--min-silence", "1s"}})
 	others := c.writersBut(c.leader())
 	c.keelson("transfer", others[0].Name)
 	c.keelson("member", "remove", others[1].Name)
