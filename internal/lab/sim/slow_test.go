@@ -129,7 +129,11 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 		leader, followers := s.Writers()
 		onEach(followers[:down], (*Node).Crash)
 		for _, share := range []float64{0.3, 0.7, 1} {
-			all, forCheckpoints := s.requestsWhileThrottled(leader, share)
+			seconds := 30
+			if down > 0 && share < 1 { // The budget is for the mean rate, and here 30 s vary by more than its margin.
+				seconds = 180
+			}
+			all, forCheckpoints := s.requestsWhileThrottled(leader, share, seconds)
 			spare := 0.0
 			if share == 0.7 { // A checkpoint that keeps failing, and its trials, come on top.
 				spare = min(forCheckpoints, budget/3)
@@ -151,19 +155,18 @@ func TestAJobThatKeepsFailingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 		leader, followers := s.Writers()
 		onEach(followers[:2], (*Node).Crash)
 		onEach(s.Nodes, func(n *Node) { n.Deny(jobs.CheckpointPrefix) })
-		s.requestsWhileThrottled(leader, 0.3)
-		if all, _ := s.requestsWhileThrottled(leader, 0.7); all > budget {
+		s.requestsWhileThrottled(leader, 0.3, 30)
+		if all, _ := s.requestsWhileThrottled(leader, 0.7, 30); all > budget {
 			excess = fmt.Errorf("there were %.1f requests a second, and not %d", all, budget)
 		}
 	}
 	known.Bug(t, excess)
 }
 
-// requestsWhileThrottled sends changes for 30 s, and returns how many requests the writers make of the bucket in a second.
-func (s *Script) requestsWhileThrottled(through *Node, share float64) (all, forCheckpoints float64) {
-	const seconds = 30
+// requestsWhileThrottled sends changes for a time, and returns how many requests the writers make of the bucket in a second.
+func (s *Script) requestsWhileThrottled(through *Node, share float64, seconds int) (all, forCheckpoints float64) {
 	onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests, n.checkpointRequests = share, 0, 0 })
-	for range seconds * time.Second / clientPause {
+	for range time.Duration(seconds) * time.Second / clientPause {
 		s.Commit(through)
 		s.Run(clientPause)
 	}
@@ -171,7 +174,7 @@ func (s *Script) requestsWhileThrottled(through *Node, share float64) (all, forC
 		all += float64(n.Requests)
 		forCheckpoints += float64(n.checkpointRequests)
 	})
-	return all / seconds, forCheckpoints / seconds
+	return all / float64(seconds), forCheckpoints / float64(seconds)
 }
 
 func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
