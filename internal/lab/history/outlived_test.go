@@ -137,11 +137,12 @@ func (o *operator) outlive(restores int, latePoint bool) error {
 		return o.send(values, lines)
 	}
 	retain := func() error { return o.order("SetRetention", fields{"table": wind, "keep": "600s"}) }
-	erase := func(table string, reached ...string) func() error {
+	// A delete reaches every rollup, whichever table it names.
+	erase := func(table string) func() error {
 		return func() error {
 			turbine := oneOf(o.rand, turbines...)
-			for _, rollup := range reached {
-				maps.DeleteFunc(want[rollup], func(r reading, _ int) bool { return r.turbine == turbine && r.second < 4 })
+			for _, points := range want {
+				maps.DeleteFunc(points, func(r reading, _ int) bool { return r.turbine == turbine && r.second < 4 })
 			}
 			request := o.over(table, meaning.Span{From: origin, To: origin + window})
 			request["tags"] = fields{"turbine": turbine}
@@ -149,9 +150,9 @@ func (o *operator) outlive(restores int, latePoint bool) error {
 			return o.order("Delete", request)
 		}
 	}
-	eraseRaw := erase(wind, "fine", "coarse", "beside")
+	eraseRaw := erase(wind)
 	anyErase := func() func() error {
-		return oneOf(o.rand, wait, eraseRaw, erase("fine", "fine", "coarse"), erase("beside", "beside"))
+		return oneOf(o.rand, wait, eraseRaw, erase("fine"), erase("beside"))
 	}
 	restore := func() error { return o.loseDisks(0) }
 	writeLate := func() error {
