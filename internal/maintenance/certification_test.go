@@ -25,6 +25,15 @@ type oldFormat struct {
 	asked    map[model.ID]int
 	// outage is what each read fails with, unless it is nil.
 	outage error
+	// unwritable is the same for each rewrite.
+	unwritable error
+}
+
+func (o *oldFormat) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	if o.unwritable != nil {
+		return model.Output{}, o.unwritable
+	}
+	return o.spanDoubter.Rewrite(ctx, objects, inputs)
 }
 
 func (o *oldFormat) LacksChecksums(_ context.Context, _ model.Objects, file *model.File) (bool, error) {
@@ -95,6 +104,29 @@ func TestThePassOverOldFilesGoesOnAfterAnOutage(t *testing.T) {
 		old.outage = nil
 		c.equal("obstacles", len(certify()), 0)
 		c.checkSealed(old, 100)
+	})
+}
+
+// The operator is told to run what the finish prints, and drop-file takes that word.
+func TestNoSoundOldFileIsOfferedForDropping(t *testing.T) {
+	withOldFiles(t, 1, func(c *cluster, old *oldFormat, certify func() []string) {
+		offers := func(cause, command string) bool {
+			obstacles := strings.Join(certify(), "\n")
+			c.equal("it names the cause", strings.Contains(obstacles, cause), true)
+			return strings.Contains(obstacles, command)
+		}
+		old.outage = errors.New("the bucket is down")
+		c.equal("a file that was not read is offered", offers("the bucket is down", "drop-file"), false)
+
+		old.outage, old.unwritable = nil, errors.New("the bucket is full")
+		c.equal("a file that was not rewritten is offered", offers("the bucket is full", "drop-file"), false)
+
+		old.outage = model.ErrNoObject
+		c.equal("a lost file is offered", offers(model.ErrNoObject.Error(), "drop-file"), true)
+		c.equal("its object, if put back, would be deleted", offers(model.ErrNoObject.Error(), "--damaged"), false)
+
+		old.outage = model.Refuse(model.Invalid, "its footer is wrong")
+		c.equal("an unsound file is offered", offers("its footer is wrong", "--damaged"), true)
 	})
 }
 

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -63,14 +64,29 @@ func (c *certifier) certify(ctx context.Context, file model.File) error {
 		return nil
 	}
 	unsealed, err := c.examine(ctx, file)
+	cure := cureOf(file, err)
 	if unsealed {
 		err = c.seal(ctx, file)
 	}
 	if err == nil || !c.matters(file) {
 		return nil
 	}
-	return fmt.Errorf("table %q has an old file that is unsound or cannot be read (%w): finish again once that is mended, or give its rows up with `%s`",
-		file.Table, err, hint.Command("drop-file", file.Table, model.ObjectKey(file.Key), "--damaged"))
+	if cure == "" {
+		return fmt.Errorf("table %q has an old file that could not be checked or rewritten (%w): finish again once that is mended", file.Table, err)
+	}
+	return fmt.Errorf("table %q has an old file that is unsound or lost (%w): put the right object back, or give its rows up with `%s`", file.Table, err, cure)
+}
+
+// cureOf returns the command that gives a file up, but only if reading it has shown the fault to be the file's own.
+// Any other may be the bucket's, and the command would then destroy sound rows.
+func cureOf(file model.File, reading error) string {
+	switch key := model.ObjectKey(file.Key); {
+	case errors.Is(reading, model.ErrNoObject):
+		return hint.Command("drop-file", file.Table, key)
+	case model.ReasonOf(reading) == model.Invalid:
+		return hint.Command("drop-file", file.Table, key, "--damaged")
+	}
+	return ""
 }
 
 // matters is false of a file that is no longer live, or that a drop has hidden.
