@@ -28,6 +28,8 @@ type unfinished struct {
 	cluster
 	// expired are the points that only the rollups count, and raw those that the raw table shows.
 	expired, raw []point
+	// late are those of raw that have yet to be rolled up.
+	late []point
 	// deleted is the index of the pending delete.
 	deleted uint64
 	release func()
@@ -60,6 +62,7 @@ func leaveUnfinished(t *testing.T, b builds) *unfinished {
 
 	rollups, late := hold("data/wind_1m/"), readings(hoursAgo(3).Add(30*time.Minute), 5)
 	u.write("wind", late)
+	u.late = late
 	rewrites := hold("data/wind/")
 	u.release = func() { rollups(); rewrites() }
 	u.raw = butFor("north", slices.Concat(u.raw, late))
@@ -89,7 +92,7 @@ func (u *unfinished) erase(turbine string, from time.Time) uint64 {
 	return saved.Msg.Index
 }
 
-// awaitRemoved waits until a delete says that no live file holds its rows. Every table must be right by then.
+// awaitRemoved waits until a delete says that no live file holds its rows. No table may count them by then.
 func (u *unfinished) awaitRemoved(index uint64) {
 	u.t.Helper()
 	cl := u.client()
@@ -103,7 +106,13 @@ func (u *unfinished) awaitRemoved(index uint64) {
 	all := slices.Concat(u.expired, u.raw)
 	u.check(holdsExactly(u.ctx(), cl, "wind", time.Second, u.raw))
 	u.check(holdsExactly(u.ctx(), cl, "wind_1m", time.Minute, all))
-	u.check(holdsExactly(u.ctx(), cl, "wind_1h", time.Hour, all))
+	// The delete may finish a moment before the late points of other series have climbed to the top of the chain.
+	prompt := slices.DeleteFunc(slices.Clone(all), func(p point) bool { return slices.Contains(u.late, p) })
+	if holdsExactly(u.ctx(), cl, "wind_1h", time.Hour, prompt) != nil {
+		u.check(holdsExactly(u.ctx(), cl, "wind_1h", time.Hour, all))
+	}
+	u.awaitChain(cl, all)
+	u.late = nil
 }
 
 // finish raises the level with the work still undone, and checks that it all lands under the new rules.

@@ -32,9 +32,10 @@ func TestKnownHistories(t *testing.T) {
 	}
 }
 
+// Those in the folder of level 7 need its record of a delete.
 func TestKnownHistoriesAtLevel6(t *testing.T) {
 	need.Long(t)
-	for _, pattern := range []string{"testdata/*.txt", "testdata/level?/*.txt"} {
+	for _, pattern := range []string{"testdata/*.txt", "testdata/level[2-6]/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
 			if h.level().NeedsConversion() {
 				return
