@@ -133,6 +133,9 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
 			continue
 		}
+		if u.job == nil && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
+			return lead.Pass{}, nil
+		}
 		got, took := w.try(ctx, u)
 		t.ended = runtime.Now()
 		// Of many trials on a bucket that throttles all, one is bound to go well.
@@ -149,16 +152,17 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	return lead.Pass{}, nil
 }
 
+// findsGateOpen reads the head anew. If that fails, so does the rehearsal.
+func (w *Runner) findsGateOpen(ctx context.Context) bool {
+	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	w.trials.head, _, _ = layout.ReadHead(ctx, w.deps.Bucket.As(transfer.Control))
+	return gateIsOpen(w.trials.head, w.deps.Replica.View())
+}
+
 // try fails once a run is silent or denied, most requests are refused, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
 func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Duration) {
 	r := w.newRehearsal()
-	if u.job == nil {
-		reading, cancel := r.Runtime.WithTimeout(ctx, stallAfter)
-		w.trials.head, _, _ = layout.ReadHead(reading, w.deps.Bucket.As(transfer.Control)) // If that fails, so does the rehearsal.
-		if cancel(); gateIsOpen(w.trials.head, r.Replica.View()) {
-			return got, 0
-		}
-	}
 	for began, rounds := r.Runtime.Now(), 1; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); rounds++ {
 		r.width = min(r.width, max(narrow, passingRuns-got.succeeded))
 		r.offers = min(r.offers, max(0, passingRuns-got.succeeded-r.width))

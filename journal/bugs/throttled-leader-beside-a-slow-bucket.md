@@ -14,3 +14,6 @@ And a slow follower's trial has so few runs that no number of the leader's failu
 **A wrong guess.** We first blamed a recent change to the pace of throttled followers. Both seeds failed without it too.
 
 **Test.** `TestAThrottledLeaderGivesWayToWritersOnASlowBucket`. The second case has only its seed.
+
+**A third case.** Other changes drew new times, and one seed was 10.2 s late. The followers had read the head just as the leader's job began to fail at the gate, found nothing late yet, and then rested for 2 s as if they had tried it.
+Such a look now earns no rest. Of 120 seeds, 45 took 6.5 s or more before and 18 do now; 4 took 9.5 s or more, and 1 does. So the worst is still only just within the promise, or just outside it.
