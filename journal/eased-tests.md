@@ -78,7 +78,7 @@ Each now holds every seed to what the design gives, and each open bug has a test
 | `ASickWriterWithTheOnlyFullLogStillStands` | 38 ms. `AChangeWaitsForOneCallAfterAStraggler` holds 30 with calls of 7 ms. | Yes, by 8 ms | `AFollowerThatFallsSilentDelaysNoChangeByMoreThanAHandover` |
 | `OnlyALeadersOwnPausesLengthenTheWaitForIt` | No term. Each pause begins at a heartbeat. | No | `APauseJustShortOfTheWaitCostsNoTerm` |
 | `AShortPauseCostsNoTermOnDisksThatTakeSeconds` | No term, unless a third of each follower's usual sync was shorter than the pause | Only in that case | `APauseOfUnderASecondCostsNoTermOnSlowDisks` |
-| `PausesThatAllWritersShareSoonCostNoTerm` | One term, where it was three. The leader's first pause waits until most writers have had one. | The limit is tighter, and the order kinder | `PausesThatFollowTheLeadSoonCostNoTerm` |
+| `PausesThatAllWritersShareSoonCostNoTerm` | Three terms, as promised. The leader's first pause waits until most writers have had one. A limit of one term held in 49 seeds, and then failed with two. | The order is kinder | `PausesThatFollowTheLeadSoonCostNoTerm` |
 | `AStarvedHostSoonCostsNoTerm` | Three terms in all, or four if a successor was paused before its predecessor woke, as in 50 of 400 seeds. One may follow the first 2 s. | Yes, by those two allowances | The same |
 | `ThrottlingKeepsTheRequestsWithinTheirBudget` | The budget. At seven refusals in ten, the requests for checkpoints come on top, up to a third. | By those requests, which were under 0.5 a second in six seeds | `AJobThatKeepsFailingKeepsTheRequestsWithinTheirBudget` |
 

@@ -308,7 +308,7 @@ func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
 				}
 				pauseFor(s, n, pause)
 			}
-			atMost(t, "new terms", int(s.View().Position().Term-term), 1)
+			atMost(t, "new terms", int(s.View().Position().Term-term), 3)
 		})
 	}
 }

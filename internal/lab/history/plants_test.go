@@ -94,7 +94,7 @@ var plants = []plant{
 		{rules + "retention.go", "grain := max(1, int64(t.Grain))", "grain := int64(1)"},
 	}},
 	{"a write lands after its client has gone", "never saved", []edit{
-		{"txn/commit.go", "case slices.ContainsFunc(members, func(m member) bool { return m.unwanted(now) != nil }):", "case len(members) == 1 && members[0].unwanted(now) != nil:"},
+		{"txn/commit.go", "case anyUnwanted(members, now):", "case len(members) == 1 && anyUnwanted(members, now):"},
 	}},
 	{"a backup holds no object", "nobody touched", []edit{
 		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},
