@@ -30,4 +30,7 @@ It used to lint, then run `e2e/faults` alone, and only then start the simulation
 
 To split a package's tests over several processes would have overlapped the serial ones with no edit. It was not built, since it would help only CI.
 
+A whole run then took 1,466 s at load averages of 100 to 210. Lint ended at 411 s, the fault tests at 496 and all other real processes at 595.
+The rest was the simulations, which at idle priority got few cores from the developers' own work. So the aim of 15 minutes on a machine with nothing else to do has not been measured.
+
 **What went wrong.** The first run of the lanes ended after 13 minutes with a full disk. Each planted bug adds its builds to Go's cache, as each developer's changes did.
