@@ -32,8 +32,25 @@ In simulated time, on a narrow store, two and ten times what fits get 96% of it 
 A write that had its place while its client was there undoes nothing, whenever it lands. So it need not be taken out of its flush. But a hang-up from before the place may be seen a little after it, so one that is seen within 1 s still has the flush built again.
 Under overload clients leave after 5 s, and cost nothing. Once all have left, the upload is given up.
 
+## A store that is slow whatever it is sent
+
+At first any flush of over 2 s began the bound. A tester put a writer on a store whose calls took 1 to 3 s: it refused 137 of 233 steady writes and 95 of a burst of 100, where the last release had saved all.
+One table that hung cost the others 34 of 100 writes in simulated time, when all agents sent at once.
+
+So only a flush of over 4 s begins the bound, and none does while the writer holds less than it confirms in 2 s. A bound that an outage began ends once it leaves time for under three writes at once.
+
+| Option | What was wrong with it |
+|---|---|
+| Begin at 4 s, as chosen | A flood is taken for twice as long. At twice what a narrow store takes, 29 writes time out before the bound is learned, where none did. At ten times it is 200, where it was 100. The case above takes 29 s. Afterwards as much is saved as before. |
+| End the bound only after a slow write that was alone in the least room | That passed in simulated time. On real processes the room stayed at about four writes, and over half were refused. |
+| End it again every 30 s | Writes that each need 3 s of a narrow store look the same. Of 40 that fit, 29 were saved, against 37 if it never ends. With a wait of 2 minutes after a mistake it is 35. |
+| Excuse a slow flush that a later one as large has overtaken | With uploads of 0.1 to 3 s, refusals fell from 23 of 60 to 2. But bytes of text say little of a file's size, so a flood could be excused by another sender's flushes. That was reasoned, and not tried. |
+| Time a small request to the store | Not built. On a store with one queue it waits as long as the uploads do. |
+
 ## What is left
 
-- A flood that meets a writer with no bound is taken for its first 2 s. At ten times what a narrow store takes, those 100 writes time out.
+- A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.
 - Senders share the room, and not the line for a core or the link. So a flood still slows the others.
-- A store on which every upload takes over 2 s, however small, keeps the room at its least: 64 KiB and one large write.
+- A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
+- With uploads of 0.1 to 3 s, the bound from an outage stayed in 3 of 12 simulated runs. That is a known issue.
+- An outage looks like a narrow store. So the first burst after one of over 4 s is refused in part: 20 of 100 writes in one run, and none of the next burst.

@@ -32,13 +32,13 @@ func (f *flusher) flush(writes []write) {
 		for _, i := range draft.Writes {
 			wanted = append(wanted, writes[i])
 		}
-		defer timeFlush(wanted)()
+		defer timeFlush(ctx, wanted)()
 		return f.build(ctx, draft, wanted)
 	})
 }
 
 // timeFlush tells the writes' tickets how long they take to be encoded and uploaded.
-func timeFlush(writes []write) (end func()) {
+func timeFlush(ctx context.Context, writes []write) (end func()) {
 	var tickets []*ticket
 	var bytes int64
 	for _, w := range writes {
@@ -49,9 +49,15 @@ func timeFlush(writes []write) (end func()) {
 	if len(tickets) == 0 {
 		return func() {}
 	}
-	began, late := time.Now(), tasks.After(slowFlush, func() { tickets[0].room.overdue(tickets) })
+	began, room := time.Now(), tickets[0].room
+	slow := tasks.After(slowFlush, func() { room.underWay(tickets, slowFlush) })
+	late := tasks.After(lateFlush, func() { room.underWay(tickets, lateFlush) })
 	return func() {
+		slow.Stop()
 		late.Stop()
+		if ctx.Err() != nil {
+			room.givenUp(tickets, time.Since(began))
+		}
 		for _, t := range tickets {
 			t.flushed(bytes, time.Since(began))
 		}

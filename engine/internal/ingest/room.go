@@ -13,6 +13,9 @@ const (
 	// A write is slow if its flush takes over slowFlush to be encoded and uploaded, or if it waits over slowCore for
 	// a core. The rest of its time is the log's and the pause before a flush, which fewer points would not shorten.
 	slowFlush, slowCore = 2 * time.Second, time.Second
+	// While the room has no bound, only a flush of over lateFlush is slow. Telegraf can still be answered after a
+	// shorter one, and a store may take that long for an upload of any size.
+	lateFlush = 4 * time.Second
 	// leastRoom is what a writer may hold that has confirmed nothing.
 	leastRoom = 64 << 10
 	// A quick write widens the room by at most this share of its size. The first flushes on an empty link are all quick.
@@ -21,6 +24,10 @@ const (
 	shareOfFree = 4
 	// The room has no bound once no write has been slow or refused for this long. That outlasts an agent's wait for its next attempt.
 	pressureMemory = 30 * time.Second
+	// A bound that leaves time for under fewestWrites at once is taken to be in vain.
+	fewestWrites = 3
+	// A bound that returns within mistakeShows of being lifted is not lifted again for mistakeMemory.
+	mistakeShows, mistakeMemory = 3 * lateFlush, 2 * time.Minute
 	// turnMemory is how long a sender that was refused is expected back.
 	turnMemory = 2 * time.Second
 )
@@ -36,6 +43,8 @@ type room struct {
 	// size holds only within pressureMemory of pressed.
 	size    int64
 	pressed time.Time
+	// lifted is when a bound was last found to be in vain, and mistaken when one last had to return soon after that.
+	lifted, mistaken time.Time
 	// confirmed counts all bytes that ever were.
 	confirmed int64
 	// held adds up what the tickets are charged, and bySender their bytes.
@@ -63,10 +72,13 @@ type ticket struct {
 	confirmedBefore int64
 	// heldBefore is what the room then held, if it had a bound.
 	heldBefore int64
+	// beside is what the room then held in any case.
+	beside int64
 	// coreWait and flushTime are what it has taken so far.
 	coreWait, flushTime time.Duration
 	// flushBytes counts the writes of its last flush.
 	flushBytes int64
+	overdue    bool
 	ended      bool
 }
 
@@ -86,7 +98,7 @@ func (r *room) admit(from sender, bytes int64) (*ticket, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &ticket{room: r, sender: from, bytes: bytes, since: time.Now(), confirmedBefore: r.confirmed}
+	t := &ticket{room: r, sender: from, bytes: bytes, since: time.Now(), confirmedBefore: r.confirmed, beside: r.held}
 	if r.isBound(t.since) {
 		t.heldBefore = min(r.held, r.size)
 	}
@@ -98,6 +110,14 @@ func (r *room) admit(from sender, bytes int64) (*ticket, error) {
 }
 
 func (r *room) isBound(now time.Time) bool { return now.Sub(r.pressed) <= pressureMemory }
+
+// slowAfter returns how long a flush may take now.
+func (r *room) slowAfter() time.Duration {
+	if r.isBound(time.Now()) {
+		return slowFlush
+	}
+	return lateFlush
+}
 
 func (r *room) place(from sender, bytes int64) (inside bool, _ error) {
 	now := time.Now()
@@ -143,6 +163,31 @@ func (r *room) charge(t *ticket, bytes int64) {
 
 func (r *room) shrink(to int64) { r.size, r.pressed = max(to, leastRoom), time.Now() }
 
+// slowedDown answers a slow write with the size that would have been in time. If the writer holds no more than that,
+// the write was slow for a cause of its own, such as a table that hangs, and begins no bound.
+func (r *room) slowedDown(to int64) (shrunk bool) {
+	now := time.Now()
+	if !r.isBound(now) && r.held <= max(to, leastRoom) {
+		return false
+	}
+	if now.Sub(r.lifted) < mistakeShows {
+		r.mistaken = now
+	}
+	r.shrink(to)
+	return true
+}
+
+// boundIsInVain reports whether a write has taken long with little beside it, and yet was not late. No bound makes such
+// a store quicker. But the writes may only have been large for a narrow one, and then the bound returns.
+func (r *room) boundIsInVain(t *ticket) bool {
+	now := time.Now()
+	if !r.isBound(now) || now.Sub(r.mistaken) <= mistakeMemory || t.flushTime > lateFlush {
+		return false
+	}
+	writes := 1 + float64(max(t.beside, r.held))/float64(max(t.bytes, leastRoom))
+	return t.flushTime.Seconds()/writes > slowFlush.Seconds()/fewestWrites
+}
+
 // forget lifts the bound.
 func (r *room) forget() {
 	r.mu.Lock()
@@ -157,7 +202,7 @@ func (t *ticket) waitedForCore(wait time.Duration) {
 	t.coreWait += wait
 }
 
-// flushedFor records an attempt to encode and upload the write, in a flush of so many bytes.
+// flushed records an attempt to encode and upload the write, in a flush of so many bytes.
 func (t *ticket) flushed(bytes int64, took time.Duration) {
 	t.room.mu.Lock()
 	defer t.room.mu.Unlock()
@@ -165,16 +210,35 @@ func (t *ticket) flushed(bytes int64, took time.Duration) {
 	t.flushTime += took
 }
 
-// overdue says that the flush of some writes is still under way after slowFlush. To wait for its outcome would be too late.
-func (r *room) overdue(flush []*ticket) {
+// underWay says that the flush of some writes has taken so long, and has not ended. To wait for its outcome would be too late.
+func (r *room) underWay(flush []*ticket, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if took >= r.slowAfter() {
+		r.overdue(flush, took)
+	}
+}
+
+// givenUp says that the clients of a flush have left after it had taken so long.
+func (r *room) givenUp(flush []*ticket, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if took >= slowFlush {
+		r.overdue(flush, took)
+	}
+}
+
+func (r *room) overdue(flush []*ticket, took time.Duration) {
 	largest := slices.MaxFunc(flush, func(a, b *ticket) int { return cmp.Compare(a.bytes, b.bytes) })
-	if largest.ended {
+	if largest.ended || largest.overdue {
 		return
 	}
 	// Flushes that share a store end together, so 2 s may pass with few. A bound that has been learned is only halved.
-	r.shrink(max(r.confirmed-largest.confirmedBefore, largest.heldBefore/2))
+	inTime := float64(r.confirmed-largest.confirmedBefore) * slowFlush.Seconds() / took.Seconds()
+	if !r.slowedDown(max(int64(inTime), largest.heldBefore/2)) {
+		return
+	}
+	largest.overdue = true
 	if r.outside.ticket == nil {
 		r.moveOutside(largest)
 	}
@@ -203,10 +267,13 @@ func (t *ticket) end(saved bool) {
 	}
 	r.confirmed += t.bytes
 	stay := max(time.Since(t.since), time.Millisecond).Seconds()
-	if spare := t.spareTime().Seconds() / stay; spare < 0 {
+	switch spare := t.spareTime(r.slowAfter()).Seconds() / stay; {
+	case r.boundIsInVain(t):
+		r.pressed, r.lifted = time.Time{}, time.Now()
+	case spare < 0:
 		// By Little's law, what was confirmed during its stay is about what the writer held, and stays grow with that.
-		r.shrink(int64(float64(r.confirmed-t.confirmedBefore) * (1 + spare)))
-	} else {
+		r.slowedDown(int64(float64(r.confirmed-t.confirmedBefore) * (1 + spare)))
+	default:
 		// Its flush alone has shown a rate. That brings a small room back in a step or two.
 		shown := float64(t.flushBytes) * spare
 		r.size = max(r.size+int64(float64(t.bytes)*min(spare, mostGain)), int64(shown))
@@ -214,9 +281,9 @@ func (t *ticket) end(saved bool) {
 }
 
 // spareTime returns how much longer the write could have taken without being slow.
-func (t *ticket) spareTime() time.Duration {
+func (t *ticket) spareTime(flushMayTake time.Duration) time.Duration {
 	if t.coreWait < slowCore/10 { // The cores are not the bottleneck.
-		return slowFlush - t.flushTime
+		return flushMayTake - t.flushTime
 	}
-	return min(slowFlush-t.flushTime, slowCore-t.coreWait)
+	return min(flushMayTake-t.flushTime, slowCore-t.coreWait)
 }
