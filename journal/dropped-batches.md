@@ -7,7 +7,7 @@ Testers (models) lost points in four ways with stock settings. So every path to 
 |---|---|---|
 | A connection is evicted from a crowd before its headers are parsed | 400 from net/http, for up to 3% of writes | Fixed. The node closes its side first. |
 | Headers stop in the middle of a line for 10 s | 400 from net/http | Fixed in the same way. Returning the kind of error that net/http ignores would have mended only the first: `bufio` hands over half a line with no error. |
-| A token or certificate has expired | 401 | Fixed on `/write`, with 503. The other versions keep 401: Telegraf keeps its batch there, and programs renew on it. InfluxDB's client libraries drop points on it. |
+| A token or certificate has expired | 401 | Fixed, with 503. Versions 2 and 3 first kept 401, on which Telegraf keeps its batch and a program may renew. But the source of InfluxDB's Go library retries only from 429 up. Such libraries give up within minutes, so the warning before the expiry matters more. |
 | It expires during the request | 503 | Right. |
 | No credential, a forged or revoked one, no right, a foreign `Host` or origin, a token in `p` | 401, 403 | The sender is not rightful, or fails from its first request on. |
 | Over 1,000 names of a table in a request, or names times lines over 2^27 | 400 for the later lines | Fixed. The limits are gone. |

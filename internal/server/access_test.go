@@ -93,9 +93,9 @@ func (s secured) token(right model.Right) string {
 	return token
 }
 
-func TestAnAgentOfInfluxDB1KeepsItsPointsWhileItsTokenIsExpired(t *testing.T) {
-	s := assembleSecured(t)
-	for _, path := range []string{"/write", "/api/v2/write"} {
+func TestAnAgentKeepsItsPointsWhileItsTokenIsExpired(t *testing.T) {
+	s, paths := assembleSecured(t), []string{"/write", "/api/v2/write", "/api/v3/write_lp"}
+	for _, path := range paths {
 		s.Handle("POST "+path, model.IngestRight, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a write was let in") }))
 	}
 	s.serve()
@@ -107,8 +107,11 @@ func TestAnAgentOfInfluxDB1KeepsItsPointsWhileItsTokenIsExpired(t *testing.T) {
 		return req
 	}
 	s.expect(s.plain, write("/write", expired), http.StatusServiceUnavailable, `"error"`, "expired at")
-	s.expect(s.plain, write("/api/v2/write", expired), http.StatusUnauthorized, "expired at")
-	s.expect(s.plain, write("/write", expired+"A"), http.StatusUnauthorized, "damaged")
+	for _, path := range paths {
+		s.expect(s.plain, write(path, expired), http.StatusServiceUnavailable, "expired at")
+		s.expect(s.plain, write(path, expired+"A"), http.StatusUnauthorized, "damaged")
+	}
+	s.expect(s.plain, write(api.ClusterServiceGetStatusProcedure, expired), http.StatusUnauthorized, "expired at")
 }
 
 func TestEachRouteDemandsItsRight(t *testing.T) {

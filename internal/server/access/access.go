@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,9 +130,13 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 	})
 }
 
-// reasonToRefuse has an agent of InfluxDB 1 keep its points until its credential is renewed. It drops them after any 4xx.
+// writePaths take line protocol.
+var writePaths = []string{admit.InfluxWritePath, "/api/v2/write", "/api/v3/write_lp"}
+
+// reasonToRefuse has a sender keep its points while its credential is renewed. InfluxDB's client libraries, and Telegraf's
+// output for version 1, drop them after a 401.
 func reasonToRefuse(r *http.Request, failure error) model.Reason {
-	if r.URL.Path == admit.InfluxWritePath && errors.Is(failure, identity.ErrExpired) {
+	if slices.Contains(writePaths, r.URL.Path) && errors.Is(failure, identity.ErrExpired) {
 		return model.Unreachable
 	}
 	return model.Unauthenticated

@@ -11,7 +11,7 @@ func (p *problems) addExpiry(e identity.Expiry) {
 	kind, remedy := "certificate", "Issue another under the same name."
 	switch {
 	case !e.Certificate:
-		kind, remedy = "token", "Issue another: some of InfluxDB's clients drop points after a 401."
+		kind, remedy = "token", "Issue another: a sender keeps its points for only so long."
 	case e.Role != "":
 		remedy = "Renew it with `keelson issue node " + string(e.Role) + " --out keelson-credentials/" + string(e.Role) + "`."
 	case e.Name == identity.AdminDir:
