@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -23,8 +24,10 @@ const (
 // It changes nothing but by ordinary merges, so level 6 needs no record of it, and its progress is only in memory.
 // Files that are added meanwhile are of level 6, and sound. Only an undo brings old ones back, so the pass begins again after one.
 type Certification struct {
-	// Read counts the files that have been read so far.
-	Read atomic.Uint64
+	// read counts the files that have been read so far.
+	read atomic.Uint64
+	// waiting counts the files whose rewrite another claim or job is in the way of.
+	waiting atomic.Int64
 
 	begun      bool
 	lastSwitch uint64
@@ -33,6 +36,15 @@ type Certification struct {
 	cursor catalog.Cursor
 	// unsound holds the files behind the cursor that have not passed.
 	unsound []model.File
+}
+
+// Progress says how far the pass has come, and why it may be standing still.
+func (p *Certification) Progress() string {
+	progress := fmt.Sprintf("has read %d", p.read.Load())
+	if waiting := p.waiting.Load(); waiting > 0 {
+		progress += fmt.Sprintf("; another merge or job holds %d of them, and the claim of a node that has died takes 2 minutes or more to run out", waiting)
+	}
+	return progress
 }
 
 // Holds reports whether what the pass has found is still true of a view. It must not be called during Certify.
@@ -47,7 +59,7 @@ func (w *Runner) Certify(ctx context.Context, log Log, member uint64, p *Certifi
 		p.begun, p.lastSwitch = true, view.Jobs().LastSwitch()
 		p.tables, p.cursor, p.unsound = slices.Collect(view.Catalog().Tables()), catalog.Cursor{}, nil
 	}
-	if c := w.newCertifier(log, member); c != nil {
+	if c := w.newCertifier(log, member, &p.waiting); c != nil {
 		obstacles = p.walk(ctx, c)
 	}
 	view := w.deps.Replica.View()
@@ -94,7 +106,7 @@ func (p *Certification) settle(ctx context.Context, c *certifier, suspects []mod
 	findings := make([]error, len(suspects))
 	_ = machine.Each(c.Runtime, suspects, func(i int, file model.File) error {
 		findings[i] = c.certify(ctx, file)
-		p.Read.Add(1)
+		p.read.Add(1)
 		return nil
 	})
 	for i, finding := range findings {

@@ -140,3 +140,20 @@ func TestOldFilesAreSealedBesideMergesAndDeletes(t *testing.T) {
 		c.checkSealed(old, 59)
 	})
 }
+
+func TestThePassSaysThatItWaitsForTheClaimOfADeadWriter(t *testing.T) {
+	withOldFiles(t, 1, func(c *cluster, old *oldFormat, _ func() []string) {
+		dead := c.writer("dead", forwarding, using(old))
+		claimer := newWorker(dead.runner.deps, dead, dead.runner.calls)
+		_, _, err := claimer.claimMerge(c.ctx, model.RewriteTask{Inputs: c.files("a"), Budget: model.Budget{Files: 1}}, dead.member, 0)
+		c.equal("the claim's error", err, nil)
+
+		next, pass, found := c.writer("next", forwarding, using(old)), new(Certification), make(chan []string)
+		go func() { found <- next.runner.Certify(c.ctx, next, next.member, pass) }()
+		time.Sleep(time.Minute + claimPause/3)
+		c.equal("it names the claim", strings.Contains(pass.Progress(), "holds 1 of them"), true)
+		c.equal("obstacles", len(<-found), 0)
+		c.equal("the progress", pass.Progress(), "has read 3")
+		c.checkSealed(old, 1)
+	})
+}

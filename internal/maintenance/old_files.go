@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
@@ -36,16 +37,17 @@ type certifier struct {
 	reader  oldFileReader
 	member  uint64
 	sealing machine.Semaphore
+	waiting *atomic.Int64
 }
 
 // newCertifier returns nil unless the executor can have old files.
-func (w *Runner) newCertifier(log Log, member uint64) *certifier {
+func (w *Runner) newCertifier(log Log, member uint64, waiting *atomic.Int64) *certifier {
 	reader, ok := guard.As[oldFileReader](w.deps.Executor)
 	if !ok {
 		return nil
 	}
 	c := &certifier{worker: newWorker(w.deps, log, w.calls), reader: reader, member: member, sealing: w.deps.Runtime.NewSemaphore(sealsAtOnce)}
-	c.resent = true
+	c.resent, c.waiting = true, waiting
 	return c
 }
 
@@ -121,11 +123,18 @@ func (c *certifier) seal(ctx context.Context, file model.File) error {
 		if model.ReasonOf(err) != model.Conflict || c.Runtime.Now().Sub(began) > executeLimit {
 			return err
 		}
-		if err := c.Runtime.Sleep(ctx, claimPause); err != nil {
+		if err := c.pause(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// pause counts a file as waiting until its next claim.
+func (c *certifier) pause(ctx context.Context) error {
+	c.waiting.Add(1)
+	defer c.waiting.Add(-1)
+	return c.Runtime.Sleep(ctx, claimPause)
 }
 
 func (c *certifier) merge(ctx context.Context, file model.File) error {

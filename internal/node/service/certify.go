@@ -38,7 +38,7 @@ func (s *Service) CertifyOldData(ctx context.Context) (obstacles []string, _ err
 	case obstacles = <-c.findings:
 		c.findings = nil
 	case <-time.After(certifyPatience):
-		return nil, model.Refuse(model.Conflict, "%s is checking the files of earlier releases, and has read %d", s.Status().Self.Name, c.pass.Read.Load())
+		return nil, model.Refuse(model.Conflict, "%s is checking the files of earlier releases, and %s", s.Status().Self.Name, c.pass.Progress())
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
