@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -43,5 +44,38 @@ func TestTheFinishWaitsForNewsOfALearner(t *testing.T) {
 	r.check(err)
 	if first.Msg.Level != uint32(level.Newest) || again.Msg.Index != first.Msg.Index || r.getStatus().AppliedIndex != first.Msg.Index {
 		t.Errorf("the finish gave %v, and then %v", first.Msg, again.Msg)
+	}
+}
+
+// From level 7 on such an order has one more field, and the log refuses a known id with other bytes.
+func TestADeleteOrDropThatIsRetriedAcrossTheFinishGetsItsFirstAnswer(t *testing.T) {
+	members, reports := servertest.Rolled()
+	r := startWith(t, members)
+	r.solo.Change(func(s *servertest.Solo) { s.News.Near = reports })
+	load := func() {
+		_, err := r.node.Commit(t.Context(), servertest.Adding("t", 3))
+		r.check(err)
+	}
+	var retries []func()
+	give := func() {
+		for method, span := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
+			load()
+			body := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), span)
+			index := fmt.Sprintf(`"index":"%d"`, r.solo.Replica.Position().Index+1)
+			send := func() { r.maintain(method, body, http.StatusOK, index) }
+			send()
+			retries = append(retries, send)
+		}
+	}
+	give()
+	_, err := api.NewClusterServiceClient(http.DefaultClient, r.url).FinishUpgrade(t.Context(), connect.NewRequest(&api.FinishUpgradeRequest{}))
+	r.check(err)
+	give()
+	load()
+	for _, retry := range retries {
+		retry()
+	}
+	if orders, _ := r.solo.Replica.View().Jobs().OrderCount(); int(orders) != len(retries) {
+		t.Errorf("%d orders were given, and %d are saved", len(retries), orders)
 	}
 }
