@@ -221,7 +221,8 @@ func TestDamageThatLeavesAReleasedFooterConsistentIsFound(t *testing.T) {
 	}
 }
 
-func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
+// withOldMeans has converted a cluster in which only a window of level 2 is left of some numbers and a string.
+func withOldMeans(t *testing.T) withOldData {
 	o := startAtLevel(t, level.Two)
 	at := hoursAgo(5).UnixNano()
 	o.check(o.postLines(o.ctx(), o.leader(), fmt.Sprintf("wind kw=0,rpm=1 %d\nwind kw=10,rpm=2 %d\nwind kw=\"on\" %d\n", at, at+1, at+2)))
@@ -230,6 +231,17 @@ func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
 	o.old("policy", "retention", "wind", "1h", "--yes")
 	o.awaitFileCount("wind", 0)
 	o.convertWriter()
+	return o
+}
+
+func TestARepeatedFinishPrintsTheVouchesThatAreLeft(t *testing.T) {
+	o := withOldMeans(t)
+	o.finish().expect(t, 0, "keelson policy vouch wind --from")
+	known.Bug(t, o.finish().is(0, "keelson policy vouch wind --from"))
+}
+
+func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
+	o := withOldMeans(t)
 	printed := o.finish().expect(t, 0, "is at level 7", "keelson policy vouch wind --from").out
 	for _, table := range []string{"wind", "wind_1m"} {
 		o.influxSays("SELECT mean(kw) FROM "+table, "keelson policy vouch")

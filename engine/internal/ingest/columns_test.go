@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -96,6 +97,21 @@ func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
 		}
 	}
 	n.MustWrite(t, strings.Repeat("m f=1 1\n", 12_000)) // It is over its part's ceiling, and has the node to itself.
+}
+
+// Telegraf's output for version 1 drops its batch after any 4xx, and never sends it in halves.
+func TestAnAgentThatCannotSplitKeepsAWriteThatIsTooLarge(t *testing.T) {
+	n := newFakeNode()
+	n.Budget = budget.New(budget.Config{Heap: 8 << 20})
+	n.Ingest = New(n, n)
+	var dropped error
+	reply := n.Serve(httptest.NewRequest(http.MethodPost, "/write?db=d", strings.NewReader(strings.Repeat("m f=1 1\n", 1<<16))))
+	if reply.Code == http.StatusRequestEntityTooLarge {
+		dropped = fmt.Errorf("sound points get %d %s", reply.Code, reply.Body)
+	} else if reply.Code != http.StatusNoContent {
+		t.Fatalf("%d %s", reply.Code, reply.Body)
+	}
+	known.Bug(t, dropped)
 }
 
 func TestALargeWriteIsNotDroppedForTheMemoryThatOthersHold(t *testing.T) {

@@ -131,6 +131,24 @@ func TestAChangeIsLostIfEveryCopyOfItsBatchIsSpoiled(t *testing.T) {
 	known.Needs(t, known.SomeDiskKeepsAChange, last.lost(t, s.Nodes...))
 }
 
+func TestTheStatusSaysThatEveryCopyOfABatchWasSpoiled(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	setBucket(false, s.Nodes...)
+	last := saveAndSpoil(s, s.Nodes...)
+	s.ExceedPromises()
+	setBucket(true, s.Nodes...)
+	all(s, (*sim.Node).Start)
+	loss := last.lost(t, s.Nodes...)
+	if loss == nil {
+		t.Fatal("no change is lost")
+	}
+	var silence error
+	if !strings.Contains(fmt.Sprint(s.Leader().Status()), "spoiled") {
+		silence = fmt.Errorf("the leader's status names no spoiled batch, though %w", loss)
+	}
+	known.Bug(t, silence)
+}
+
 // The leader's log stays sound, but it returns late and only for moments. The others return in any order, and some lose their power again or the bucket.
 func TestNoSpoiledBatchesLoseAChangeThatOneLogStillHolds(t *testing.T) {
 	sim.InSeeds(t, 60, func(t *testing.T, seed uint64) {

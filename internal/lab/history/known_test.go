@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
@@ -73,4 +74,22 @@ func TestTheConversionMendsOrDisownsTheRecordsOfLevel3(t *testing.T) {
 			}
 		}
 	})
+}
+
+// needlessDoubt plays a history in which a restore gives up no point of some window, and returns the fault if that is never called whole.
+func needlessDoubt(t *testing.T, history string) error {
+	fault := Play(t, Parse(history), Options{}).Fault
+	if fault != nil && !strings.Contains(fault.Error(), "never says that it is whole") {
+		t.Fatal(fault)
+	}
+	return fault
+}
+
+// The delete rewrites a file with points ahead of the clock, which then looks like a write that is given up.
+func TestGoingBackPastADeleteDoubtsNoWindowOfPointsAheadOfTheClock(t *testing.T) {
+	known.Bug(t, needlessDoubt(t, "write raw b@1.3s a@1.3s\nbackup\ndelete raw 0s 24s turbine=a widen\nwrite raw a@-1s\ncompare\nsleep 5.1s\nrollup raw t3 1s 0s\nsettle"))
+}
+
+func TestGoingBackToAClustersFirstInstantDoubtsNoEarlierWindow(t *testing.T) {
+	known.Bug(t, needlessDoubt(t, "rollup raw t1 2s 0s\nbackup\ncompare\nwrite raw b@-600ms\nsettle"))
 }
