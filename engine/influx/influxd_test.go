@@ -156,20 +156,24 @@ func playHistory(d draws, c cluster, influxDB server) {
 	erase(2+d.IntN(3), model.Span{Min: 0, Max: d.end().Add(time.Hour).UnixNano() - 1})
 }
 
-var berlinSteps = regexp.MustCompile(`time >= (\d+)ms AND .* GROUP BY time\(2h\).* tz\('Europe/Berlin'\)`)
+var (
+	berlinSteps = regexp.MustCompile(`GROUP BY time\(2h\).* tz\('Europe/Berlin'\)`)
+	epochStart  = regexp.MustCompile(`time >= (\d+m?s)(?: - (\d+m))? AND`)
+)
 
 // longStep is the start of the step of 2 hours that lasts 3 in Berlin's autumn. InfluxDB finds a step from a point in it,
-// and starts this one an hour later for a point of its last two hours.
+// and starts this one an hour later for a point of its last two hours. That may be a range's start, or a series' first point in the step.
 var longStep = time.Date(2025, 10, 26, 0, 0, 0, 0, time.UTC)
 
 // beginsWhereStepsOverlap reports whether a range begins in those two hours.
 func beginsWhereStepsOverlap(statement string) bool {
-	match := berlinSteps.FindStringSubmatch(statement)
+	match := epochStart.FindStringSubmatch(statement)
 	if match == nil {
 		return false
 	}
-	millis, _ := strconv.ParseInt(match[1], 10, 64)
-	since := time.UnixMilli(millis).Sub(longStep)
+	start, _ := time.ParseDuration(match[1])
+	less, _ := time.ParseDuration(cmp.Or(match[2], "0"))
+	since := time.Unix(0, 0).Add(start - less).Sub(longStep)
 	return since >= time.Hour && since < 3*time.Hour
 }
 
@@ -189,11 +193,38 @@ func correctLongStep(statement string, result client.InfluxResult) {
 	}
 }
 
+// hasLateStep reports whether InfluxDB has begun the long step late. It may then have split that step's points between two rows.
+func hasLateStep(result client.InfluxResult) bool {
+	late := json.Number(fmt.Sprint(longStep.Add(time.Hour).UnixMilli()))
+	return slices.ContainsFunc(result.Series, func(series client.InfluxSeries) bool {
+		return slices.ContainsFunc(series.Values, func(row []any) bool { return row[0] == late })
+	})
+}
+
+// askAroundLongStep returns a statement that InfluxDB can judge, and its answer. If the steps overlap within the range, no
+// correction brings the right rows back, so the statement moves to a zone that keeps Berlin's summer time all year.
+func askAroundLongStep(influxDB server, statement string) (string, client.InfluxResult) {
+	result := askAroundFaults(influxDB, statement)
+	switch {
+	case !berlinSteps.MatchString(statement):
+	case beginsWhereStepsOverlap(statement):
+		correctLongStep(statement, result)
+	case hasLateStep(result):
+		statement = strings.Replace(statement, "Europe/Berlin", "Africa/Johannesburg", 1)
+		result = askAroundFaults(influxDB, statement)
+	}
+	return statement, result
+}
+
+// productOfEnergies may pass 64 bits, where InfluxDB's integers wrap around.
+var productOfEnergies = regexp.MustCompile(`\(energy\) \* (\w+\(energy\))`)
+
 var pageOfSparseSteps = regexp.MustCompile(`fill\((?:none|previous)\).*?( LIMIT (\d+)(?: OFFSET (\d+))?)`)
 
 // askAroundFaults gets from InfluxDB what its manual says. It would page each column by itself, and in falling order
 // fill a step from the next. So it is asked for all rows in rising order, and those are turned and paged here.
 func askAroundFaults(influxDB server, statement string) client.InfluxResult {
+	statement = productOfEnergies.ReplaceAllString(statement, "(energy) * 1.0 * $1")
 	page := pageOfSparseSteps.FindStringSubmatch(statement)
 	if page != nil {
 		statement = strings.Replace(statement, page[1], "", 1)
@@ -268,15 +299,11 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 			const queries = 400
 			answered := 0
 			for i := range queries {
-				statement := d.statement()
+				statement, want := askAroundLongStep(influxDB, d.statement())
 				// After the first, the reader holds the whole history.
 				got := c.askWith(statement, api.LinearizableHeader, fmt.Sprint(i%10 == 0))
-				want := askAroundFaults(influxDB, statement)
 				if strings.Contains(statement, "integral") { // InfluxDB gives its series in another order each time.
 					slices.SortFunc(want.Series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
-				}
-				if beginsWhereStepsOverlap(statement) {
-					correctLongStep(statement, want)
 				}
 				if wrong := difference(got, want); wrong != "" {
 					t.Errorf("%s\n%s", statement, wrong)
