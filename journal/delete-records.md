@@ -42,4 +42,4 @@ The model of points has a new step. It copies each table out of a backup, goes b
 | Four planted bugs | Three were found at once. The model missed the fourth, a record that forgets its kept windows, since it believed a restore that reported a widened window. It now knows which windows a delete was sure to keep, and finds that one in seed 65. |
 | The first 200 histories | One found [an older bug](bugs/restore-misses-a-reloaded-point.md) that needs no delete. |
 | About 1,800 histories | Two showed a flaw in the argument for widening. A lower rollup had expired when the delete came, and the one above kept its window. The restore widened the lower one, and the upper lost points that the old cluster still had. It now freezes such a window. |
-| About 3,300 histories in all | No other copy differed from its restore. In seeds 1091, 2152 and 2543 the restore doubts a window that no given-up point was in, so it is not whole until someone vouches. That errs on the safe side, and was not traced. |
+| About 3,300 histories in all | No other copy differed from its restore. In seeds 1091, 2152 and 2543 the restore doubts a window that no given-up point was in, so it is not whole until someone vouches. That errs on the safe side, and is [a known issue](../docs/known-issues.md). |

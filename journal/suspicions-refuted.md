@@ -42,3 +42,6 @@ to refuse would refuse the reloaded range for as long as that rollup lasts. The 
 
 **`audit` calls a held original cut short once a smaller upload has taken its key.** The inventory knows an original by its key and its ETag, so it takes the new upload for another object, and asks for the held version
 (`TestASmallerUploadAtAHeldOriginalsKeyIsNoDamage`).
+
+**An `adopt` that ran across a power cut called a file "adopted before" that it had saved itself.** It does, and no row is lost or doubled. A writer saves a batch before it reports it, so a retry after a lost report finds the batch
+in the table, as a second run would (`TestAnAdoptionWhoseReportIsLostHasEachRowOnce`). Only the summary's split between new and earlier files is off.

@@ -2,13 +2,15 @@
 
 Testers and developers (models) saw each of these, or read it in the code. None has a test, or a cause that is proved. Bugs that are shown are in [the known issues](../docs/known-issues.md).
 
+None shows a loss or a wrong answer. They are delays, refusals, peaks of memory and faults of `status`. Only for the `audit` that exited with 3 can that not be told, since its findings were not kept.
+
 | Part | What was seen | Its likely cause |
 |---|---|---|
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. | [Pauses that all writers shared](bugs/shared-pauses-send-the-lead-round.md) |
 | The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bugs/old-pre-votes-end-a-term.md) |
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
-| The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. So were three more, each with eight paused leaders and denied uploads of rollups. | Not traced |
+| The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. So were three more, each with eight paused leaders and denied uploads of rollups. | `audit` exits with 3 if a member does not answer, which fits a cluster that has not recovered. But it also does if a file is missing. |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
 | Undo | A write once took 10 s during an undo, under faults on overloaded cores. In 20 more undos on such cores, 15 of them while a writer froze for 3 s, the slowest write to another writer took 3.2 s, against 2.2 s with no undo. On a store that allows 100 requests a second it took 1.7 s. | The redo reads hundreds of segments, and so slows a weak store for all. To queue its reads as maintenance changed nothing. |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |
@@ -17,7 +19,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | Queries to a restarted leader once failed for 70 s. No log was kept, and five more runs were clean. | Other clusters shared its range of ports. |
 | Memory | At 256 MiB, rollups of 20 tables of 300 fields, or of 800,000 series, were still 3 minutes late 170 s after an overload. A writer once peaked at 257 MiB, and a compactor at 260. | Not traced |
 | Rollups | One gap between rollups was 15.4 s, when two leaders in a row had their writes held and were then stopped, on starved cores. It did not repeat. | Not traced |
-| Rollups | With 1,020 chains past capacity and a new term every 15 s, some tables' first window did not land in 190 s, while later work did. `policy_late` was raised. | Each term's planner may start with the same tables. |
 | InfluxQL | Two queries were refused where a checker wanted an answer, on a table whose rollup was being cleared and set again. | The clearing or the retention may justify it. |
 | Deletes | Half a delete a second left 120 parts pending, with only 2 or 3 rewrites open at a time on writers of 1 GiB. All finished. | Not traced |
 | Status | `keelson_maintenance_late_seconds` was under 10 s while `wholeUntil` of a one-minute rollup was 87 s old. | That may be right for the width. |
@@ -28,6 +29,4 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Undo | With three clients undoing at once on full cores, undos took over 15 s. A client that hung up at 15 s did not get its undo through in 100 s, in three runs. | Each loser begins its redo again. |
 | Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
-| Adoption | An `adopt` that ran across a power cut once called a file "adopted before" that its own retry seems to have saved. The rows were there. | Not traced |
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
-| Restore | In seeds 1091, 2152 and 2543 of `TestACopyEqualsItsTableAfterGoingBack`, a restore that goes back leaves a window in doubt that the model expects to be whole. No answer is wrong. | In two, a delete had rewritten a file with points of the future, which then looks new. In the other, the backup is from the cluster's first instant. |
