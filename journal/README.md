@@ -144,3 +144,8 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
 - [The review of the code](code-review.md): What was written twice, or left over?
 - [The check of the last build](last-build.md): What did models that wrote none of the fixes find in it?
+
+Each file in [testers/](testers) is what one model found in an area that it had not written:
+
+- [Upgrades](testers/upgrades.md): Do the roll, the finish and the way back work as the manual says?
+- [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
