@@ -41,7 +41,7 @@ type veteran struct {
 	account Account
 	// witness is as of the first look. It is zero if the bucket has none.
 	witness discovery.Witness
-	// log is nil unless the writer has given it, and remains unless that was by its directory.
+	// log is the best that the writer has given, if any. remains is nil unless a directory of it was read.
 	log     *archive.Tail
 	remains *node.Remains
 }
@@ -50,6 +50,27 @@ type veteran struct {
 func (v *veteran) vouches() bool {
 	gave := v.account == Answered || v.account == Stopped && !v.remains.Spoiled
 	return gave && !trust.Newer(v.witness.Commit, v.log.Last())
+}
+
+// hasOutrun reports whether the writer has come further than a directory. That is then a copy, beside which the writer may run.
+func (v *veteran) hasOutrun(remains *node.Remains) bool {
+	return trust.Newer(v.witness.Commit, remains.Log.Last())
+}
+
+// isKept reports whether the writer's directory is known to hold changes that the others have lost.
+func (v *veteran) isKept() bool { return v.remains != nil && v.remains.Kept }
+
+// wouldGain reports whether a log of the writer that ends at a position is better than the one that it has given.
+func (v *veteran) wouldGain(last model.Position) bool {
+	return v.log == nil || !v.isKept() && trust.Newer(last, v.log.Last())
+}
+
+// takeDirectory accounts for the writer by a directory. Of two, it keeps the one with the better log.
+func (v *veteran) takeDirectory(remains *node.Remains) {
+	v.account = Stopped
+	if remains.Kept || v.wouldGain(remains.Log.Last()) {
+		v.remains, v.log = remains, &remains.Log
+	}
 }
 
 func (v *veteran) errNotLost() error {
@@ -189,7 +210,7 @@ func (r *roll) coversEveryQuorum() bool {
 func (r *roll) givers() []*veteran {
 	givers := slices.DeleteFunc(slices.Clone(r.veterans), func(v *veteran) bool { return v.log == nil })
 	kept := func(v *veteran) int {
-		if v.remains != nil && v.remains.Kept {
+		if v.isKept() {
 			return 1
 		}
 		return 0

@@ -59,16 +59,16 @@ func (r *Restore) readDirectories(given []string) (err error) {
 		}
 	}
 	for _, v := range r.watcher.roll.veterans {
-		if r.cfg.ReadDirectory == nil || v.account != Silent || v.witness.Path == "" || !r.usedThisBucket(v) {
+		if r.cfg.ReadDirectory == nil || v.account == Lost || v.witness.Path == "" || !r.usedThisBucket(v) {
 			continue
 		}
 		remains, lock, err := r.cfg.ReadDirectory(v.witness.Path)
-		if err != nil { // The writer runs, or has lost it, or was on another machine.
+		if err != nil { // It was given, or the writer runs, or has lost it, or was on another machine.
 			continue
 		}
 		locks = append(locks, lock)
-		if remains.ID == v.ID && !trust.Newer(v.witness.Commit, remains.Log.Last()) { // An older one may be a copy, beside which the writer runs.
-			v.account, v.remains, v.log = Stopped, remains, &remains.Log
+		if remains.ID == v.ID && !v.hasOutrun(remains) {
+			v.takeDirectory(remains)
 		}
 	}
 	return nil
@@ -90,17 +90,24 @@ func (r *Restore) acceptGiven(path string, remains *node.Remains) error {
 		return fmt.Errorf("%s is named as lost, and %s is its directory", v.Name, path)
 	case v.remains != nil:
 		return fmt.Errorf("%s is a second directory of %s", path, v.Name)
+	case remains.Cluster.Epoch < r.watcher.traces.epoch:
+		r.addCaveat("%s adds no commit, since an earlier restore has ended its epoch. A writer that starts on it lists any that were lost, in set-aside/.", path)
+		v.takeDirectory(remains)
+	case v.hasOutrun(remains):
+		r.addCaveat("%s is an older or incomplete copy of the directory of %s, which has saved more than it holds.", path, v.Name)
+		v.remains, v.log = remains, &remains.Log
 	default:
-		v.account, v.remains, v.log = Stopped, remains, &remains.Log
+		v.takeDirectory(remains)
 	}
 	return nil
 }
 
-// readTails reads what the writers with no leader have left in the bucket. The watch then finds out which of them still run.
+// readTails reads what the writers with no leader have left in the bucket. That counts whatever has become of
+// their disks since. The watch then finds out which of them still run.
 func (r *Restore) readTails(ctx context.Context) error {
 	for _, v := range r.watcher.roll.veterans {
 		left := v.witness.Left
-		if v.account != Silent || left.Index == 0 {
+		if left.Index == 0 || !v.wouldGain(left) {
 			continue
 		}
 		if !trust.Newer(left, r.watcher.traces.end.Last) {
