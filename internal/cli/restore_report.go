@@ -45,6 +45,9 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 		fmt.Fprintf(out, "The bucket has no whole archive of its log, so THE WRITES AND THE POLICIES AFTER INDEX %d ARE LOST. The cluster reached at least index %d.\n", r.Ended.Index, r.Reached)
 		fmt.Fprintf(out, "A delete after index %d is applied again only if the bucket has a copy of it.\n", r.Ended.Index)
 	}
+	if r.Lossless && !r.EveryPoint {
+		printCommits(out, r)
+	}
 	if r.Source.Index < r.Ended.Index {
 		fmt.Fprintf(out, "THAT GOES BACK from index %d, at %s. The writes and the policies in between are given up.\n", r.Ended.Index, r.Ended.Time.Format(time.RFC3339))
 		fmt.Fprintln(out, "To keep them, leave out --from and --to. --undo alone then takes a mistake out.")
@@ -70,6 +73,15 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
 		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
 	})
+}
+
+// printCommits says whether plain commits may be missing, for a report whose first sentences are about objects.
+func printCommits(out io.Writer, r recovery.Report) {
+	if r.EveryCommit {
+		fmt.Fprintln(out, "Its writers' logs show that it has every commit.")
+		return
+	}
+	fmt.Fprintln(out, "Commits that did not wait for the archive may be lost, since its writers' logs do not rule that out.")
 }
 
 // printWriters says what has become of the old writers, and what their logs have added.
