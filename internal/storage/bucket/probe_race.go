@@ -48,7 +48,15 @@ func (p probe) checkRaces(ctx context.Context) error {
 			return p.race(ctx, key, etag, "If-Match and the same ETag")
 		})
 	}
-	return verdictFirst(p.runtime, races)
+	verdict := verdictFirst(p.runtime, races)
+	if !errors.Is(verdict, ErrUnfit) {
+		return verdict
+	}
+	// If a later probe has cleared this one away as abandoned, a late racer has rightly won again.
+	if _, _, err := p.Get(ctx, p.prefix+plainKey); err != nil {
+		return fmt.Errorf("the probe's objects may have been cleared away: %w", err)
+	}
+	return verdict
 }
 
 // race sends writes at once, of which the condition lets one win at most. It passes only with a

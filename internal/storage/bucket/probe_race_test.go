@@ -1,11 +1,17 @@
 package bucket
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 func TestARacersBodyComesWellAfterItsStart(t *testing.T) {
@@ -27,5 +33,31 @@ func TestARacersBodyComesWellAfterItsStart(t *testing.T) {
 	}
 	if took := (<-bodyCame).Sub(began); took < bodyDelay {
 		t.Errorf("it came after %v", took)
+	}
+}
+
+// clearedMidRace deletes every object after each creation of one raced key, as a probe does that takes them for abandoned.
+type clearedMidRace struct {
+	Store
+	mu sync.Mutex
+}
+
+func (s *clearedMidRace) Create(ctx context.Context, key string, body []byte) (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	etag, err := s.Store.Create(ctx, key, body)
+	if prefix, raced := strings.CutSuffix(key, "race-0"); raced {
+		_ = s.Delete(ctx, []string{key, prefix + plainKey})
+	}
+	return etag, err
+}
+
+func TestARaceThatAnotherProbeClearsAwayIsNoVerdict(t *testing.T) {
+	p := newProbe(machine.System(), &clearedMidRace{Store: NewMemory(time.Now)}, "node")
+	if _, err := p.createFresh(t.Context(), p.prefix+plainKey, "first"); err != nil {
+		t.Fatal(err)
+	}
+	if err := p.checkRaces(t.Context()); !errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnfit) {
+		t.Errorf("got %v", err)
 	}
 }
