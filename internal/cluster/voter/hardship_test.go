@@ -57,7 +57,13 @@ func commitOnSlowDisks(t *testing.T, seed uint64, sync time.Duration) (replies [
 
 // An election there takes up to four syncs, and a busy machine makes such pauses often.
 func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
-	s, leader, f := start(t, writers(3))
+	s, _, _ := start(t, writers(3))
+	pauseAmongDisksOfSeconds(t, s)
+}
+
+// pauseAmongDisksOfSeconds reports whether the longest of its pauses cost a term.
+func pauseAmongDisksOfSeconds(t *testing.T, s *sim.Script) bool {
+	leader, f := s.Writers()
 	all(s, func(n *sim.Node) { n.Sync = 2400 * ms })
 	s.Run(20 * time.Second)
 	for _, pause := range []time.Duration{150 * ms, 400 * ms} {
@@ -77,6 +83,7 @@ func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
 	leader.Resume()
 	s.Run(5*time.Second - pause)
 	all(s, func(n *sim.Node) { atMost(t, "new terms", int(n.Status().Term-term), allowed) })
+	return leader.Status().Term > term
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {

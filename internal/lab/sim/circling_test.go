@@ -88,30 +88,34 @@ func TestDisksAndLinksThatSlowTogetherMoveNothing(t *testing.T) {
 	})
 }
 
-// All writers wait for the cores of one host, each at its own moments.
 func TestAStarvedHostSoonCostsNoTerm(t *testing.T) {
 	need.Long(t)
-	inSeeds(t, 8, func(s *Script, chores *scenario) {
-		// The followers learn how long a pause was only as its leader wakes. That is too late for a successor which is paused first.
-		allowed := 3
-		chores.onAll(func(n *Node) {
-			var wait func()
-			wait = func() {
-				if n == s.Leader() && len(s.Select(func(w *Node) bool { return w.Status().Leading })) > 1 {
-					allowed = 4
-				}
-				n.Pause()
-				pause := s.between(20*time.Millisecond, 250*time.Millisecond)
-				s.After(pause, n.Resume)
-				s.After(pause+s.between(100*time.Millisecond, 500*time.Millisecond), wait)
+	inSeeds(t, 8, func(s *Script, chores *scenario) { s.starveTheHost(chores) })
+}
+
+// starveTheHost has all writers wait for the cores of one host, each at its own moments.
+// It reports whether that cost more than three terms at the onset, or any in the minute after it.
+func (s *Script) starveTheHost(chores *scenario) bool {
+	// The followers learn how long a pause was only as its leader wakes. That is too late for a successor which is paused first.
+	allowed := 3
+	chores.onAll(func(n *Node) {
+		var wait func()
+		wait = func() {
+			if n == s.Leader() && len(s.Select(func(w *Node) bool { return w.Status().Leading })) > 1 {
+				allowed = 4
 			}
-			s.After(s.around(100*time.Millisecond), wait)
-		})
-		before := s.LastTerm().Term
-		chores.keepBusy(nil, 2*time.Second)
-		afterOnset := s.LastTerm().Term
-		chores.keepBusy(nil, time.Minute)
-		s.demandTerms(before, allowed)
-		s.demandTerms(afterOnset, 1)
+			n.Pause()
+			pause := s.between(20*time.Millisecond, 250*time.Millisecond)
+			s.After(pause, n.Resume)
+			s.After(pause+s.between(100*time.Millisecond, 500*time.Millisecond), wait)
+		}
+		s.After(s.around(100*time.Millisecond), wait)
 	})
+	before := s.LastTerm().Term
+	chores.keepBusy(nil, 2*time.Second)
+	afterOnset := s.LastTerm().Term
+	chores.keepBusy(nil, time.Minute)
+	s.demandTerms(before, allowed)
+	s.demandTerms(afterOnset, 1)
+	return s.termsBeyond(before, 3) != nil || s.termsBeyond(afterOnset, 0) != nil
 }

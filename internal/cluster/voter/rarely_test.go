@@ -1,0 +1,35 @@
+package voter_test
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+)
+
+func TestMostStopsOfALeaderDelayNoChange(t *testing.T) {
+	sim.Rarely(t, 27, func(t *testing.T, seed uint64) bool {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+		return stopTheLeader(t, s) > promptly
+	})
+}
+
+func TestMostChangesAfterAStragglerArePrompt(t *testing.T) {
+	sim.Rarely(t, 15, func(t *testing.T, seed uint64) bool {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		leader, followers := s.Writers()
+		followers[0].Load = 2
+		s.Drop(raftpb.MsgApp, leader, followers[1])
+		change := s.Commit(leader)
+		change.Succeeds(38 * ms)
+		return change.Took > promptly
+	})
+}
+
+func TestAShortPauseRarelyCostsATermOnDisksThatTakeSeconds(t *testing.T) {
+	sim.Rarely(t, 15, func(t *testing.T, seed uint64) bool {
+		return pauseAmongDisksOfSeconds(t, sim.Start(t, sim.Config{Writers: 3, Seed: seed}))
+	})
+}
