@@ -92,7 +92,7 @@ func (r *Restore) expectedWriters() int {
 }
 
 // fence ends the old epoch. With the archive's next key taken, it can confirm nothing that waits for the archive. With
-// the head replaced, it can do no maintenance. It returns the nonce in the head.
+// its jobs sealed and the head replaced, it can do no maintenance. It returns the nonce in the head.
 func (r *Restore) fence(ctx context.Context) (nonce uint64, _ error) {
 	if err := r.watcher.checkNoneWoke(ctx); err != nil {
 		return 0, err
@@ -108,6 +108,7 @@ func (r *Restore) fence(ctx context.Context) (nonce uint64, _ error) {
 	} else if err != nil {
 		return 0, err
 	}
+	r.sealOldJobs(ctx)
 	var random [8]byte
 	_, _ = io.ReadFull(r.cfg.Runtime, random[:]) // It never fails.
 	head := layout.Head{Cluster: r.Cluster, Epoch: r.Start.Epoch, Term: r.Start.Term, Nonce: binary.BigEndian.Uint64(random[:]), Index: r.Start.Index, Node: "restore"}
