@@ -185,6 +185,12 @@ func TestRunbookSurvivorsHoldTheLastCommits(t *testing.T) {
 	if out := c.tryRestore(append(lost, "--dry-run", "--dir", moved)...).expect(t, 0).out; strings.Contains(out, "accounts for") {
 		t.Errorf("a writer is not accounted for: %s", out)
 	}
+	// Nothing shows when a copy was made, least of all in an outage of the bucket.
+	copied := t.TempDir()
+	c.check(os.CopyFS(copied, os.DirFS(moved)))
+	if out := c.tryRestore(append(lost, "--dry-run", "--dir", copied)...).expect(t, 0, "The survivors' logs reach").out; strings.Contains(out, "every commit") {
+		t.Errorf("it takes a copy's word that no commit is missing: %s", out)
+	}
 	if report := c.restoreWithOnly(append(lost, "--dir", moved)...); !report.EveryCommit || report.Recovered == 0 {
 		t.Errorf("the report is %+v", report)
 	}

@@ -149,7 +149,10 @@ func (c Config) member(id uint64) roster.Member {
 func (c Config) witness(cluster discovery.Cluster, id, boot uint64) discovery.Witness {
 	witness := discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot, CountsOn: true}
 	if c.Locate != nil {
-		witness.Directory = c.Locate(filepath.Join(c.Dir, lockFile))
+		witness.Directory = c.Locate(Landmark(c.Dir))
 	}
 	return witness
 }
+
+// Landmark returns the file by which a witness locates a data directory.
+func Landmark(dir string) string { return filepath.Join(dir, lockFile) }

@@ -31,6 +31,8 @@ type Config struct {
 	Watch   Watch
 	// ReadDirectory is nil if no writer's directory is within reach.
 	ReadDirectory ReadDirectory
+	// Locate, if set, is machine.Locate.
+	Locate func(path string) string
 	// Progress, if set, is told what the restore is doing, in sentences.
 	Progress func(string)
 }

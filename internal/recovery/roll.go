@@ -44,11 +44,14 @@ type veteran struct {
 	// log is the best that the writer has given, if any. remains is nil unless a directory of it was read.
 	log     *archive.Tail
 	remains *node.Remains
+	// sawOriginal is set if the writer's own directory was read. A copy does not show when it was made, and the
+	// witness cannot tell that of one from the last second, or from an outage of the bucket.
+	sawOriginal bool
 }
 
 // vouches reports whether the writer has given all that it ever acknowledged, as far as its witness can tell.
 func (v *veteran) vouches() bool {
-	gave := v.account == Answered || v.account == Stopped && !v.remains.Spoiled
+	gave := v.account == Answered || v.account == Stopped && v.sawOriginal && !v.remains.Spoiled
 	return gave && !trust.Newer(v.witness.Commit, v.log.Last())
 }
 
@@ -66,11 +69,12 @@ func (v *veteran) wouldGain(last model.Position) bool {
 }
 
 // takeDirectory accounts for the writer by a directory. Of two, it keeps the one with the better log.
-func (v *veteran) takeDirectory(remains *node.Remains) {
+func (v *veteran) takeDirectory(remains *node.Remains, original bool) {
 	v.account = Stopped
 	if remains.Kept || v.wouldGain(remains.Log.Last()) {
 		v.remains, v.log = remains, &remains.Log
 	}
+	v.sawOriginal = v.sawOriginal || original && remains.Log.Last() == v.log.Last()
 }
 
 func (v *veteran) errNotLost() error {

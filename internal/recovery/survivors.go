@@ -68,7 +68,7 @@ func (r *Restore) readDirectories(given []string) (err error) {
 		}
 		locks = append(locks, lock)
 		if remains.ID == v.ID && !v.hasOutrun(remains) {
-			v.takeDirectory(remains)
+			v.takeDirectory(remains, true)
 		}
 	}
 	return nil
@@ -92,14 +92,19 @@ func (r *Restore) acceptGiven(path string, remains *node.Remains) error {
 		return fmt.Errorf("%s is a second directory of %s", path, v.Name)
 	case remains.Cluster.Epoch < r.watcher.traces.epoch:
 		r.addCaveat("%s adds no commit, since an earlier restore has ended its epoch. A writer that starts on it lists any that were lost, in set-aside/.", path)
-		v.takeDirectory(remains)
+		v.takeDirectory(remains, false)
 	case v.hasOutrun(remains):
 		r.addCaveat("%s is an older or incomplete copy of the directory of %s, which has saved more than it holds.", path, v.Name)
 		v.remains, v.log = remains, &remains.Log
 	default:
-		v.takeDirectory(remains)
+		v.takeDirectory(remains, r.isOriginal(path, v))
 	}
 	return nil
+}
+
+// isOriginal reports whether a path is known to lead to the directory on which a writer last ran.
+func (r *Restore) isOriginal(path string, v *veteran) bool {
+	return path == v.witness.Path || r.cfg.Locate != nil && r.cfg.Locate(node.Landmark(path)) == v.witness.Directory
 }
 
 // readTails reads what the writers with no leader have left in the bucket. That counts whatever has become of
