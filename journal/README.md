@@ -149,4 +149,5 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 Each file in [testers/](testers) is what one model found in an area that it had not written:
 
 - [Upgrades](testers/upgrades.md): Do the roll, the finish and the way back work as the manual says?
+- [Restores and disks](testers/restores.md): Does a restore get all that the survivors hold, and claim no more?
 - [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
