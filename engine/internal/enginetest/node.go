@@ -123,7 +123,8 @@ func (n *Node[I, Q, E]) Wall() (time.Time, bool) {
 
 // BeginWrite implements host.Catalog.
 func (n *Node[I, Q, E]) BeginWrite(r *http.Request) *txn.Write {
-	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Recheck: n.OnRecheck})
+	deadline, _ := txn.StatedDeadline(r.Header) // A real node has refused a bad one by now.
+	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Deadline: deadline, Recheck: n.OnRecheck})
 }
 
 // Reserve implements txn.Log.
@@ -298,10 +299,12 @@ type Failer interface {
 	Fatalf(string, ...any)
 }
 
-// MustWrite saves line protocol.
+// MustWrite saves line protocol, as a client that says how long it waits.
 func (n *Node[I, Q, E]) MustWrite(t Failer, text string) {
 	t.Helper()
-	if reply := n.Post(text); reply.Code != http.StatusNoContent {
+	request := httptest.NewRequest(http.MethodPost, "/api/v2/write", strings.NewReader(text))
+	request.Header.Set(txn.DeadlineHeader, n.Now().Add(txn.Timeout).Format(time.RFC3339Nano))
+	if reply := n.Serve(request); reply.Code != http.StatusNoContent {
 		t.Fatalf("writing %.200q: %d %s", text, reply.Code, reply.Body)
 	}
 }
