@@ -152,8 +152,10 @@ func TestAnOldCopyOutlastsTheRollupThatCutsItsWindows(t *testing.T) {
 	o.finish().expect(t, 1, "keelson policy window")
 	o.try("policy", "window", "copy", "1h").expect(t, 1, `rollup "halves"`, "drop that table first")
 
+	o.keelson("policy", "pause", "retention", "copy") // The drop would let it take the copy before its window is declared.
 	o.keelson("drop", "halves", "--yes")
 	o.keelson("policy", "window", "copy", "1h")
+	o.keelson("policy", "resume", "retention", "copy")
 	o.finish().expect(t, 0, "is at level 7")
 	o.awaitFileCount("copy", 0)
 }
