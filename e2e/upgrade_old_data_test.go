@@ -155,7 +155,7 @@ func TestAnOldCopyOutlastsTheRollupThatCutsItsWindows(t *testing.T) {
 	o.keelson("policy", "pause", "retention", "copy") // The drop would let it take the copy before its window is declared.
 	o.keelson("drop", "halves", "--yes")
 	o.keelson("policy", "window", "copy", "1h")
-	o.keelson("policy", "resume", "retention", "copy")
+	o.keelson("policy", "resume", "retention", "copy", "--yes")
 	o.finish().expect(t, 0, "is at level 7")
 	o.awaitFileCount("copy", 0)
 }
