@@ -222,10 +222,12 @@ func convertsOnlyAfterTheTakeBack(t *testing.T, b builds) {
 	writer.Kill()
 	c.check(writer.Wipe())
 	byTheRelease("restore", "--yes", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL)
+	converting := slices.Concat([]string{b.current}, writer.Argv()[1:], []string{"--convert"})
+	run(t, c.Environ(), converting...).expect(t, 1, "take-back") // The release must still start on what this leaves of an empty directory.
 	c.check(c.Start(c.ctx()))
 
 	writer.Kill()
-	run(t, c.Environ(), slices.Concat([]string{b.current}, writer.Argv()[1:], []string{"--convert"})...).expect(t, 1, "is unchanged", "take-back")
+	run(t, c.Environ(), converting...).expect(t, 1, "is unchanged", "take-back")
 	c.check(c.Start(c.ctx()))
 	byTheRelease("take-back", "--yes", "--url", writer.URL())
 	byTheRelease("job", "release-sweep", "--url", writer.URL())

@@ -134,9 +134,9 @@ func (n *Node) expectWriters(id identity) int {
 }
 
 // createIdentity makes the id durable before anyone hears of it, so that a founder that crashes
-// recognises its own claim.
+// recognises its own claim. It has the oldest format, since a cluster that refuses this build sends the operator back to an earlier one.
 func (n *Node) createIdentity() (identity, error) {
-	id := identity{Version: level.Served, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
+	id := identity{Version: level.Oldest, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
 	return id, n.dir.writeIdentity(id)
 }
 
@@ -149,7 +149,8 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 	if id.Seed = claim.Seed; id.Seed != "" {
 		id.ExpectWriters = n.cfg.ExpectWriters
 	}
-	if id.Cluster = claim.Cluster; id.Role == model.Writer {
+	id.Cluster, id.Version = claim.Cluster, level.Served
+	if id.Role == model.Writer {
 		id.Version = claim.Level
 		if err := n.dir.moveAside(n.cfg.Runtime.Wall(), logDir); err != nil {
 			return id, err
