@@ -24,6 +24,9 @@ It judged by reading, except where a figure is given. Nobody has checked its own
 | `AMergeOfOneFileVoidsNoCopyOfAnother` | It counts rewrites and not requests, with the same limit. |
 | Four tests on real processes, of an outage, the status and a paged reader | They wait longer, or keep the host from moving the lead, and assert the same outcomes. |
 | The cap on a writer's memory | It is unchanged. The test program's idle C stacks, which the product lacks, no longer count. |
+| The tests of unfinished work from old levels | Below level 5 the seals pass, since no writer is ready before its first checkpoint. Below level 3 the held uploads go before the finish, which must rewrite files. The conversion still meets the work undone. |
+| `AFailoverAmongDisksThatTakeSecondsKeepsThePromise` | It tries up to eight seeds to show its open bug. It is an expected failure, so that excuses nothing. |
+| The history `restore-widens-below-a-kept-window` | It is new, and plays only at level 7, since it needs the record of a delete. |
 | The check of delete removals after unfinished work | The top rollup may lack the late points of other series for a moment. It still may count no deleted point, and must then become exact. |
 
 These are stricter: the check of garbage, which accepts fewer reasons for a seal; the store that refuses a share, now 60 seeds at each of four; the random queries beside InfluxDB, with linearizable ones again; and the simulator's checks of late uploads and of the tables' invariants.
@@ -58,3 +61,8 @@ Several fixes for old data are refusals, or take effect only at the finish. A ta
 
 A late copy of a write's upload is stopped only on a store whose signatures expire, and a node merely warns of another. The six assumptions do not name that demand, though the page on stores does.
 The default grace equals a signature's life, with no margin for a fast clock.
+
+## A bug that an old scenario found
+
+A cluster of level 4 is restored by its own release, and its writers are then started on empty directories with `--convert`. They rightly refuse until `take-back` has run on the old program.
+But they had already given their directories format 6, so that program refused them. A directory now has the oldest format until it joins a cluster. `AConversionWaitsForATakeBack` failed without that.
