@@ -365,7 +365,12 @@ func cutAfterAClearedBackup(t *testing.T, given level.Level) (ruin, recovery.Cop
 	r.erase(t, "wind", at(1))
 	r.Upgrade()
 	r.checkpoint(t)
-	return r.restore(t, from(backup)), source
+	request := from(backup)
+	if given >= level.Seven {
+		_, err := r.plan(t, request)
+		request.Widen = len(refusal[*recovery.WidenedError](t, err).Deletes) == 1
+	}
+	return r.restore(t, request), source
 }
 
 func TestARestoreTakesFromAWindowThatItCannotMakeAgainWhatACopyDoes(t *testing.T) {

@@ -96,6 +96,8 @@ func deleteIn(order *logpb.Order) (Delete, bool) {
 	return d, true
 }
 
+func (d *Delete) isRepeated() bool { return !d.Earlier && d.NotApplied != undoneByOperator }
+
 func (d *Delete) span() model.Span { return spanOf(d.From, d.To) }
 
 func (d *Delete) id() model.ID {

@@ -16,7 +16,7 @@ type repeater struct{ *state.State }
 func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
-			if d := &deletes[i]; !d.Earlier && d.NotApplied != undoneByOperator {
+			if d := &deletes[i]; d.isRepeated() {
 				d.NotApplied, d.Stands, d.Sealed, d.Widened = "", false, false, nil
 				if err := s.repeat(d); err != nil {
 					d.NotApplied = err.Error()

@@ -52,6 +52,8 @@ type Request struct {
 	ToTime time.Time
 	// Undo holds the indexes of commands to leave out.
 	Undo []uint64
+	// Widen lets a repeated delete take its series from all of a window that it cuts, if that cannot be made again.
+	Widen bool
 	// KeepLevel refuses a source that would have to be converted.
 	KeepLevel bool
 	// Dirs are the directories of writers that have stopped, and Lost the names of those whose directories are gone.
@@ -120,6 +122,9 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	}
 	r.recallIDs()
 	r.planStart()
+	if err := r.checkWidening(request); err != nil {
+		return nil, err
+	}
 	err = watcher.awaitStillness(ctx)
 	if r.Alive, r.Unheard = errors.Is(err, ErrAlive), slices.Clone(watcher.unheard); err != nil && !r.Alive {
 		return nil, err

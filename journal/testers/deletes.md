@@ -19,9 +19,9 @@ No deleted point came back against the manual. The checks did catch a rollup of 
 
 | Find | State |
 |---|---|
-| A delete cuts a window, which is made again, and the raw table is later dropped. A restore to before the delete then loses the series' other points in that window, which the old cluster had. | Not changed. The restore says so, and [the manual](../../docs/concepts/restores.md#going-back) has the rule. |
-| A delete from below level 7 that named a rollup becomes `erased` while a rollup beside it has its points, or a restore has brought their raw rows back. It never took those rows, and the restore names them. | The page on upgrades now says what `erased` means there. |
-| A cleared rollup with no rows is forgotten, so a delete that names it reaches neither its former source nor the rollups beside it. | The manual now says so. |
-| A copy repeats a delete on a later table of the same name, even one that is a rollup of another raw table. It lists that delete, and `--undo` leaves it out. | The manual now says so. |
+| A delete cuts a window, which is made again, and the raw table is later dropped. A restore to before the delete then loses the series' other points in that window, which the old cluster had. | Fixed: [the restore refuses](../bugs/restore-widens-a-delete-unasked.md), unless the operator chooses. |
+| A delete from below level 7 that named a rollup becomes `erased` while a rollup beside it has its points, or a restore has brought their raw rows back. It never took those rows, and the restore names them. | Open, and among [the known issues](../../docs/known-issues.md). No record shows whether the other table's rows still count those series. |
+| A cleared rollup with no rows is forgotten, so a delete that names it reaches neither its former source nor the rollups beside it. | The manual now says so. The command warns that no row matches. |
+| A copy repeats a delete on a later table of the same name, even one that is a rollup of another raw table. It lists that delete, and `--undo` leaves it out. | The manual now says so. The backup keeps the rows, so another copy can have them. |
 
 Deletes by shard, buckets with versions, and restores by the old programs were not tried.

@@ -238,12 +238,20 @@ func (p *player) restoreBy(request recovery.Request, store bucket.Store) (*recov
 	if err := p.cluster.archive(); err != nil {
 		return nil, err
 	}
-	restore, err := recovery.Plan(context.Background(), recovery.Config{Runtime: machine.System(), Store: store}, request)
+	cfg := recovery.Config{Runtime: machine.System(), Store: store}
+	restore, err := recovery.Plan(context.Background(), cfg, request)
+	if _, request.Widen = errors.AsType[*recovery.WidenedError](err); request.Widen {
+		restore, err = recovery.Plan(context.Background(), cfg, request)
+	}
 	if err == nil {
 		err = restore.Apply(context.Background(), recovery.Options{ExpectWriters: 1})
 	}
 	if err != nil {
 		return nil, err
+	}
+	widened := slices.ContainsFunc(restore.Deletes, func(d recovery.Delete) bool { return !d.Earlier && len(d.Widened) > 0 })
+	if widened != request.Widen {
+		return nil, fmt.Errorf("the restore asked to widen a delete: %t, and has widened one: %t", request.Widen, widened)
 	}
 	p.refound()
 	return &restore.Report, nil
