@@ -151,3 +151,5 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [Upgrades](testers/upgrades.md): Do the roll, the finish and the way back work as the manual says?
 - [Restores and disks](testers/restores.md): Does a restore get all that the survivors hold, and claim no more?
 - [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
+- [Deletes](testers/deletes.md): Does a delete take what the manual says, and nothing else?
+- [The promises and the fence](testers/promises-and-fence.md): Do they hold under faults on real processes?
