@@ -46,6 +46,7 @@ type attempt struct {
 	cancel context.CancelFunc
 	reply  bucket.Reply
 	err    error
+	took   time.Duration
 }
 
 // run sends requests until one settles the call, or none is under way and no other is wanted.
@@ -73,7 +74,7 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 				c.underWay = slices.Delete(c.underWay, i, i+1)
 			}
 			if c.attempts.sentEarly && len(c.underWay) > 0 && errors.Is(a.err, bucket.ErrPrecondition) {
-				a = cmp.Or(c.awaitWinner(ctx, ended), a)
+				a = cmp.Or(c.awaitWinner(ctx, ended, a), a)
 			}
 			if a.err == nil || c.settles(a.err) {
 				return a.reply, a.err
@@ -87,9 +88,11 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 }
 
 // awaitWinner returns the request that has landed, if its answer has come or soon does. One that fails its
-// condition has usually lost to the other, and that answer spares the caller a read.
-func (c *call) awaitWinner(ctx context.Context, ended []*attempt) *attempt {
-	if len(ended) == 1 && c.ended.WaitUntil(ctx, c.runtime.Now().Add(c.attempts.early)) == nil {
+// condition has usually lost to the other, and that answer spares the caller a read. So it is worth the time
+// of that read, which the loser's own shows even on a store that has just slowed.
+func (c *call) awaitWinner(ctx context.Context, ended []*attempt, loser *attempt) *attempt {
+	wait := max(c.attempts.early, loser.took)
+	if len(ended) == 1 && c.ended.WaitUntil(ctx, c.runtime.Now().Add(wait)) == nil {
 		ended = c.ended.Take()
 	}
 	if i := slices.IndexFunc(ended, func(a *attempt) bool { return a.err == nil }); i >= 0 {
@@ -231,7 +234,8 @@ func (c *call) send(ctx context.Context, now time.Time) {
 		if request.Key != c.request.Key {
 			a.reply.Key = request.Key
 		}
-		c.finish(ctx, t, a.err, c.runtime.Now().Sub(sent), waited, policy.bytesTime)
+		a.took = c.runtime.Now().Sub(sent)
+		c.finish(ctx, t, a.err, a.took, waited, policy.bytesTime)
 		c.ended.Offer(a)
 	})
 }

@@ -139,3 +139,24 @@ func TestAnEagerWriteIsCopiedOnceItIsSlowerThanMost(t *testing.T) {
 		})
 	}
 }
+
+// The early copy goes by what the store took before it slowed, and the answers are then much further apart than that.
+func TestAnEagerWriteAwaitsItsWinnerOnAStoreThatHasJustSlowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const earlier, usual, winner, loser = 3, 10 * time.Millisecond, 130 * time.Millisecond, 70 * time.Millisecond
+		eager := answering(func(n int64) (time.Duration, error) {
+			switch {
+			case n <= earlier:
+				return usual, nil
+			case n == earlier+1:
+				return winner, nil
+			}
+			return loser, bucket.ErrPrecondition
+		}).behind(few).Eager()
+		for range earlier + 1 {
+			if err := upload(t.Context(), eager, "key"); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
