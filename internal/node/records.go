@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -58,6 +59,11 @@ func (w *writer) readRecords(ctx context.Context, last model.Position) error {
 // fails is repeated, and while the leader is in doubt the other calls try a write too, as the leader's are.
 func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped func() bool) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
+	store = store.Watch(func(err error) {
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrPrecondition) {
+			w.tell(func(c *voter.Core) { c.Lead.Stumbled() })
+		}
+	})
 	own := w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)
 	own.Count = w.id.Count // The stored witness may have been lost.
 	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, own), Last: last}

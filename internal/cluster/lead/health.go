@@ -25,10 +25,12 @@ const (
 	// failedCall is the peak that one failed call to the bucket leaves.
 	failedCall = 0.9
 
-	// So many calls in a row may get through by luck, for a writer whose own have failed within its last
+	// So many calls in a row may get through by luck, for a writer whose own requests have failed within its last
 	// recentCalls, and for any other.
 	luckyCalls, luckyFirstCalls = 12, 4
 	recentCalls                 = 24
+	// stumbleCost is added to that time for each of those calls in which a request failed.
+	stumbleCost = 2 * timers.Retry
 )
 
 // Meter measures a writer's strains.
@@ -58,6 +60,8 @@ type Meter struct {
 	lastCall, callBefore time.Duration
 	// failed has a bit for each of the recentCalls that failed, the latest lowest.
 	failed uint32
+	// stumbled is the same for the calls in which any request failed, though a copy may then have got through.
+	stumbled uint32
 }
 
 // Sample is what a writer sees at one tick.
@@ -125,7 +129,13 @@ func (m *Meter) LongestSync() time.Duration { return slices.Max(m.syncs[:]) }
 func (m *Meter) DeadDisk() time.Duration { return max(timers.DeadDisk, 2*m.usualSync) }
 
 // Calling reports the start of a call to the bucket.
-func (m *Meter) Calling() { m.calling, m.call = true, 0 }
+func (m *Meter) Calling() {
+	m.calling, m.call = true, 0
+	m.stumbled = m.stumbled << 1 % (1 << recentCalls)
+}
+
+// Stumbled reports that a request of that call has failed.
+func (m *Meter) Stumbled() { m.stumbled |= 1 }
 
 // Called reports its end.
 func (m *Meter) Called(err error) {
@@ -146,10 +156,11 @@ func (m *Meter) mostlyFails() bool {
 }
 
 // luck returns for how long this writer's calls could get through on a bucket that turns all away alike.
+// The more of its own requests fail, the longer a leader's may do so by mere chance.
 func (m *Meter) luck() time.Duration {
 	call := max(m.lastCall, m.usualCall)
-	if m.failed != 0 {
-		return luckyCalls * call
+	if troubled := bits.OnesCount32(m.failed | m.stumbled); troubled > 0 {
+		return luckyCalls*max(call, timers.Retry) + time.Duration(troubled)*stumbleCost
 	}
 	return luckyFirstCalls * call
 }

@@ -1,0 +1,32 @@
+package lead
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/timers"
+)
+
+// Copies of a request hide its failure from the call, and such a writer is no better off than its leader.
+func TestRequestsThatFailWithinCallsLengthenAWritersLuck(t *testing.T) {
+	var m Meter
+	call := func(stumbles bool) time.Duration {
+		m.Calling()
+		m.Tick(Sample{Elapsed: timers.Tick, Awake: timers.Tick})
+		if stumbles {
+			m.Stumbled()
+		}
+		m.Called(nil)
+		return m.luck()
+	}
+	spotless, once, twice := call(false), call(true), call(true)
+	if spotless > timers.ConfirmBucket || once <= timers.ConfirmBucket || twice <= once {
+		t.Errorf("luck lasts %v, %v after one failed request, and %v after two", spotless, once, twice)
+	}
+	for range recentCalls {
+		call(false)
+	}
+	if mended := m.luck(); mended != spotless {
+		t.Errorf("luck lasts %v once the bucket has mended, want %v", mended, spotless)
+	}
+}
