@@ -109,7 +109,7 @@ var failings = [...]failing{
 	},
 	// A bucket that comes and goes ends each race before it is won. Against a writer with no trouble at all, the outages add up.
 	{
-		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket,
+		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket, byCalls: true,
 		fails: func(r results) bool { return r.peakBucket >= troubledBucket },
 		better: func(r results, c candidate) bool {
 			// The strain of slow calls looks like that of a failed one, so there a spotless trial is the evidence.
