@@ -30,7 +30,7 @@ const (
 	luckyCalls, luckyFirstCalls = 12, 4
 	recentCalls                 = 24
 	// stumbleCost is added to that time for each of those calls in which a request failed.
-	stumbleCost = 2 * timers.Retry
+	stumbleCost = timers.Retry / 2
 )
 
 // Meter measures a writer's strains.
