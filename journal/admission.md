@@ -23,7 +23,16 @@ One writer on one core was offered twice what the benchmark found to fit. These 
 |---|---|---|---|
 | Before | 2.6 | 1.6 s | 0.80 s |
 | Slow from 350 ms | 3.1 | 0.8 s | 0.09 s |
-| Slow from 1 s, as chosen | 3.2 | 1.9 s | 0.09 s |
+| Slow from 1 s, as first chosen | 3.2 | 1.9 s | 0.09 s |
+
+That choice was wrong. On an idle machine, a leader of two cores was offered twice what fits (`keelson bench overload --resource cores --feed C`), with the builds in turn:
+
+| Build | Saved, of what fits | Refusals, p99 | Normal again after | Peak memory |
+|---|---|---|---|---|
+| b27aac5c (a third run passed the limit of 110 s) | 81%, 90% | 0.74, 0.73 s | 0.4, 0.3 s | 1.2, 1.3 GiB |
+| The room judges cores too (b71a8818) | 78%, 55%, 92% | 2.1, 2.1, 2.0 s | 1.4, 15, 0.7 s | 1.9, 1.9, 2.3 GiB |
+
+The slowest refusals match the 2 s that a write could wait for a core. **So the test of the cores' backlog is back, with its wait of 0.7 s,** and the room judges only flushes. Commit b71a8818 has the design that lost. Calling 350 ms slow was not tried on the idle machine.
 
 In simulated time, on a narrow store, two and ten times what fits get 96% of it or more saved, and none times out once the bound is learned.
 

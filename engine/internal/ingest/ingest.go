@@ -23,8 +23,8 @@ import (
 const (
 	// bodyTimeout keeps a stalled client from holding on to the buffer.
 	bodyTimeout = time.Minute
-	// writePatience bounds the wait for a core, which the room keeps to about half of it once it has a bound.
-	writePatience = 2 * slowCore
+	// writePatience bounds the wait for a core, so that a write which gets none is refused within a second.
+	writePatience = 700 * time.Millisecond
 )
 
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
@@ -85,7 +85,10 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
-	// Keeping a body costs a third as much as parsing it, so one that has no room is not kept.
+	// Keeping a body costs a third as much as parsing it, so one that would wait in vain or has no room is not kept.
+	if in.cores.Backlog() > writePatience/2 {
+		return cores.ErrBusy
+	}
 	from := senderOf(r)
 	if err := in.room.check(from, requestBytes+max(r.ContentLength, 0)); err != nil {
 		return err
@@ -105,7 +108,7 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 		return err
 	}
 	defer func() { in.discharge(admitted, err) }()
-	turn := &cores.Turn{Cores: timedCores{in.cores, admitted}}
+	turn := &cores.Turn{Cores: in.cores}
 	defer turn.End()
 	if zipped != nil {
 		if err := unzip(r.Context(), zipped, text, held, turn); err != nil {
@@ -125,18 +128,6 @@ func (in *Service) discharge(admitted *ticket, outcome error) {
 	if errors.Is(outcome, txn.ErrHeldUp) { // What was slow has waited through a freeze, after which all the cores are back.
 		in.room.forget()
 	}
-}
-
-// timedCores tells a write's ticket how long it waits for them.
-type timedCores struct {
-	model.Cores
-	ticket *ticket
-}
-
-func (c timedCores) Acquire(ctx context.Context) (release func(), err error) {
-	began := time.Now()
-	defer func() { c.ticket.waitedForCore(time.Since(began)) }()
-	return c.Cores.Acquire(ctx)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A write is slow if its flush takes over slowFlush to be encoded and uploaded, or if it waits over slowCore for
-	// a core. The rest of its time is the log's and the pause before a flush, which fewer points would not shorten.
-	slowFlush, slowCore = 2 * time.Second, time.Second
+	// A write is slow if its flush takes over slowFlush to be encoded and uploaded. The wait for a core has a
+	// bound of its own. The rest is the log's time and the pause before a flush, which fewer points would not shorten.
+	slowFlush = 2 * time.Second
 	// While the room has no bound, only a flush of over lateFlush is slow. Telegraf can still be answered after a
 	// shorter one, and a store may take that long for an upload of any size.
 	lateFlush = 4 * time.Second
@@ -34,7 +34,7 @@ const (
 
 var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points as it has lately saved in 2 s")
 
-// room is the one rule that admits points. It goes by outcomes, and so sees whichever bottleneck there is.
+// room admits points by how their flushes fare, and so sees whatever holds those up.
 //
 // It has no bound until a write is slow, so that an idle writer takes any burst. It then shrinks to what was confirmed
 // meanwhile, which is about what can be confirmed in time. Each write that is quick widens it again.
@@ -74,8 +74,8 @@ type ticket struct {
 	heldBefore int64
 	// beside is what the room then held in any case.
 	beside int64
-	// coreWait and flushTime are what it has taken so far.
-	coreWait, flushTime time.Duration
+	// flushTime is what its flushes have taken so far.
+	flushTime time.Duration
 	// flushBytes counts the writes of its last flush.
 	flushBytes int64
 	overdue    bool
@@ -195,13 +195,6 @@ func (r *room) forget() {
 	r.pressed = time.Time{}
 }
 
-// waitedForCore records a wait.
-func (t *ticket) waitedForCore(wait time.Duration) {
-	t.room.mu.Lock()
-	defer t.room.mu.Unlock()
-	t.coreWait += wait
-}
-
 // flushed records an attempt to encode and upload the write, in a flush of so many bytes.
 func (t *ticket) flushed(bytes int64, took time.Duration) {
 	t.room.mu.Lock()
@@ -267,7 +260,7 @@ func (t *ticket) end(saved bool) {
 	}
 	r.confirmed += t.bytes
 	stay := max(time.Since(t.since), time.Millisecond).Seconds()
-	switch spare := t.spareTime(r.slowAfter()).Seconds() / stay; {
+	switch spare := (r.slowAfter() - t.flushTime).Seconds() / stay; {
 	case r.boundIsInVain(t):
 		r.pressed, r.lifted = time.Time{}, time.Now()
 	case spare < 0:
@@ -278,12 +271,4 @@ func (t *ticket) end(saved bool) {
 		shown := float64(t.flushBytes) * spare
 		r.size = max(r.size+int64(float64(t.bytes)*min(spare, mostGain)), int64(shown))
 	}
-}
-
-// spareTime returns how much longer the write could have taken without being slow.
-func (t *ticket) spareTime(flushMayTake time.Duration) time.Duration {
-	if t.coreWait < slowCore/10 { // The cores are not the bottleneck.
-		return flushMayTake - t.flushTime
-	}
-	return min(flushMayTake-t.flushTime, slowCore-t.coreWait)
 }
