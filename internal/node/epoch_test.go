@@ -129,21 +129,38 @@ func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	need.Long(t)
 	c := newSettledCluster(t)
+	c.startInMidRestore(c.checkEnded)
+}
+
+// A restore deletes the witnesses, so a writer whose log names no segment yet takes the bucket for an older copy.
+func TestWritersThatMissObjectsInTheMiddleOfARestoreBlameTheRestore(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
 	c.startInMidRestore(func() {
 		for name, n := range c.nodes {
-			_, command := c.newChange()
-			if _, err := n.Propose(c.Context(), command); err == nil {
-				c.Errorf("%s has confirmed a commit", name)
-			}
 			c.awaitWaiting(name, "a restore has ended this cluster")
-			if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) {
-				c.Errorf("a commit through %s got %v", name, err)
-			}
-			if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
-				c.Errorf("a read through %s got %v", name, err)
-			}
+			c.must(n.NoteObjectsLost())
 		}
+		time.Sleep(10 * timers.Tick) // The Core hears of it at a tick.
+		c.checkEnded()
 	})
+}
+
+// checkEnded demands that each writer refuse a change, and a read, as one of an ended cluster.
+func (c *cluster) checkEnded() {
+	for name, n := range c.nodes {
+		_, command := c.newChange()
+		if _, err := n.Propose(c.Context(), command); err == nil {
+			c.Errorf("%s has confirmed a commit", name)
+		}
+		c.awaitWaiting(name, "a restore has ended this cluster")
+		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) {
+			c.Errorf("a commit through %s got %v", name, err)
+		}
+		if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
+			c.Errorf("a read through %s got %v", name, err)
+		}
+	}
 }
 
 // startInMidRestore starts the old writers when a restore has done all but its last step, and takes that step after the check.
