@@ -52,7 +52,7 @@ func TestTheLargestBatchFitsAnIdleNode(t *testing.T) {
 	if size := proto.Size(batch); size < admit.MaxRequestBytes*9/10 {
 		t.Fatalf("the batch has only %d bytes", size)
 	}
-	if memory := admit.MemoryOf(batch.ProtoReflect()) + maxBatchChanges*changeBytes; memory > admit.MaxHeldBytes {
+	if memory := admit.MemoryOf(batch) + maxBatchChanges*changeBytes; memory > admit.MaxHeldBytes {
 		t.Errorf("it is charged %d MiB", memory>>20)
 	}
 }

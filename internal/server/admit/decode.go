@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
@@ -39,36 +38,57 @@ func unmarshalJSON(data []byte, m proto.Message) error {
 	return protojson.Unmarshal(data, m)
 }
 
-// codec defers a decoding error. Connect would answer it before any interceptor could add the Refused
-// detail, so it travels inside the message, as a field that no schema has, to CheckDecoded.
+// codec decodes a request within bounds. Connect would answer its error before any interceptor could add the Refused
+// detail, and passes on nothing else. So its verdict travels inside the message, as a field that no schema has.
 type codec struct {
-	name      string
-	marshal   func(proto.Message) ([]byte, error)
-	unmarshal func([]byte, proto.Message) error
-	survey    func([]byte, protoreflect.MessageDescriptor) extent
+	name    string
+	marshal func(proto.Message) ([]byte, error)
+	decode  func([]byte, proto.Message) (extent, error)
 }
 
-const decodeErrorField = protowire.MaxValidNumber
+// The verdicts: why a request is refused, or else the memory that it holds.
+const (
+	refusalField = protowire.MaxValidNumber
+	memoryField  = protowire.MaxValidNumber - 1
+)
 
 func (c codec) Name() string                        { return c.name }
 func (c codec) Marshal(message any) ([]byte, error) { return c.marshal(message.(proto.Message)) }
 
 func (c codec) Unmarshal(data []byte, message any) error {
 	m := message.(proto.Message)
-	if err := c.decode(data, m); err != nil {
-		tag := protowire.AppendTag(nil, decodeErrorField, protowire.BytesType)
-		m.ProtoReflect().SetUnknown(protowire.AppendString(tag, fmt.Sprintf("%.300v", err)))
+	extent, err := c.decode(data, m)
+	if batch, ok := m.(*api.CommitBatchRequest); ok && err == nil && extent.unknown != 0 {
+		extent.unknown = refuseEach(batch)
+	}
+	switch {
+	case err != nil:
+		refuse(m, fmt.Sprintf("malformed request: %.300v", err))
+	case extent.unknown != 0:
+		refuseUnknown(m, extent.unknown)
+	default:
+		tag := protowire.AppendTag(nil, memoryField, protowire.VarintType)
+		m.ProtoReflect().SetUnknown(protowire.AppendVarint(tag, uint64(extent.memory())))
 	}
 	return nil
 }
 
-func (c codec) decode(data []byte, m proto.Message) error {
-	if len(data)*messageBytes/2 <= freelyDecodedBytes { // A message takes two bytes at least.
-		return c.unmarshal(data, m)
+func decodeProto(data []byte, m proto.Message) (extent, error) {
+	extent := surveyProto(data, m.ProtoReflect().Descriptor())
+	return extent, within(extent, func() error { return proto.Unmarshal(data, m) })
+}
+
+func decodeJSON(data []byte, m proto.Message) (extent, error) {
+	if err := within(surveyJSON(data), func() error { return unmarshalJSON(data, m) }); err != nil {
+		return extent{}, err
 	}
-	extent := c.survey(data, m.ProtoReflect().Descriptor())
-	switch memory := extent.memory(); {
-	case extent.messages > MaxMessages:
+	return surveyMessage(m), nil
+}
+
+// within decodes a request once its extent has room.
+func within(e extent, decode func() error) error {
+	switch memory := e.memory(); {
+	case e.messages > MaxMessages:
 		return errTooManyMessages
 	case memory > MaxHeldBytes:
 		return errDecodesTooLarge
@@ -79,47 +99,49 @@ func (c codec) decode(data []byte, m proto.Message) error {
 		}
 		defer held.Release()
 	}
-	return c.unmarshal(data, m)
+	return decode()
 }
 
-// CheckDecoded refuses a request that did not decode, or that has an option of a later version,
-// which this node would otherwise ignore. The changes of a batch are checked one by one, since each has its own result.
-func CheckDecoded(message any) error {
-	m := message.(proto.Message).ProtoReflect()
-	unknown := m.GetUnknown()
-	if _, isBatch := message.(*api.CommitBatchRequest); !isBatch {
-		unknown = unknownIn(m)
-	}
-	if len(unknown) == 0 {
-		return nil
-	}
-	field, _, n := protowire.ConsumeTag(unknown)
-	if field != decodeErrorField {
-		return model.Refuse(model.Invalid, "the request has field number %d, which this version does not know", field)
-	}
-	cause, _ := protowire.ConsumeString(unknown[n:])
-	return model.Refuse(model.Invalid, "malformed request: %s", strings.ToValidUTF8(cause, "\uFFFD"))
-}
-
-// unknownIn returns the unknown fields of a message, or else of the first within it that has any.
-func unknownIn(m protoreflect.Message) protoreflect.RawFields {
-	unknown, fields := m.GetUnknown(), m.Descriptor().Fields()
-	for i := 0; i < fields.Len() && len(unknown) == 0; i++ {
-		switch field := fields.Get(i); {
-		case field.Message() == nil || !m.Has(field), field.IsMap() && field.MapValue().Message() == nil:
-		case field.IsMap():
-			for _, value := range m.Get(field).Map().Range {
-				if unknown = unknownIn(value.Message()); len(unknown) > 0 {
-					break
-				}
-			}
-		case field.IsList():
-			for list, j := m.Get(field).List(), 0; j < list.Len() && len(unknown) == 0; j++ {
-				unknown = unknownIn(list.Get(j).Message())
-			}
-		default:
-			unknown = unknownIn(m.Get(field).Message())
+// refuseEach refuses only those changes that have an unknown field, since each has its own result.
+// It returns the number of an unknown field of the batch itself, or zero.
+func refuseEach(batch *api.CommitBatchRequest) protowire.Number {
+	for _, change := range batch.GetChanges() {
+		if number := surveyMessage(change).unknown; number != 0 {
+			refuseUnknown(change, number)
 		}
 	}
-	return unknown
+	number, _, _ := protowire.ConsumeTag(batch.ProtoReflect().GetUnknown())
+	return number
+}
+
+// refuseUnknown refuses an option of a later version, which this node would otherwise ignore.
+func refuseUnknown(m proto.Message, number protowire.Number) {
+	refuse(m, fmt.Sprintf("the request has field number %d, which this version does not know", number))
+}
+
+func refuse(m proto.Message, cause string) {
+	tag := protowire.AppendTag(nil, refusalField, protowire.BytesType)
+	m.ProtoReflect().SetUnknown(protowire.AppendString(tag, strings.ToValidUTF8(cause, "\uFFFD")))
+}
+
+// CheckDecoded returns the codec's refusal of a request, or of one change of a batch.
+func CheckDecoded(m proto.Message) error {
+	_, err := takeVerdict(m)
+	return err
+}
+
+// takeVerdict removes the codec's verdict from a message. One that is empty may never have met the codec.
+func takeVerdict(m proto.Message) (memory int64, _ error) {
+	verdict := m.ProtoReflect().GetUnknown()
+	if len(verdict) == 0 {
+		return messageBytes, nil
+	}
+	m.ProtoReflect().SetUnknown(nil)
+	field, _, tagSize := protowire.ConsumeTag(verdict)
+	if field == memoryField {
+		held, _ := protowire.ConsumeVarint(verdict[tagSize:])
+		return int64(held), nil
+	}
+	cause, _ := protowire.ConsumeString(verdict[tagSize:])
+	return 0, model.Refuse(model.Invalid, "%s", cause)
 }

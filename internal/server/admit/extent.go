@@ -2,9 +2,11 @@ package admit
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -26,83 +28,76 @@ var (
 
 // extent is how much a request holds. Its length says little of that: an empty file is two bytes on
 // the wire, and two hundred in memory.
-type extent struct{ messages, elements, text int }
+type extent struct {
+	messages, elements, text int
+	// unknown is the number of the first field that decoding would set aside, or zero.
+	unknown protowire.Number
+}
 
 func (e extent) memory() int64 {
 	return int64(e.messages)*messageBytes + int64(e.elements)*elementBytes + int64(e.text)
 }
 
-// surveyJSON returns no less than the extent of what data decodes to.
-func surveyJSON(data []byte, _ protoreflect.MessageDescriptor) extent {
-	return extent{bytes.Count(data, []byte("{")), bytes.Count(data, []byte(",")), len(data)}
+// surveyJSON returns no less than the messages, the elements and the text that data decodes to.
+func surveyJSON(data []byte) extent {
+	return extent{messages: bytes.Count(data, []byte("{")), elements: bytes.Count(data, []byte(",")), text: len(data)}
 }
 
-// surveyProto does the same for what comes before any malformed byte.
+// surveyProto returns the extent of what comes before any malformed byte.
 func surveyProto(data []byte, schema protoreflect.MessageDescriptor) extent {
-	e := extent{text: len(data)}
-	e.addWire(data, schema, protowire.DefaultRecursionLimit)
+	e := extent{messages: 1}
+	e.addMessage(data, shapeOf(schema), protowire.DefaultRecursionLimit)
 	return e
 }
 
-func (e *extent) addWire(data []byte, schema protoreflect.MessageDescriptor, depth int) {
-	for len(data) > 0 && depth > 0 && e.messages <= MaxMessages {
-		number, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			return
-		}
-		switch field := schema.Fields().ByNumber(number); {
-		case field == nil:
-		case field.Message() != nil && kind == protowire.BytesType:
-			_, _, tagSize := protowire.ConsumeTag(data)
-			nested, _ := protowire.ConsumeBytes(data[tagSize:])
-			e.messages++
-			e.addWire(nested, field.Message(), depth-1)
-		case field.IsList():
-			e.elements++
-		}
-		data = data[size:]
-	}
+// surveyMessage is surveyProto for what has been decoded.
+func surveyMessage(m proto.Message) extent {
+	data, _ := proto.Marshal(m) // What was decoded can be encoded.
+	return surveyProto(data, m.ProtoReflect().Descriptor())
 }
 
 // MemoryOf returns what a decoded request holds until it is answered.
-func MemoryOf(m protoreflect.Message) int64 {
-	var e extent
-	e.addMessage(m)
-	return e.memory()
-}
+func MemoryOf(m proto.Message) int64 { return surveyMessage(m).memory() }
 
-func (e *extent) addMessage(m protoreflect.Message) {
-	e.messages++
-	e.text += len(m.GetUnknown())
-	for field, value := range m.Range {
-		switch {
-		case field.IsMap():
-			for key, value := range value.Map().Range {
-				e.elements += 2
-				e.addValue(field.MapKey(), key.Value())
-				e.addValue(field.MapValue(), value)
-			}
-		case field.IsList():
-			for list, i := value.List(), 0; i < list.Len(); i++ {
-				e.addValue(field, list.Get(i))
-			}
+func (e *extent) addMessage(data []byte, fields shape, depth int) {
+	for len(data) > 0 && depth > 0 && e.messages <= MaxMessages {
+		number, wire, tagSize := protowire.ConsumeTag(data)
+		if tagSize < 0 {
+			return
+		}
+		size := protowire.ConsumeFieldValue(number, wire, data[tagSize:])
+		if size < 0 {
+			return
+		}
+		value := data[tagSize : tagSize+size]
+		data = data[tagSize+size:]
+
+		switch f := fields.at(number); {
+		case f == nil || wire != f.wire && !f.isPacked(wire):
+			e.unknown = cmp.Or(e.unknown, number)
+			e.text += tagSize + size
+		case f.nested != nil:
+			nested, _ := protowire.ConsumeBytes(value)
+			e.messages++
+			e.addMessage(nested, *f.nested, depth-1)
 		default:
-			e.addValue(field, value)
+			e.addValue(f, wire, size)
 		}
 	}
 }
 
 // addValue counts text twice, since a change is held as its entry of the log too.
-func (e *extent) addValue(field protoreflect.FieldDescriptor, value protoreflect.Value) {
-	const header = 16
-	switch kind := field.Kind(); {
-	case field.Message() != nil:
-		e.addMessage(value.Message())
-	case kind == protoreflect.StringKind:
-		e.text += header + 2*len(value.String())
-	case kind == protoreflect.BytesKind:
-		e.text += header + 2*len(value.Bytes())
+func (e *extent) addValue(f *field, wire protowire.Type, size int) {
+	const numberBytes, headerBytes = 8, 16
+	switch {
+	case f.isPacked(wire):
+		e.text += numberBytes * size // A number takes one byte at least.
+	case wire == protowire.BytesType:
+		e.text += headerBytes + 2*(size-1)
 	default:
-		e.text += header / 2
+		e.text += numberBytes
+	}
+	if f.repeated {
+		e.elements++
 	}
 }

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
@@ -67,12 +65,12 @@ func (q *Request) Take(bytes int64) error {
 }
 
 // decoded charges for a message in place of the body, which is garbage by then. A watch thus holds next to nothing.
-func (q *Request) decoded(message any) error {
+func (q *Request) decoded(memory int64) error {
 	if q == nil {
 		return nil
 	}
 	q.held.Release()
-	err := q.Take(MemoryOf(message.(proto.Message).ProtoReflect()))
+	err := q.Take(memory)
 	if q.timed && q.held.Bytes() <= SmallRequestBytes { // Over HTTP/1 a deadline that was set with the last bytes would end a watch.
 		q.timed = false
 		_ = http.NewResponseController(q.w).SetReadDeadline(time.Time{}) // fails only on a closed connection

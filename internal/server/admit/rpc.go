@@ -26,9 +26,9 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		ReadLimit,
 		connect.WithCompressMinBytes(math.MaxInt), // near clients lose more time to gzip than they save
-		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal, surveyProto}),
-		connect.WithCodec(codec{"json", marshalJSON, unmarshalJSON, surveyJSON}),
-		connect.WithCodec(codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, surveyJSON}),
+		connect.WithCodec(codec{"proto", proto.Marshal, decodeProto}),
+		connect.WithCodec(codec{"json", marshalJSON, decodeJSON}),
+		connect.WithCodec(codec{"json; charset=utf-8", marshalJSON, decodeJSON}),
 		connect.WithInterceptors(refusals{}),
 	)
 }
@@ -107,10 +107,11 @@ func (c checkedConn) Receive(message any) error {
 
 // accept refuses a message that is malformed, or for which the node has no room.
 func accept(ctx context.Context, message any) error {
-	if err := CheckDecoded(message); err != nil {
+	memory, err := takeVerdict(message.(proto.Message))
+	if err != nil {
 		return err
 	}
-	return RequestOf(ctx).decoded(message)
+	return RequestOf(ctx).decoded(memory)
 }
 
 var errorWriter = connect.NewErrorWriter()
