@@ -38,11 +38,20 @@ func CommitAll(writes []*Write, build Build) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
-	members := make([]member, len(writes))
+	b := batch{writes[0].log, guarded(build)}
+	var members []member
+	var parts sync.WaitGroup
+	defer parts.Wait()
 	for i, w := range writes {
-		members[i] = member{Write: w, position: i}
+		if m := (member{Write: w, position: i}); w.part == nil {
+			members = append(members, m)
+		} else {
+			parts.Go(func() { b.saveAt(ctx, w.part, []member{m}) })
+		}
 	}
-	batch{writes[0].log, guarded(build)}.save(ctx, members)
+	if len(members) > 0 {
+		b.save(ctx, members)
+	}
 }
 
 // guarded turns a panic into an error, since a Build runs on goroutines where its caller cannot recover.
@@ -71,18 +80,27 @@ type member struct {
 }
 
 func (b batch) save(ctx context.Context, members []member) {
+	at, err := reserve(ctx, b.log)
+	if err != nil {
+		b.conclude(ctx, members, err)
+		return
+	}
 	var others sync.WaitGroup
 	defer others.Wait()
-	at, err := reserve(ctx, b.log)
-	if err == nil {
-		members = dropUnplaced(members, b.log.Now())
-		var left []member
-		if members, left = recheck(ctx, members); len(left) > 0 {
-			others.Go(func() { b.save(ctx, left) })
-		}
-		defer settle(b.log, members).Stop()
+	members, left := recheck(ctx, dropUnplaced(members, b.log.Now()))
+	if len(left) > 0 {
+		others.Go(func() { b.save(ctx, left) })
 	}
-	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
+	b.saveAt(ctx, at, members)
+}
+
+// saveAt saves writes whose clients have been seen since they took a place.
+func (b batch) saveAt(ctx context.Context, at *place, members []member) {
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer settle(b.log, members).Stop()
+	var err error
+	for again := true; again; again = errors.Is(err, errUnwanted) {
 		if members = dropUnwanted(members, b.log.Now()); len(members) == 0 {
 			return
 		}
@@ -95,7 +113,14 @@ func (b batch) save(ctx context.Context, members []member) {
 			err = errUnwanted
 		}
 	}
+	b.conclude(ctx, members, err)
+}
+
+// conclude gives writes their outcome, unless they may fare better apart.
+func (b batch) conclude(ctx context.Context, members []member, err error) {
 	if len(members) > 1 && mayPassApart(err) {
+		var others sync.WaitGroup
+		defer others.Wait()
 		others.Go(func() { b.save(ctx, members[:len(members)/2]) })
 		b.save(ctx, members[len(members)/2:])
 		return
@@ -116,7 +141,7 @@ func leaveOut(members []member, leftOut LeftOut) (rest, apart []member) {
 		switch err := leftOut[m.Write]; {
 		case err == nil:
 			rest = append(rest, m)
-		case errors.Is(err, ErrNotTogether):
+		case errors.Is(err, ErrNotTogether) && m.part == nil:
 			apart = append(apart, m)
 		default:
 			m.outcome <- err

@@ -99,6 +99,8 @@ type Write struct {
 	log      Log
 	client   Client
 	deadline deadline
+	// part is the place of one that Split has made.
+	part *place
 	// questions carries the calls of Recheck to Wait, since only the request's own goroutine may make them.
 	questions chan func()
 	outcome   chan error

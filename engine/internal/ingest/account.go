@@ -26,6 +26,8 @@ type account struct {
 	mu   sync.Mutex
 	held model.Reservation
 	used int64
+	// size is the most that one write should plan to use.
+	size int64
 	// expiry ends the deposit.
 	expiry *time.Timer
 	// lastNeed is that of the requests like it, and ranOut is set once a charge was refused.
@@ -41,17 +43,20 @@ func openAccount(r *http.Request, memory model.Memory, sizes *deposits) *account
 	if err != nil {
 		held = memory.Empty() // It may fit all the same, unless others are waiting.
 	}
-	a := &account{held: held, lastNeed: lastNeed}
+	a := &account{held: held, size: memory.Size(), lastNeed: lastNeed}
 	a.expiry = tasks.After(depositTime, a.endDeposit)
 	return a
 }
 
-// charge never waits. Negative bytes are free for a later charge.
+// charge never waits. Negative bytes are free for a later charge. A write that is past its size when it runs out
+// might never have the room, and is told that it needs parts.
 func (a *account) charge(bytes int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.held.Grow(max(a.used+bytes-a.held.Bytes(), 0)) {
-		a.ranOut = true
+		if a.ranOut = true; a.used+bytes > a.size {
+			return errNeedsParts
+		}
 		return errBufferFull
 	}
 	a.used += bytes

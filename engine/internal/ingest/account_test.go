@@ -34,7 +34,7 @@ func TestAnAnnouncedLengthHoldsMemoryOnlyForAMoment(t *testing.T) {
 		body, client := io.Pipe()
 		defer client.Close()
 		r := httptest.NewRequest(http.MethodPost, version2.path, body)
-		r.ContentLength = maxBodyBytes
+		r.ContentLength = wholeBytes
 		r.Header.Set("Authorization", "Token t") // Without one, nothing is held until the first line has come.
 		go n.Serve(r)
 		time.Sleep(2 * depositTime)

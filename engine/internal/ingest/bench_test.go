@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/txn"
@@ -67,15 +66,14 @@ func BenchmarkReadCompressed(b *testing.B) {
 		enginetest.TimePerPoint(b, turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
 			r := httptest.NewRequest(http.MethodPost, version2.path, bytes.NewReader(body))
 			r.Header.Set("Content-Encoding", "gzip")
-			text, held, turn := bodyBuffers.Get().(*bytes.Buffer), openAccount(r, n.Ingest.memory, &n.Ingest.deposits), &cores.Turn{Cores: n.Ingest.cores}
-			defer recycle(text)
+			held := openAccount(r, n.Ingest.memory, &n.Ingest.deposits)
 			defer held.close()
-			defer turn.End()
-			zipped, err := readBody(r, text, held)
+			sent, err := readBody(r, held)
 			if err != nil {
 				return err
 			}
-			return unzip(b.Context(), zipped, text, held, turn)
+			defer sent.recycle()
+			return sent.unzip()
 		})
 	})
 }

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,26 +10,27 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-
-	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// maxBodyBytes bounds one request, both before and after it is decompressed.
-	maxBodyBytes = 32 << 20
+	// A text of up to wholeBytes is saved as one change. maxBodyBytes bounds any, both before and after it is decompressed.
+	wholeBytes, maxBodyBytes = 32 << 20, 256 << 20
 	// requestBytes is what a request is charged beyond its body, which bounds their number too.
 	requestBytes = 8 << 10
 	// A byte of text takes bufferedPerByte in a buffer that doubles, and about parsedPerByte more as points and their
 	// sorted copy. A short line takes up to lineBytes, since it may begin a series.
 	bufferedPerByte, parsedPerByte = 2, 2
 	lineBytes                      = 200
+	// pieceBytes of a text are charged at a time.
+	pieceBytes = 32 << 10
 )
 
 var (
-	errTooLarge   = fmt.Errorf("the body is over %d MiB: split it into several requests", maxBodyBytes>>20)
-	errOverMemory = errors.New("the request is too large for this writer's memory: split it into several requests")
+	errTooLarge = errors.New("split it into several requests")
+	errLongBody = fmt.Errorf("the body is over %d MiB: %w", maxBodyBytes>>20, errTooLarge)
+	// errNeedsParts says that a request cannot be saved as one change. It reaches a client only if the parts lack room too.
+	errNeedsParts = model.Refuse(model.Overloaded, "this writer has no room for so large a write now")
 )
 
 // memoryFor returns what a piece of text takes until its write is answered.
@@ -41,105 +41,114 @@ func memoryFor(text []byte) int64 {
 
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// unlessHopeless turns a want of memory into a request to split, if the write had come to hold more than one should
-// plan for. Its client would otherwise send it again for ever. A client that would drop it instead is told so
-// only if no other write took the memory.
-func (in *Service) unlessHopeless(err error, held int64, o options) error {
-	if errors.Is(err, errBufferFull) && held > in.memory.Size() && (o.halves || in.accounts.Load() == 1) {
-		return fmt.Errorf("%w (it needs over %d MiB)", errOverMemory, held>>20)
+// body is what a request has sent. It has a text, or is packed, or both.
+type body struct {
+	held *account
+	sent int64
+	// text is charged all that it takes until it is answered.
+	text    *bytes.Buffer
+	charged int64
+	packed  *packed
+}
+
+// readBody charges for a body as it arrives. One that turns out to need parts is packed from then on.
+func readBody(r *http.Request, held *account) (*body, error) {
+	if r.ContentLength > maxBodyBytes {
+		return nil, errLongBody
 	}
+	if err := held.charge(requestBytes); err != nil {
+		return nil, err
+	}
+	b := &body{held: held, text: bodyBuffers.Get().(*bytes.Buffer)}
+	var err error
+	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+		err = b.readText(r.Body, int(r.ContentLength))
+		if b.sent = int64(b.text.Len()); errors.Is(err, errNeedsParts) {
+			err = b.pack(r.Body)
+		}
+	case "gzip":
+		b.packed = &packed{held: held, zipped: true}
+		b.sent, err = b.packed.ReadFrom(r.Body)
+	default:
+		return nil, model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
+	}
+	if err == nil || overLimit(err) {
+		return b, err
+	}
+	// A broken connection is no fault of the lines, so the client must send them again.
+	return nil, fmt.Errorf("nothing was written: the body did not arrive whole within %v: %w", bodyTimeout, err)
+}
+
+func overLimit(err error) bool {
+	return errors.Is(err, errTooLarge) || model.ReasonOf(err) == model.Overloaded
+}
+
+// readText reads straight into the buffer, and loses no byte when it fails. The length is negative if it is not known.
+func (b *body) readText(from io.Reader, length int) error {
+	if length > wholeBytes {
+		return errNeedsParts
+	}
+	for {
+		if b.text.Available() == 0 {
+			*b.text = *bytes.NewBuffer(append(make([]byte, 0, nextCapacity(b.text.Len(), length)), b.text.Bytes()...))
+		}
+		free := b.text.AvailableBuffer()
+		n, err := from.Read(free[:cap(free)])
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		b.text.Write(free[:n]) // The bytes are in place, so this copies nothing.
+		if failure := b.chargeFor(free[:n]); failure != nil || err != nil {
+			return failure
+		}
+	}
+}
+
+func (b *body) chargeFor(added []byte) error {
+	if b.text.Len() > wholeBytes {
+		return errNeedsParts
+	}
+	for piece := range slices.Chunk(added, pieceBytes) {
+		bytes := memoryFor(piece)
+		if err := b.held.charge(bytes); err != nil {
+			return err
+		}
+		b.charged += bytes
+	}
+	return nil
+}
+
+// unzip makes the text of a body that came compressed.
+func (b *body) unzip() error {
+	plain, err := b.packed.open()
+	if err == nil {
+		err = b.readText(plain, -1)
+	}
+	return err
+}
+
+// pack gives up the text. Unless the body came compressed, it compresses the text and the rest that has yet to arrive.
+func (b *body) pack(rest io.Reader) (err error) {
+	// Its points will never be made, so it is compressed into their room. Only a charge that grows can fail.
+	text, buffered := b.text, min(b.charged, int64(b.text.Cap()))
+	_ = b.held.charge(buffered - b.charged)
+	b.text, b.charged = new(bytes.Buffer), 0
+	if b.packed == nil {
+		b.packed = &packed{held: b.held}
+		b.sent, err = b.packed.compress(io.MultiReader(text, rest))
+	}
+	_ = b.held.charge(-buffered)
 	return err
 }
 
 // recycle keeps only a buffer of modest size that was well used. A request is charged for its text, so
 // small ones must not come to hold the buffers of large ones.
-func recycle(text *bytes.Buffer) {
+func (b *body) recycle() {
 	const maxKept = 4 << 20
-	if text.Cap() <= min(4*text.Len()+requestBytes, maxKept) {
-		text.Reset()
-		bodyBuffers.Put(text)
-	}
-}
-
-// readBody reads a request's body, and charges for it as it arrives. It returns one that is compressed, and puts any
-// other into the text.
-func readBody(r *http.Request, text *bytes.Buffer, held *account) (zipped *bytes.Buffer, err error) {
-	if r.ContentLength > maxBodyBytes {
-		return nil, errTooLarge
-	}
-	if err := held.charge(requestBytes); err != nil {
-		return nil, err
-	}
-	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
-	case "", "identity":
-		return nil, receive(r, chargedWriter{text, held})
-	case "gzip":
-		zipped = new(bytes.Buffer)
-		return zipped, receive(r, chargedWriter{zipped, held})
-	default:
-		return nil, model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
-	}
-}
-
-// unzip begins the turn. It takes a whole body, so a slow client holds no core, and a write that is refused for want of one has cost little.
-func unzip(client context.Context, zipped, text *bytes.Buffer, held *account, turn *cores.Turn) error {
-	if err := awaitCore(client, turn); err != nil {
-		return err
-	}
-	plain, err := gzip.NewReader(zipped)
-	if err == nil {
-		_, err = io.Copy(chargedWriter{text, held}, plain)
-	}
-	if err == nil || overLimit(err) {
-		return err
-	}
-	return model.Refuse(model.Invalid, "reading the body: %v", err)
-}
-
-// receive takes a broken connection for no fault of the lines, so that the client sends them again.
-func receive(r *http.Request, to chargedWriter) error {
-	err := to.readFrom(r.Body, int(r.ContentLength))
-	if err == nil || overLimit(err) {
-		return err
-	}
-	return fmt.Errorf("nothing was written: the body did not arrive whole within %v: %w", bodyTimeout, err)
-}
-
-func overLimit(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) }
-
-type chargedWriter struct {
-	text *bytes.Buffer
-	held *account
-}
-
-func (w chargedWriter) Write(p []byte) (int, error) {
-	if w.text.Len()+len(p) > maxBodyBytes {
-		return 0, errTooLarge
-	}
-	for piece := range slices.Chunk(p, 32<<10) {
-		if err := w.held.charge(memoryFor(piece)); err != nil {
-			return 0, err
-		}
-	}
-	return w.text.Write(p)
-}
-
-// readFrom reads straight into the buffer. The length is negative if the client has not told it.
-func (w chargedWriter) readFrom(body io.Reader, length int) error {
-	for {
-		if w.text.Available() == 0 {
-			*w.text = *bytes.NewBuffer(append(make([]byte, 0, nextCapacity(w.text.Len(), length)), w.text.Bytes()...))
-		}
-		free := w.text.AvailableBuffer()
-		n, err := body.Read(free[:cap(free)])
-		if _, err := w.Write(free[:n]); err != nil { // The bytes are in place, so this copies nothing.
-			return err
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	if b.text.Len() > 0 && b.text.Cap() <= min(4*b.text.Len()+requestBytes, maxKept) {
+		b.text.Reset()
+		bodyBuffers.Put(b.text)
 	}
 }
 

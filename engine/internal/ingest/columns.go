@@ -1,10 +1,6 @@
 package ingest
 
-import (
-	"fmt"
-
-	"github.com/tidewell-grid/keelson/engine/internal/points"
-)
+import "github.com/tidewell-grid/keelson/engine/internal/points"
 
 const (
 	// A column takes about columnBytes until it is saved, and as few as 4 in the text.
@@ -18,8 +14,6 @@ const (
 	encodedPerByte, freeTextBytes = 2, 256 << 10
 )
 
-var errTooManyColumns = fmt.Errorf("the tables have over %d tags and fields in all, counting each type of a field: split the body into several requests", requestColumns)
-
 // columnCharge is what one request has been charged for its columns.
 type columnCharge struct {
 	held    *account
@@ -31,7 +25,7 @@ type columnCharge struct {
 
 func (c *columnCharge) widen(columns int) error {
 	if c.columns += columns; c.columns > requestColumns {
-		return errTooManyColumns
+		return errNeedsParts
 	}
 	return c.settle()
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,12 +43,12 @@ func TestAWriteIsChargedForItsColumns(t *testing.T) {
 	n.MustWrite(t, narrow) // It needs no room for its columns.
 }
 
-func TestAWriteThatCouldNeverHaveRoomIsToBeSplit(t *testing.T) {
+func TestAWriteOfTooManyColumnsForOneChangeNeedsParts(t *testing.T) {
 	c := columnCharge{held: &account{held: newFakeNode().Ingest.memory.Empty()}}
 	if err := c.widen(requestColumns); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.widen(1); !errors.Is(err, errTooManyColumns) {
+	if err := c.widen(1); !errors.Is(err, errNeedsParts) {
 		t.Error(err)
 	}
 }
@@ -81,39 +80,6 @@ func TestAWideFlushHasFewerFilesAndEndsAtItsDeadline(t *testing.T) {
 	}
 }
 
-func TestAWriteThatASmallWriterCouldNeverHoldIsToBeSplit(t *testing.T) {
-	var wide strings.Builder
-	for table := range 20 {
-		for field := range 900 {
-			fmt.Fprintf(&wide, "m%d f%d=1 1\n", table, field)
-		}
-	}
-	n := newFakeNode()
-	n.Budget = budget.New(budget.Config{Heap: 8 << 20})
-	n.Ingest = New(n, n)
-	for name, body := range map[string]string{"long": strings.Repeat("m f=1 1\n", 1<<16), "wide": wide.String()} {
-		if reply := n.Post(body); reply.Code != http.StatusRequestEntityTooLarge || !strings.Contains(reply.Body.String(), "split") {
-			t.Errorf("%s: %d %s", name, reply.Code, reply.Body)
-		}
-	}
-	n.MustWrite(t, strings.Repeat("m f=1 1\n", 12_000)) // It is over its part's ceiling, and has the node to itself.
-}
-
-// Telegraf's output for version 1 drops its batch after any 4xx, and never sends it in halves.
-func TestAnAgentThatCannotSplitKeepsAWriteThatIsTooLarge(t *testing.T) {
-	n := newFakeNode()
-	n.Budget = budget.New(budget.Config{Heap: 8 << 20})
-	n.Ingest = New(n, n)
-	var dropped error
-	reply := n.Serve(httptest.NewRequest(http.MethodPost, "/write?db=d", strings.NewReader(strings.Repeat("m f=1 1\n", 1<<16))))
-	if reply.Code == http.StatusRequestEntityTooLarge {
-		dropped = fmt.Errorf("sound points get %d %s", reply.Code, reply.Body)
-	} else if reply.Code != http.StatusNoContent {
-		t.Fatalf("%d %s", reply.Code, reply.Body)
-	}
-	known.Bug(t, dropped)
-}
-
 func TestALargeWriteIsNotDroppedForTheMemoryThatOthersHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
@@ -134,7 +100,7 @@ func TestALargeWriteIsNotDroppedForTheMemoryThatOthersHold(t *testing.T) {
 		send := func() int {
 			return n.Serve(httptest.NewRequest(http.MethodPost, version1.path, iotest.OneByteReader(strings.NewReader(lines(1.3))))).Code
 		}
-		if code := send(); code != http.StatusServiceUnavailable {
+		if code := send(); code != http.StatusNoContent {
 			t.Errorf("beside another write it got %d", code)
 		}
 		time.Sleep(time.Minute)

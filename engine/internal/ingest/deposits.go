@@ -20,7 +20,7 @@ type deposits [64]atomic.Int64
 
 // of returns a request's deposit, of at most so many bytes, and the place for what it turns out to need.
 func (d *deposits) of(r *http.Request, most int64) (deposit int64, lastNeed *atomic.Int64) {
-	text := min(r.ContentLength, maxBodyBytes)
+	text := min(r.ContentLength, wholeBytes)
 	if text < 0 {
 		text = usualBodyBytes
 	} else if r.Header.Get("Content-Encoding") != "" {

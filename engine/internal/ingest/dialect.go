@@ -54,8 +54,6 @@ type options struct {
 	// org, bucket and policy are the parameters from which the origin was made.
 	org, bucket, policy string
 	version1            bool
-	// halves is set if agents send a batch in halves after 413, and do not drop it.
-	halves bool
 	// partial saves the good lines of a request that has others.
 	partial bool
 }
@@ -74,7 +72,6 @@ func (d *dialect) options(rawQuery string) (o options, err error) {
 	}
 	o.org, o.bucket = cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket)
 	o.policy, o.version1 = query.Get("rp"), d.path == version1.path
-	o.halves = d.path == version2.path
 	o.origin, err = newOrigin(o.org, o.bucket, o.policy)
 	return o, err
 }

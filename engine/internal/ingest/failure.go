@@ -67,11 +67,9 @@ func (d *dialect) failureOf(err error) failure {
 	f := failure{status: http.StatusServiceUnavailable, message: err.Error()}
 	f.lines, _ = errors.AsType[*linesError](err)
 	switch reason := model.ReasonOf(err); {
-	case f.lines != nil && f.lines.Excess: // A client that then sends halves loses nothing.
-		f.status = http.StatusRequestEntityTooLarge
 	case f.lines != nil && f.lines.Closed == f.lines.Refused+f.lines.Flawed:
 		f.status = d.closed
-	case errors.Is(err, errTooLarge), errors.Is(err, errOverMemory), errors.Is(err, errTooManyColumns):
+	case errors.Is(err, errTooLarge):
 		f.status = http.StatusRequestEntityTooLarge
 	case f.lines != nil, reason == model.Invalid && !errors.Is(err, txn.ErrRefused):
 		f.status = http.StatusBadRequest

@@ -3,14 +3,11 @@
 package ingest
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
@@ -36,8 +33,6 @@ type Service struct {
 	room     room
 	queue    *flushQueue
 	deposits deposits
-	// accounts counts the writes that hold memory.
-	accounts atomic.Int64
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -95,30 +90,20 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	}
 	held := openAccount(r, in.memory, &in.deposits)
 	defer held.close()
-	in.accounts.Add(1)
-	defer in.accounts.Add(-1)
-	text := bodyBuffers.Get().(*bytes.Buffer)
-	zipped, err := readBody(r, text, held)
+	body, err := readBody(r, held)
 	if err != nil {
-		return in.unlessHopeless(err, held.used, o)
+		return err
 	}
 	begun := in.catalog.BeginWrite(r) // Its deadline runs while it waits for a core.
-	admitted, err := in.room.admit(from, int64(requestBytes+cmp.Or(zipped, text).Len()))
+	admitted, err := in.room.admit(from, requestBytes+body.sent)
 	if err != nil {
 		return err
 	}
 	defer func() { in.discharge(admitted, err) }()
-	turn := &cores.Turn{Cores: in.cores}
-	defer turn.End()
-	if zipped != nil {
-		if err := unzip(r.Context(), zipped, text, held, turn); err != nil {
-			return in.unlessHopeless(err, held.used, o)
-		}
+	if err := in.saveWhole(r.Context(), begun, admitted, body, o); !errors.Is(err, errNeedsParts) {
+		return err
 	}
-	defer recycle(text) // Not sooner: a flood of refused writes would fill the pool, which no budget counts.
-	w := newWrite(begun, requestBytes+text.Len())
-	w.ticket = admitted
-	return in.saveLines(r.Context(), w, held, turn, text.Bytes(), o)
+	return in.saveInParts(r.Context(), begun, body, o)
 }
 
 // discharge tells the room of a write's outcome.
@@ -130,17 +115,24 @@ func (in *Service) discharge(admitted *ticket, outcome error) {
 	}
 }
 
+// text is the lines of a request, whole or in parts.
+type text interface {
+	// read finds what would become of them.
+	read(*points.Parser) (points.Batch, error)
+	// save follows a read, and returns what has become of them.
+	save(*points.Parser, points.Batch, origin) (points.Batch, error)
+}
+
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
-func (in *Service) saveLines(client context.Context, w write, held *account, turn *cores.Turn, text []byte, o options) error {
+func (in *Service) saveLines(client context.Context, lines text, o options) error {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
-	columns := &columnCharge{held: held}
 	var refusal error
 	for tried, current := -1, false; ; {
-		batch, err := in.parseStamped(client, turn, &parser, columns, text, read)
+		batch, err := in.readStamped(client, lines, &parser, read)
 		if err != nil {
-			return in.unlessHopeless(err, held.used, o)
+			return err
 		}
 		switch again, err := followExport(batch, &parser, &o); {
 		case err != nil:
@@ -160,12 +152,8 @@ func (in *Service) saveLines(client context.Context, w write, held *account, tur
 		case batch.Refused <= tried:
 			return refusal
 		}
-		w.tables, w.origin, tried = batch.Tables, o.origin, batch.Refused
-		held.endDeposit()
-		if err := in.queue.add(w); err != nil {
-			return err
-		}
-		refusal = w.wait()
+		tried = batch.Refused
+		batch, refusal = lines.save(&parser, batch, o.origin)
 		if refusal == nil && batch.Faulty() {
 			return &linesError{batch, batch.Taken}
 		}
@@ -184,33 +172,18 @@ func (in *Service) catchUp(client context.Context) error {
 	return nil
 }
 
-// parseStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
-func (in *Service) parseStamped(client context.Context, turn *cores.Turn, parser *points.Parser, columns *columnCharge, text []byte, read time.Time) (points.Batch, error) {
+// readStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
+func (in *Service) readStamped(client context.Context, lines text, parser *points.Parser, read time.Time) (points.Batch, error) {
 	var known bool
 	parser.Now, known = stampOf(in.catalog, read)
-	batch, err := parse(client, turn, parser, columns, text)
+	batch, err := lines.read(parser)
 	if err != nil || !batch.Untimed || known {
 		return batch, err
 	}
 	if parser.Now, err = awaitStamp(client, in.catalog, read); err != nil {
 		return batch, err
 	}
-	return parse(client, turn, parser, columns, text)
-}
-
-// parse ends the turn.
-func parse(client context.Context, turn *cores.Turn, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {
-	if err := awaitCore(client, turn); err != nil {
-		return points.Batch{}, err
-	}
-	defer turn.End()
-	columns.reset()
-	parser.Widened = columns.widen
-	batch := parser.Parse(text)
-	if batch.Err != nil {
-		return batch, batch.Err
-	}
-	return batch, columns.addTexts(batch.Tables)
+	return lines.read(parser)
 }
 
 func awaitCore(client context.Context, turn *cores.Turn) error {

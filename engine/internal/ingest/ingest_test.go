@@ -19,7 +19,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -222,15 +221,6 @@ func TestARequestMayHaveAnyNumberOfNames(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLinesPastTheLimitOfTablesAreToBeSentAgain(t *testing.T) {
-	need.Long(t)
-	n := newFakeNode()
-	reply := n.Post(numbered(points.MaxTables+1, "m%d f=1 1") + "m0 f=1 2")
-	if reply.Code != http.StatusRequestEntityTooLarge || !strings.Contains(reply.Body.String(), "saved 10001 of 10002") || len(n.Files) != points.MaxTables {
-		t.Errorf("%d %s, and %d files", reply.Code, reply.Body, len(n.Files))
-	}
-}
-
 func TestTextThatIsNoLineProtocolIsNotReadToItsEnd(t *testing.T) {
 	t.Parallel()
 	const want = "none from line 100002 on was read; saved 1 of 100001"
@@ -296,7 +286,7 @@ func gzipped(text []byte) []byte {
 
 func TestRequests(t *testing.T) {
 	t.Parallel()
-	line, huge := []byte("m f=1 7\n"), bytes.Repeat([]byte("\n"), maxBodyBytes+1)
+	line := []byte("m f=1 7\n")
 	for name, c := range map[string]struct {
 		query, encoding string
 		body            []byte
@@ -323,8 +313,6 @@ func TestRequests(t *testing.T) {
 		"not gzip":          {"", "gzip", line, 400, 0},
 		"undeclared gzip":   {"", "", gzipped(line), 400, 0},
 		"unknown encoding":  {"", "br", line, 400, 0},
-		"too large":         {"", "", huge, 413, 0},
-		"gzip bomb":         {"", "gzip", gzipped(huge), 413, 0},
 	} {
 		n, target := newFakeNode(), c.query
 		if !strings.HasPrefix(target, "/") {
@@ -411,9 +399,9 @@ func TestABodyThatWasCutShortIsAskedForAgain(t *testing.T) {
 
 func TestASmallWriteDoesNotHoldALargeOnesMemory(t *testing.T) {
 	n := newFakeNode()
-	n.MustWrite(t, strings.Repeat("\n", maxBodyBytes/2))
+	n.MustWrite(t, strings.Repeat("\n", wholeBytes/2))
 	for range 100 {
-		if held := bodyBuffers.Get().(*bytes.Buffer).Cap(); held >= maxBodyBytes/2 {
+		if held := bodyBuffers.Get().(*bytes.Buffer).Cap(); held >= wholeBytes/2 {
 			t.Fatalf("the next write is charged %d bytes, and would hold %d", requestBytes, held)
 		}
 	}
@@ -453,7 +441,7 @@ func TestUntimedLinesOverwriteNoOther(t *testing.T) {
 
 // A client that reads only once it has sent would see a reset connection.
 func TestAnOversizedBodyIsReadToItsEnd(t *testing.T) {
-	body := bytes.NewReader(make([]byte, 2*maxBodyBytes))
+	body := bytes.NewReader(make([]byte, maxBodyBytes+1))
 	if reply := newFakeNode().Serve(httptest.NewRequest(http.MethodPost, version2.path, body)); reply.Code != http.StatusRequestEntityTooLarge || body.Len() > 0 {
 		t.Errorf("%d, with %d bytes unread", reply.Code, body.Len())
 	}

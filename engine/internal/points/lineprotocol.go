@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 )
 
 const (
-	// MaxTables bounds those of one request. Each costs an upload, and no client would wait for more.
+	// MaxTables bounds those of one batch, which is saved as one change.
 	MaxTables = 10_000
 	// MaxColumns bounds the tags of a line. A file of so many tags and fields is never too wide.
 	MaxColumns = 1000
@@ -42,13 +43,21 @@ type Parser struct {
 	tables map[string]*table
 	last   *table
 	line   line
+	// expected is the number of lines for the next new table, and columns counts the tags and columns of all.
+	expected, columns int
+	// counted is the byte of the text up to which its line feeds have been counted.
+	counted int
+	progress
+}
+
+// progress is what a part of a text leaves to the next.
+type progress struct {
+	export export
 	// section is that of the last sound line, and outside is SectionDoor's answer to it.
 	section *Section
 	outside error
-	// expected is the number of lines for the next new table.
-	expected int
-	// number is that of the line which holds the text's byte at counted.
-	number, counted int
+
+	lineFeeds, malformed int
 }
 
 // Batch is what became of a request's lines.
@@ -58,8 +67,6 @@ type Batch struct {
 	Taken, Refused int
 	// Closed counts the refused lines that were sound, and that a table's door turned away.
 	Closed int
-	// Excess is set if a sound line was refused for being past MaxTables.
-	Excess bool
 	// Flawed counts the lines that were taken, but not just as they were sent.
 	Flawed int
 	// Named describes the first of the refused and the flawed lines.
@@ -71,7 +78,7 @@ type Batch struct {
 	// Section is that of the first sound line. Mixed is set if another has a different one.
 	Section Section
 	Mixed   bool
-	// Err is that of Widened. The batch is then incomplete.
+	// Err is that of Widened, ErrTooManyTables or ErrLongEntry. The batch is then incomplete.
 	Err error
 }
 
@@ -89,42 +96,65 @@ var ErrClosed = errors.New("the table does not take it")
 
 // Parse takes the good lines of the text, without the fields that no table could hold. It keeps no reference to the text.
 func (p *Parser) Parse(text []byte) Batch {
-	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
-	p.section, p.outside = nil, nil
-	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF")), version1: p.Version1}
-	for malformed := 0; p.batch.Err == nil && s.nextEntry(); {
+	p.Rewind()
+	text = bytes.TrimPrefix(text, byteOrderMark)
+	batch, _ := p.parse(text, Bounds{Bytes: len(text), Columns: math.MaxInt, Last: true}, MaxTables+1)
+	if len(p.tables) > MaxTables {
+		batch.Err = ErrTooManyTables
+	}
+	return batch
+}
+
+// parse reads entries until the part is full or has so many tables, and returns how far it has come.
+func (p *Parser) parse(text []byte, part Bounds, tables int) (_ Batch, length int) {
+	p.batch, p.tables, p.last, p.columns, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 0, 0
+	s := &scanner{text: text, version1: p.Version1, export: p.export}
+	end := endOfLineAt(s.text, part.Bytes)
+	for p.batch.Err == nil && s.nextEntry() && s.at < end && len(p.tables) < tables && p.columns < part.Columns {
 		start := s.at
 		err := p.line.read(s, p.Precision, p.Now)
 		if err == nil && p.wasCut(s, start) {
 			err = errCut
 		}
 		if err == nil {
-			if p.last == nil { // The first table is taken to have all lines, of about this one's length.
-				p.expected = len(s.text) / (s.at - start) * 9 / 8
-			}
-			p.batch.Untimed = p.batch.Untimed || p.line.untimed
-			if p.section == nil || *p.section != s.section {
-				p.enter(s.section)
-			}
-			if err := p.take(&p.line); err != nil {
-				p.refuse(s.text, start, err)
-			} else if s.flaw != nil {
-				p.batch.Flawed++
-				p.name(s.text, start, s.flaw)
-			} else if !p.general && p.batch.Err == nil {
-				p.batch.Taken += p.last.takeAlike(s, &p.line, p.Precision)
-			}
+			p.takeSound(s, start, end)
 			continue
 		}
+		ranOut := s.at == len(s.text) && !part.Last
 		p.skipMalformed(s, start)
+		if ranOut && s.at-start > len(s.text)-s.at {
+			p.batch.Err = ErrLongEntry
+		}
 		p.refuse(s.text, start, explain(s.text, s.text[start:s.at], err))
-		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
+		if p.malformed++; p.malformed == maxMalformed && (s.at < len(s.text) || !part.Last) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
 			break
 		}
 	}
-	p.line = line{}
-	return p.batch
+	p.line, p.export = line{}, s.export
+	return p.batch, s.at
+}
+
+// takeSound takes the entry that was just read, and the like ones that follow it up to a line's end.
+func (p *Parser) takeSound(s *scanner, start, end int) {
+	if p.last == nil { // The first table is taken to have all lines, of about this one's length.
+		p.expected = end / (s.at - start) * 9 / 8
+	}
+	p.batch.Untimed = p.batch.Untimed || p.line.untimed
+	if p.section == nil || *p.section != s.section {
+		p.enter(s.section)
+	}
+	if err := p.take(&p.line); err != nil {
+		p.refuse(s.text, start, err)
+	} else if s.flaw != nil {
+		p.batch.Flawed++
+		p.name(s.text, start, s.flaw)
+	} else if !p.general && p.batch.Err == nil {
+		whole := s.text
+		s.text = whole[:max(end, s.at)]
+		p.batch.Taken += p.last.takeAlike(s, &p.line, p.Precision)
+		s.text = whole
+	}
 }
 
 func (p *Parser) enter(section Section) {
@@ -138,8 +168,8 @@ func (p *Parser) enter(section Section) {
 }
 
 func (p *Parser) numberAt(text []byte, at int) int {
-	p.number, p.counted = p.number+bytes.Count(text[p.counted:at], []byte("\n")), at
-	return p.number
+	p.lineFeeds, p.counted = p.lineFeeds+bytes.Count(text[p.counted:at], []byte("\n")), at
+	return p.lineFeeds + 1
 }
 
 var errCut = errors.New("a string has no closing quote")
@@ -216,7 +246,8 @@ func (p *Parser) name(text []byte, start int, cause error) {
 	}
 }
 
-var errTooManyTables = fmt.Errorf("a request may name at most %d tables: split the body into several requests", MaxTables)
+// ErrTooManyTables says that a text must be read in parts.
+var ErrTooManyTables = fmt.Errorf("the text names over %d tables", MaxTables)
 
 func (p *Parser) take(l *line) error {
 	if p.outside != nil {
@@ -227,10 +258,6 @@ func (p *Parser) take(l *line) error {
 		t = p.tables[string(l.table)]
 	}
 	if t == nil {
-		if len(p.tables) == MaxTables {
-			p.batch.Excess = true
-			return errTooManyTables
-		}
 		name := string(l.table)
 		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}, fields: map[string]*field{}}
 		p.tables[name], t.Expected, p.expected = t, p.expected, 0
@@ -241,7 +268,8 @@ func (p *Parser) take(l *line) error {
 	}
 	before := t.width()
 	t.add(l)
-	if added := t.width() - before; added > 0 && p.Widened != nil {
+	added := t.width() - before
+	if p.columns += added; added > 0 && p.Widened != nil {
 		p.batch.Err = p.Widened(added)
 	}
 	if p.batch.Taken++; len(t.Times) == 1 {
