@@ -46,6 +46,7 @@ type Node struct {
 	toWriter  http.Handler
 	server    *server.Server
 	chores    []func(context.Context)
+	warmer    Warmer // nil unless WarmUp was called on a reader
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
 }
@@ -148,6 +149,12 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		}.Run(member)
 	}
 	go n.budget.Follow(member, n.countFiles)
+	if n.warmer != nil {
+		group.Go(func() error {
+			n.warmUp(ctx)
+			return nil
+		})
+	}
 	if n.config.Role == model.Writer {
 		for _, chore := range n.chores {
 			group.Go(func() error {

@@ -54,6 +54,7 @@ type Server struct {
 	guard   access.Guard
 	monitor *health.Monitor
 	members peers.Members
+	asker   peers.Writers
 
 	mux      *http.ServeMux
 	services []string // for reflection
@@ -65,7 +66,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	writers := peers.NewWriters(cfg.Node, cfg.Credentials)
 	s := &Server{
-		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger,
+		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger, asker: writers,
 		gate: admit.New(cfg.Node.Budget()), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
 		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
 		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),

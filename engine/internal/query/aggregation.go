@@ -110,7 +110,7 @@ func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggrega
 	if err != nil {
 		return nil, err
 	}
-	return s.aggregate(ctx, selector, how, tiers)
+	return s.aggregateAndNote(ctx, selector, how, tiers)
 }
 
 // aggregate plans again whenever windows prove to lack a first or last value, which only their files can tell.

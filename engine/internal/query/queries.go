@@ -64,6 +64,7 @@ type Service struct {
 	reads share
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
+	habits       habits
 }
 
 // New returns a service with an empty cache.

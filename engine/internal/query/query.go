@@ -37,7 +37,7 @@ func (s *Service) Query(ctx context.Context, request *connect.Request[api.QueryR
 	how := Aggregation{GroupBy: m.GroupBy, Step: Step{Every: m.Every.AsDuration()}, Needs: Sums}
 	var rows []*api.Row
 	label, err := s.serve(ctx, q, func(snapshot *Snapshot) error {
-		groups, err := snapshot.aggregate(ctx, q.Selector, how, []planner.Tier{snapshot.tier(q.Table)})
+		groups, err := snapshot.aggregateAndNote(ctx, q.Selector, how, []planner.Tier{snapshot.tier(q.Table)})
 		for i := 0; i < len(groups) && err == nil; i++ {
 			err = snapshot.Grow(int64(len(groups[i].Fields.Of(m.Field))) * messageBytes)
 		}

@@ -1,9 +1,22 @@
 package service
 
 import (
+	"context"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
+
+const warming = "warming its caches"
+
+// SetCold keeps a node unready although it has caught up, or ends that.
+func (s *Service) SetCold(cold bool) { s.cold.Store(cold) }
+
+// AwaitCaughtUp waits until the node is ready, or would be if it were not cold.
+func (s *Service) AwaitCaughtUp(ctx context.Context) error {
+	_, err := s.awaitStatus(ctx, func(status roster.Status) bool { return status.Waiting == "" || status.Waiting == warming })
+	return err
+}
 
 // unableToServe says why a writer can take no write, provided that another can. A fault that all share
 // leaves them ready: a load balancer with no target would turn their clear refusals into none.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -74,6 +75,9 @@ type Service struct {
 	budget      *budget.Budget
 	certifying  certifying
 
+	// cold is set until a new reader has filled its caches.
+	cold atomic.Bool
+
 	// stopping ends when the node begins to stop.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -108,6 +112,9 @@ func (s *Service) Status() roster.Status {
 	}
 	if status.Waiting == "" {
 		status.Waiting = unableToServe(status)
+	}
+	if status.Waiting == "" && s.cold.Load() {
+		status.Waiting = warming
 	}
 	return status
 }

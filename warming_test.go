@@ -1,0 +1,120 @@
+package keelson_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// heldWarmer shows the hints that it is given, and then waits to be released, whatever its context says.
+type heldWarmer struct {
+	hints   string
+	given   chan string
+	release chan struct{}
+}
+
+func newHeldWarmer(hints string) heldWarmer {
+	return heldWarmer{hints, make(chan string, 1), make(chan struct{})}
+}
+
+func (w heldWarmer) Hints() []byte { return []byte(w.hints) }
+
+func (w heldWarmer) Warm(_ context.Context, hints []byte) {
+	w.given <- string(hints)
+	<-w.release
+}
+
+// warmingCluster has a writer, and a reader that has hints. It uses TLS.
+type warmingCluster struct {
+	t           *testing.T
+	config      keelson.Config
+	credentials string
+	first       *keelson.Node
+}
+
+func startWarmingCluster(t *testing.T) *warmingCluster {
+	c := &warmingCluster{t: t, config: loneWriter(), credentials: t.TempDir()}
+	check(identity.Init(c.credentials, nil, time.Hour))
+	awaitReady(c.start("writer", model.Writer, newHeldWarmer("a writer's")))
+	c.first = c.start("first", model.Reader, newHeldWarmer("the first reader's"))
+	awaitReady(c.first) // Its warmer would never return, so it was not called.
+	return c
+}
+
+func (c *warmingCluster) start(name string, role model.Role, warmer heldWarmer) *keelson.Node {
+	c.config.Name, c.config.Role, c.config.Dir, c.config.Credentials = name, role, newDir(), filepath.Join(c.credentials, string(role))
+	node, err := keelson.Open(c.t.Context(), c.config)
+	check(err)
+	node.WarmUp(warmer)
+	c.t.Cleanup(run(node))
+	return node
+}
+
+// startUntilOneHasHints allows for a crowded machine, where a reader may start cold because the answer took over a second.
+func (c *warmingCluster) startUntilOneHasHints(warmer heldWarmer) (_ *keelson.Node, hints string) {
+	for i := range 5 {
+		reader, ready := c.start(fmt.Sprint("reader-", i), model.Reader, warmer), make(chan error, 1)
+		go func() { ready <- reader.AwaitReady(c.t.Context()) }()
+		select {
+		case hints := <-warmer.given:
+			return reader, hints
+		case err := <-ready:
+			check(err)
+		}
+	}
+	c.t.Fatal("each reader was ready without hints")
+	return nil, ""
+}
+
+func TestANewReaderIsReadyOnlyOnceItHasFollowedAnothersHints(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c, warmer := startWarmingCluster(t), newHeldWarmer("")
+	defer close(warmer.release)
+	began := time.Now()
+	second, hints := c.startUntilOneHasHints(warmer)
+	if hints != "the first reader's" {
+		t.Errorf("it follows the hints %q", hints)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := second.AwaitReady(ended); time.Since(began) < 10*time.Second && (err == nil || !strings.Contains(err.Error(), "warming")) {
+		t.Errorf("while it warms, it waits for: %v", err)
+	}
+	awaitReady(second) // though its warmer has not returned
+}
+
+func TestAClientCannotFetchAReadersHints(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := startWarmingCluster(t)
+	authority, err := identity.OpenAuthority(filepath.Join(c.credentials, identity.AuthorityDir))
+	check(err)
+	token, err := authority.Token(identity.Holder{Name: "someone", Rights: []model.Right{model.AdminRight}}, 30*time.Minute)
+	check(err)
+	root, err := os.ReadFile(filepath.Join(c.credentials, "reader", "ca.crt"))
+	check(err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(root)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.first.URL()+"/keelson/hints", nil)
+	check(err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
+	check(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden {
+		t.Errorf("it gets %s", response.Status)
+	}
+}
