@@ -56,6 +56,8 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Unreservable error
 	// Skew is added to the cluster's clock.
 	Skew atomic.Int64
+	// stoppedAt is set while that clock stands still.
+	stoppedAt atomic.Pointer[time.Time]
 	// WallClock is the writers' clock, if that is not the cluster's.
 	WallClock func() time.Time
 	// WallKnown is when the node first knows that clock.
@@ -110,7 +112,20 @@ func (n *Node[I, Q, E]) Policy(table string) model.Policy {
 }
 
 // Now implements host.Catalog.
-func (n *Node[I, Q, E]) Now() time.Time { return time.Now().Add(time.Duration(n.Skew.Load())) }
+func (n *Node[I, Q, E]) Now() time.Time {
+	now := time.Now()
+	if stopped := n.stoppedAt.Load(); stopped != nil {
+		now = *stopped
+	}
+	return now.Add(time.Duration(n.Skew.Load()))
+}
+
+// stopClock keeps a write that only sets a test up from running out of time on a busy machine.
+func (n *Node[I, Q, E]) stopClock() (resume func()) {
+	now := new(time.Now())
+	n.stoppedAt.Store(now)
+	return func() { n.stoppedAt.CompareAndSwap(now, nil) }
+}
 
 // Wall implements host.Catalog.
 func (n *Node[I, Q, E]) Wall() (time.Time, bool) {
@@ -118,12 +133,15 @@ func (n *Node[I, Q, E]) Wall() (time.Time, bool) {
 	if n.WallClock != nil {
 		return n.WallClock(), known
 	}
-	return n.Now(), known
+	return time.Now().Add(time.Duration(n.Skew.Load())), known
 }
 
 // BeginWrite implements host.Catalog.
 func (n *Node[I, Q, E]) BeginWrite(r *http.Request) *txn.Write {
 	deadline, _ := txn.StatedDeadline(r.Header) // A real node has refused a bad one by now.
+	if deadline.IsZero() && n.stoppedAt.Load() != nil {
+		deadline = n.Now().Add(time.Hour) // The machine's own clock counts too.
+	}
 	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Deadline: deadline, Recheck: n.OnRecheck})
 }
 
@@ -302,8 +320,8 @@ type Failer interface {
 // MustWrite saves line protocol, as a client that says how long it waits.
 func (n *Node[I, Q, E]) MustWrite(t Failer, text string) {
 	t.Helper()
+	defer n.stopClock()()
 	request := httptest.NewRequest(http.MethodPost, "/api/v2/write", strings.NewReader(text))
-	request.Header.Set(txn.DeadlineHeader, n.Now().Add(txn.Timeout).Format(time.RFC3339Nano))
 	if reply := n.Serve(request); reply.Code != http.StatusNoContent {
 		t.Fatalf("writing %.200q: %d %s", text, reply.Code, reply.Body)
 	}
@@ -312,6 +330,7 @@ func (n *Node[I, Q, E]) MustWrite(t Failer, text string) {
 // MustLoad saves the texts in one flush.
 func (n *Node[I, Q, E]) MustLoad(t Failer, texts ...string) {
 	t.Helper()
+	defer n.stopClock()()
 	if err := n.Ingest.Load(texts...); err != nil {
 		t.Fatalf("loading: %v", err)
 	}
