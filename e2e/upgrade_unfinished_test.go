@@ -17,6 +17,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -223,7 +225,27 @@ func TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint(t *testing.T) {
 			}
 			return err
 		})
+		u.removeStrays()
 		u.restore(b)
 		u.finish()
 	})
+}
+
+// removeStrays deletes the uploads of writes that failed and were sent again, as on a busy machine. Where there is
+// no archive, a restore cannot tell them from confirmed points, and rightly refuses.
+func (u *unfinished) removeStrays() {
+	u.t.Helper()
+	newest, err := checkpoint.Load(u.ctx(), machine.System(), u.objects(), checkpoint.AnyEpoch)
+	u.check(err)
+	dead, _ := newest.View().Jobs().DeadKeys()
+	known := slices.Collect(dead)
+	for _, file := range u.files("wind") {
+		known = append(known, file.Key)
+	}
+	for o, err := range bucket.Objects(u.ctx(), u.objects(), "") {
+		u.check(err)
+		if strings.Contains(o.Key, "data/wind/") && o.Size > 0 && !slices.Contains(known, o.Key) {
+			u.check(u.objects().Delete(u.ctx(), []string{o.Key}))
+		}
+	}
 }
