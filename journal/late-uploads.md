@@ -28,7 +28,8 @@ Seed 575 of the restores found another. An upload was answered while its copy's 
 **The check.** The simulator takes each upload that the bucket has not stored for one that is still on its way. No DELETE may name its key, and no job may end and leave that key free.
 The old design broke that in its first seed, though its seal usually followed in time. Two planted bugs keep it honest: copies that share a key, and a landing that leaves no remainder.
 
-**At level 6** copies still share a key, and nothing is sealed after a delete. Only the expiry below protects them, so a cluster with a grace of under 15 minutes has less protection than before until its upgrade is finished.
+**At level 6** copies still share a key. The seal after a delete was first removed there too, which left a cluster with a short grace less protected than under the last release. It is back, with the hole that the release has, and also serves the keys that were noted before the raise.
+Two ways to close that hole at level 6 were weighed. To send no copies would fail most jobs on a throttled store. To keep such an object for 15 minutes would stop all collection for that long after any takeover, since tombstones go in order.
 
 ## Writes: signatures that expire
 

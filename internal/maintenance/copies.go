@@ -48,7 +48,8 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 	use := func(key string) {
 		w.amend(job.Id, func(own *ownedJob) { used, own.unsettled = append(used, key), append(own.unsettled, key) })
 	}
-	if w.keepsCopiesApart(job) {
+	apart := w.keepsCopiesApart(job)
+	if apart {
 		store = store.Apart(func(ctx context.Context) (string, error) {
 			key, err := w.reserveCopy(ctx, job, o.shard)
 			if err != nil {
@@ -60,6 +61,9 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 	}
 	use(o.key)
 	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body})
+	if reply.Unanswered && !apart {
+		w.noteUnanswered(job, o.key)
+	}
 	w.amend(job.Id, func(own *ownedJob) {
 		switch {
 		case err == nil:

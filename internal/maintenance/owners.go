@@ -11,6 +11,8 @@ type owners struct {
 type ownedJob struct {
 	stalled bool
 	sentKeys
+	// unanswered holds the keys of noteUnanswered.
+	unanswered []string
 }
 
 func (o *owners) own(id []byte) {

@@ -22,7 +22,7 @@ func holdFirstUpload(held chan<- func() error) option {
 }
 
 func TestALateCopyOfALandedUploadIsRefusedAfterItsObjectIsDeleted(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		held := make(chan func() error, 1)
 		old := c.elect(holdFirstUpload(held))
@@ -43,7 +43,7 @@ func TestALateCopyOfALandedUploadIsRefusedAfterItsObjectIsDeleted(t *testing.T) 
 }
 
 func TestALateCopyOfADeadLeadersUploadIsRefusedAfterTheSweep(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		held, freezer := make(chan func() error, 1), c.newFreezer()
 		c.elect(holdFirstUpload(held), freezer.before("propose land output"))
@@ -85,6 +85,25 @@ func TestAnUnansweredUploadLandsAtLevelSix(t *testing.T) {
 		c.elect(holdFirstUpload(make(chan func() error, 1)))
 		c.await("sums", 3)
 		c.equal("failures", len(c.setbacks()), 0)
+	})
+}
+
+// An undo that is given up can bury a key a second time.
+func TestAKeyThatOneBatchDeletesTwiceIsSealedOnce(t *testing.T) {
+	scenarioAt(t, level.Six, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(holdFirstUpload(make(chan func() error, 1)))
+		c.await("sums", 3)
+		key := c.files("sums")[0].Key
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		c.until("its key is sealed", 5*time.Minute, func() bool { return c.size(key) == 0 })
+		leader.stop()
+		c.check(c.store.Delete(c.ctx, []string{key}))
+
+		w := newWorker(leader.runner.deps, leader, leader.runner.calls)
+		_, err := w.reseal(c.ctx, []string{key, key})
+		c.check(err)
+		c.equal("the size of what is at the key", c.size(key), 0)
 	})
 }
 

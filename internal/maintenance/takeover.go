@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -109,7 +108,8 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		err := machine.Each(l.Runtime, job.Outputs, func(_ int, key string) error { return l.sealOrFind(ctx, key) })
+		taken, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
+		l.noteTaken(job, taken)
 		if err == nil {
 			return true
 		}
@@ -129,14 +129,14 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 // sealOrFind is fence.Seal, and also succeeds if the bucket denies the seal, and has an object at the key.
 //
 // All maintenance waits for these seals, so their repeats must not be rationed like those of a table that fails.
-func (l *leader) sealOrFind(ctx context.Context, key string) error {
-	_, err := fence.Seal(ctx, l.Bucket.As(transfer.Archive), key)
+func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
+	taken, err = fence.Seal(ctx, l.Bucket.As(transfer.Archive), key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
-			return nil
+			return true, nil
 		}
 	}
-	return err
+	return taken, err
 }
 
 // ensureGate puts this term into the head even if no work is due.

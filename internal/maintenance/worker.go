@@ -182,7 +182,10 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 		} else if err == nil {
 			left[i] = nil
 		}
-		return err
+		deleted := slices.DeleteFunc(slices.Clone(batch), func(key string) bool { return slices.Contains(left[i], key) })
+		unsealed, failure := w.reseal(ctx, deleted)
+		left[i] = slices.Concat(left[i], unsealed)
+		return cmp.Or(err, failure)
 	})
 	if err != nil {
 		return &bucket.UndeletedError{Keys: slices.Concat(left...), Err: err}
@@ -204,6 +207,7 @@ func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
 		step.fail(failure)
 	}
 	taken, err := w.sealKeys(ctx, job.Outputs)
+	w.noteTaken(job, taken)
 	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))
 		return
@@ -257,7 +261,7 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	end.Id = job.Id
+	end.Id, end.Unanswered = job.Id, w.unansweredOf(job)
 	if failure != nil {
 		end.Failure = jobs.Brief(failure.Error())
 		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", spans.FormatTime(job.MinTime), "error", failure)

@@ -11,7 +11,7 @@ import (
 // maxUnanswered bounds the keys that are remembered to have an upload on its way. The oldest are forgotten first.
 const maxUnanswered = 1 << 14
 
-// NoteUnanswered keeps a record that only the release of level 6 makes and reads, so that its replicas and these have one state.
+// NoteUnanswered remembers which of a job's keys a request may still reach. Only level 6 sends two requests to one key.
 func (s *State) NoteUnanswered(job *logpb.Job, keys []string) {
 	var hashes []uint64
 	for _, key := range job.Outputs {
@@ -23,4 +23,15 @@ func (s *State) NoteUnanswered(job *logpb.Job, keys []string) {
 		all := slices.Concat(s.unanswered, hashes)
 		s.unanswered = all[max(0, len(all)-maxUnanswered):]
 	}
+}
+
+// Unanswered returns those of some keys that NoteUnanswered remembers.
+func (v *Bin) Unanswered(keys []string) (found []string) {
+	hashes := slices.Sorted(slices.Values(v.unanswered))
+	for _, key := range keys {
+		if _, noted := slices.BinarySearch(hashes, xxhash.Sum64String(key)); noted {
+			found = append(found, key)
+		}
+	}
+	return found
 }

@@ -2769,7 +2769,7 @@ type JobsState struct {
 	LastSwitch uint64 `protobuf:"varint,133,opt,name=last_switch,json=lastSwitch,proto3" json:"last_switch,omitempty"`
 	// From level 5: the index at which a restore last left the old history, by going back or by an undo.
 	Forked uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
-	// Only level 6 reads it: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
+	// Only level 6 adds to it: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
 	Unanswered    []uint64 `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

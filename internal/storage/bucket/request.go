@@ -54,6 +54,8 @@ type Reply struct {
 	Modified time.Time
 	// Key is set if a Client that repeats writes has stored the object at another key than the request's.
 	Key string
+	// Unanswered comes only from such a Client. It is set if another request of the write may still arrive.
+	Unanswered bool
 	// Missing comes with an error, and is how many bytes of the Body did not arrive.
 	Missing int64
 	Page    []Object

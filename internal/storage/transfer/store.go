@@ -200,6 +200,7 @@ func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
 		return v.rehearse(ctx, r)
 	}
 	reply, doubt, err := v.call(ctx, r)
+	reply.Unanswered = doubt
 	switch {
 	case err == nil || r.Op != bucket.Create && r.Op != bucket.Swap:
 	case !doubt && bucket.IsRefusal(err):
@@ -219,7 +220,7 @@ func (v view) recognize(ctx context.Context, r bucket.Request, refusal error) (b
 	case err != nil:
 		return bucket.Reply{}, fmt.Errorf("put %s: cannot tell whether it has landed: %w", r.Key, err)
 	}
-	return bucket.Reply{ETag: stored.ETag}, nil
+	return bucket.Reply{ETag: stored.ETag, Unanswered: true}, nil
 }
 
 // rehearse sends a write that changes nothing. The store answers it as it would the real one, if this node lacks the
