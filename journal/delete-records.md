@@ -31,6 +31,9 @@ The writer asks for the record with a field of the order, so no rule reads the l
 The raise to level 7 makes a record for each remembered delete, by the inference that copies used to run each time. Below level 7 the same code runs on demand. It marks what it cannot show, and a copy or an adoption then refuses.
 A delete from below level 6 on a table with no remembered rollup is sure only if no order is forgotten, or no run is forgotten and none filled that table, or the table begins with an older raw file. That refuses more than the last release did, which chose to guess there.
 
+An older delete that named a rollup has spared the rollups beside it, and raw rows that a restore brought back. To spread it at the raise would take rows that its caller may have meant to keep, as one who made room in one rollup did.
+So only its report changed: it is `pending` while such a table has a file in its range, until another delete takes the same points there. If the table loses them by expiry instead, the old delete does not wait for the grace of those objects.
+
 The rules of level 6 are frozen, so `descend`, `sealApart` and standing deletes could not be deleted. They are in files named `level6_`, which go when that level is no longer served and its deletes are forgotten.
 
 ## How it was checked

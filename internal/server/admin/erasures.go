@@ -44,6 +44,9 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 			break
 		}
 	}
+	if view.HasStubs() && slices.ContainsFunc(listed, tables.MaySpare) {
+		return nil, model.Refuse(model.Unreachable, "this reader does not hold the files that show how far an old delete has come: ask a writer")
+	}
 	if req.Msg.Index != 0 {
 		originals = listedOriginals
 	}

@@ -113,16 +113,35 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 			out.Tables = append(out.Tables, &api.Removal{Table: table, Kept: true})
 		}
 	}
-	if erasure.Finished == 0 {
-		table := work.WaitsFor(erasure)
-		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
-		return out
-	}
-	out.State, out.Finished = "erased", api.TimeOf(erasure.FinishedAt)
-	if out.WaitsFor = objectsLeft(view, erasure); out.WaitsFor != "" {
-		out.State = "removed"
+	last, spared := lastToFinish(view, erasure)
+	switch {
+	case last.Finished == 0:
+		table := work.WaitsFor(last)
+		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, last, table), fmt.Sprintf("the work on table %q", table))
+	case spared != "":
+		out.State, out.WaitsFor = "pending", fmt.Sprintf("you to repeat it on %q, since it has spared %q, which still has its points", erasure.Record.Raw, spared)
+	default:
+		out.State, out.Finished = "erased", api.TimeOf(last.FinishedAt)
+		if out.WaitsFor = objectsLeft(view, last); out.WaitsFor != "" {
+			out.State = "removed"
+		}
 	}
 	return out
+}
+
+// lastToFinish returns the delete by whose progress one is judged. That is another only if this one has spared some
+// tables, from which the other takes its points. It also names a table from which none does.
+func lastToFinish(view *state.View, erasure *logpb.Erasure) (last *logpb.Erasure, spared string) {
+	last = erasure
+	for table, other := range view.Jobs().Spared(erasure, view) {
+		switch {
+		case other == nil:
+			spared = cmp.Or(spared, table)
+		case last.Finished != 0 && (other.Finished == 0 || other.Finished > last.Finished):
+			last = other
+		}
+	}
+	return last, spared
 }
 
 // objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
