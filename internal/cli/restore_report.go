@@ -176,6 +176,13 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 			fmt.Fprintln(out, printable(fmt.Sprintf("The rows that index %d deleted from %s are back in %s, where they had expired. A reopen or another rollup would count them again. To erase them, delete them there.",
 				d.Index, d.Table, strings.Join(d.Below, " and "))))
 		}
+		if len(d.Resumes) > 0 {
+			fmt.Fprintln(out, printable(fmt.Sprintf("The rollup into %s is set again, as it was before the delete at index %d, so that it makes the windows again which that cuts.",
+				strings.Join(d.Resumes, " and "), d.Index)))
+		}
+		if len(d.Uncounted) > 0 {
+			fmt.Fprintln(out, printable(fmt.Sprintf("%s had yet to count some rows of %s, which the drop has taken.", strings.Join(d.Uncounted, " and "), d.Table)))
+		}
 		if len(d.Widened) > 0 && !d.Drop {
 			fmt.Fprintln(out, printable(fmt.Sprintf("%s cannot make a window again that the delete at index %d cuts, so its series are gone from all of that window.",
 				strings.Join(d.Widened, " and "), d.Index)))

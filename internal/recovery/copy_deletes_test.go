@@ -353,7 +353,7 @@ func TestTheCopyOfARollupThatMayLackItsTagsIsRefused(t *testing.T) {
 	r.expectRefusal(t, source)
 }
 
-// cutAfterAClearedBackup goes back to a backup in which the rollup hours is cleared. A later delete cuts its window.
+// cutAfterAClearedBackup goes back to a backup in which the rollup hours is cleared, and stays so. A later delete cuts its window.
 func cutAfterAClearedBackup(t *testing.T, given level.Level) (ruin, recovery.CopySource) {
 	r := newRuinAt(t, given)
 	r.save(t, firstHour)
@@ -362,11 +362,13 @@ func cutAfterAClearedBackup(t *testing.T, given level.Level) (ruin, recovery.Cop
 	backup, source := r.backUp(t), r.sourceOf("hours", "wind")
 	source.Window = time.Hour
 	r.setRollup(t, "hours")
+	setAgain := r.State.Position().Index
 	r.erase(t, "wind", at(1))
 	r.Upgrade()
 	r.checkpoint(t)
 	request := from(backup)
 	if given >= level.Seven {
+		request.Undo = []uint64{setAgain}
 		_, err := r.plan(t, request)
 		request.Widen = len(refusal[*recovery.WidenedError](t, err).Deletes) == 1
 	}

@@ -51,6 +51,10 @@ type Delete struct {
 	// Widened are the rollups that cannot make a window again which the delete cuts, so that its series go from all of the
 	// window. Those of a drop had yet to make one again after an earlier delete.
 	Widened []string `json:"widened,omitempty"`
+	// Uncounted are the rollups that had counted rows before a drop which they have yet to count in the restored state.
+	Uncounted []string `json:"uncounted,omitempty"`
+	// Resumes are the cleared rollups that the restore sets again, as the old cluster had, so that they make a cut window again.
+	Resumes []string `json:"resumes,omitempty"`
 
 	// RepeatedAt is the index at which the restore has recorded its repeat.
 	RepeatedAt uint64 `json:"repeatedAt,omitempty"`
@@ -151,6 +155,7 @@ func (p *past) deletes() []Delete {
 	for _, report := range p.reports {
 		for _, d := range report.Deletes {
 			d.NotApplied, d.TookBelow, d.Stands, d.Sealed, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, false, nil, 0, false
+			d.Uncounted, d.Resumes = nil, nil
 			ordered, known := found[d.ID]
 			if d.Record == nil { // A restore at level 6 has dropped it.
 				d.Record = ordered.Record

@@ -22,19 +22,6 @@ func TestNoRollupIsWholeWithoutThePointsOfASegmentThatNoWitnessHasSeen(t *testin
 	known.Needs(t, known.TheStoreKeepsItsWord, errorIf(err == nil && r.apply(t, plan, recovery.Options{}).isWhole("hours", firstHour), "the window of a lost point is whole"))
 }
 
-func TestARestoreThatRepeatsADropKeepsTheWindowsThatWereMadeBeforeIt(t *testing.T) {
-	r := newRuin(t)
-	r.save(t, firstHour)
-	r.setRollup(t, "hours")
-	r.checkpoint(t)
-	back := r.State.Position().Index
-	r.land(t, "hours", firstHour)
-	r.clearRollups(t)
-	r.drop(t, "wind")
-	plan, err := r.plan(t, recovery.Request{To: back})
-	known.Bug(t, errorIf(err == nil && r.apply(t, plan, recovery.Options{}).counted("hours") == 0, "no table has the points of the window"))
-}
-
 func TestAnInventoryNamesAHeldObjectThatIsCutShortAtLevel5(t *testing.T) {
 	known.Bug(t, errorIf(!namesAHeldObjectThatIsCutShort(t, level.Five), "it passes"))
 }

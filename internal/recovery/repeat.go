@@ -34,11 +34,27 @@ func (s repeater) repeat(d *Delete) error {
 	case d.Record == nil:
 		return s.repeatUnrecorded(d)
 	}
+	for _, rollup := range d.Resumes {
+		s.resume(rollup)
+	}
 	repeated, err := s.RepeatDelete(d.order(d.Cut))
 	if d.Widened = repeated.Widened; err == nil && len(repeated.Kept) > 0 {
 		err = fmt.Errorf("the table's rows are deleted, but the rollup %q still counts them: it cannot be made again, and its rows do not tell them from others", repeated.Kept[0])
 	}
 	return err
+}
+
+// resume sets a cleared rollup again. If that is refused, the delete that needs it is widened, and says so.
+func (s repeater) resume(rollup string) {
+	view := s.View()
+	r := view.Jobs().Table(rollup).Rollup
+	if r == nil || !r.Cleared {
+		return
+	}
+	policy := &logpb.Policy{Kind: jobs.Rollup, Into: rollup, Window: r.Window, Delay: r.Delay}
+	if view.Jobs().CheckResumable(r.Source, policy, view) == nil {
+		_ = s.obey(ownOrder(&logpb.Order{Table: r.Source, Action: &logpb.Order_Set{Set: policy}}))
+	}
 }
 
 func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {

@@ -52,7 +52,8 @@ type Request struct {
 	ToTime time.Time
 	// Undo holds the indexes of commands to leave out.
 	Undo []uint64
-	// Widen lets a repeated delete take its series from all of a window that it cuts, if that cannot be made again.
+	// Widen lets a repeated delete take its series from all of a window that it cuts, if that cannot be made again, and a
+	// repeated drop take rows that a rollup has yet to count.
 	Widen bool
 	// KeepLevel refuses a source that would have to be converted.
 	KeepLevel bool
@@ -122,7 +123,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	}
 	r.recallIDs()
 	r.planStart()
-	if err := r.checkWidening(request); err != nil {
+	if err := r.planRepeats(request); err != nil {
 		return nil, err
 	}
 	err = watcher.awaitStillness(ctx)

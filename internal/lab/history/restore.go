@@ -187,6 +187,12 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 
 // eraseByRecord takes the delete's points from their raw table, whichever rollup it named.
 func (p *player) eraseByRecord(e erasure, d recovery.Delete) error {
+	for _, rollup := range d.Resumes {
+		if err := p.model.Resume(rollup); err != nil {
+			return err
+		}
+		p.Reached["a restore sets a rollup again for a delete"] = true
+	}
 	e.tellSpread(p.model)
 	switch {
 	case d.NotApplied != "":
@@ -249,7 +255,7 @@ func (p *player) restoreBy(request recovery.Request, store bucket.Store) (*recov
 	if err != nil {
 		return nil, err
 	}
-	widened := slices.ContainsFunc(restore.Deletes, func(d recovery.Delete) bool { return !d.Earlier && len(d.Widened) > 0 })
+	widened := slices.ContainsFunc(restore.Deletes, func(d recovery.Delete) bool { return d.TakesMore() })
 	if widened != request.Widen {
 		return nil, fmt.Errorf("the restore asked to widen a delete: %t, and has widened one: %t", request.Widen, widened)
 	}

@@ -28,11 +28,7 @@ func (v *View) Spared(erasure *logpb.Erasure, files jobs.Lister) iter.Seq2[strin
 			return
 		}
 		record := erasure.Record
-		family := []string{record.Raw}
-		for r := range v.above(record.Raw) {
-			family = append(family, r.Into)
-		}
-		for _, table := range family {
+		for _, table := range append([]string{record.Raw}, v.RollupsAbove(record.Raw)...) {
 			source := v.SourceOf(table)
 			if garbage.PartOf(erasure, table) >= 0 || slices.Contains(source.Chain, record.Named) {
 				continue

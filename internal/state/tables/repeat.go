@@ -46,6 +46,29 @@ func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.windows.All
 // Owes reports whether a window must be made again after a delete or a loss.
 func (r *Tier) Owes() bool { return r.windows.Owes(model.AllTime()) }
 
+// Uncounted yields the spans in which a table shows rows that a rollup, as another state has it, has yet to count in this one.
+func (v *View) Uncounted(table string, later *Tier, files jobs.Lister) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		waiting := slices.Values([]model.Span{model.AllTime()})
+		if r := v.Table(later.Into).Rollup; r != nil && r.Source == table {
+			waiting = r.windows.Dirty().Spans(model.AllTime())
+		}
+		for span := range waiting {
+			if rows := v.shown(files, table, span); rows != spans.Nowhere && !yield(later.align(rows)) {
+				return
+			}
+		}
+	}
+}
+
+// RollupsAbove names those that are made from a table, at any remove.
+func (v *View) RollupsAbove(table string) (names []string) {
+	for r := range v.above(table) {
+		names = append(names, r.Into)
+	}
+	return names
+}
+
 // ExpiredAfter yields the spans that retention has taken from the table after an index.
 func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
 	return slices.Values(t.expiredOf(&model.File{Span: model.AllTime(), Index: index}))

@@ -82,6 +82,9 @@ func (s Span) without(end Span) Span {
 	return Span{s.From, max(end.From, s.From)}
 }
 
+// Resume sets a cleared rollup again as it was, as a restore may before it repeats a delete.
+func (m *Model) Resume(name string) error { return m.SetRollup(name, m.table(name).Rollup) }
+
 // Widen follows a delete that a restore says it has widened in a rollup, unasked. The other points of its series may be
 // gone from the windows that it cuts, which are then not whole.
 func (m *Model) Widen(name string, span Span, picks func(series string) bool) {
