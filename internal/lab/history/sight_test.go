@@ -179,3 +179,11 @@ func TestARestoreCarriesAnOldDeleteIntoTheWindowsThatItFreezes(t *testing.T) {
 		t.Errorf("the upper rollup counts %v", sight.Points)
 	}
 }
+
+func TestARestoreMakesAWindowAgainInARollupThatWasClearedInItsBackup(t *testing.T) {
+	sight := finalSight(t, "rollup raw t1 4s 0s\nwrite raw a@-8s a@-7s a@-6s\nsettle\nclear raw t1\nbackup\nrollup raw t1 4s 0s\n"+
+		"delete raw -8s -7.5s turbine=a\nsettle\nrestore old\nsettle")
+	if len(sight.Points) != 2 {
+		t.Errorf("the rollup counts %v", sight.Points)
+	}
+}
