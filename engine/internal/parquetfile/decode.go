@@ -13,8 +13,11 @@ func (g *Group) DecodeRows(vectors *points.Vectors) error {
 	if vectors.Reset(); g.adopted != nil {
 		return g.adopted.Rows(g.adopted.source, vectors)
 	}
+	if g.picking != nil {
+		return g.pickRows(vectors)
+	}
 	vectors.Changes = vectors.Changes.Reset(g.rows)
-	return g.decode(vectors, false)
+	return g.decode(vectors, func(c column) bool { return !c.holdsCells() })
 }
 
 // DecodeCells adds the columns that have a cell.
@@ -22,7 +25,11 @@ func (g *Group) DecodeCells(vectors *points.Vectors) error {
 	if g.adopted != nil {
 		return g.adopted.Cells(g.adopted.source, vectors, g.wanted, !g.only.NoTexts)
 	}
-	err := g.decode(vectors, true)
+	decode := g.decode
+	if g.picking != nil {
+		decode = g.pick
+	}
+	err := decode(vectors, column.holdsCells)
 	kept := 0
 	for i := range vectors.Columns {
 		if len(vectors.Columns[i].Bits) > 0 { // A swap, so that no two share their memory.
@@ -34,16 +41,17 @@ func (g *Group) DecodeCells(vectors *points.Vectors) error {
 	return err
 }
 
-func (g *Group) decode(vectors *points.Vectors, cells bool) error {
+// decode adds all rows of some of the wanted columns.
+func (g *Group) decode(vectors *points.Vectors, takes func(column) bool) error {
 	p := pages.Get().(*page)
 	defer pages.Put(p)
 	var sparse *sparseTags
-	if !cells && g.hasSparseTags() {
+	if takes(column{Role: tagRole}) && g.hasSparseTags() {
 		sparse = new(sparseTags)
 	}
 	for i, position := range g.wanted {
 		c := g.file.columns[position]
-		if c.holdsCells() != cells {
+		if !takes(c) {
 			continue
 		}
 		var take pageSink
@@ -71,14 +79,10 @@ func (g *Group) decodeChunk(p *page, position int, fetched extent, take pageSink
 	p.rest = slices.Clip(fetched.data)[bytes.start-fetched.offset : bytes.end-fetched.offset]
 	p.optional, p.sealed = c.optional(), g.file.object.seal.length > 0
 	p.storage = g.chunks[position].storage
-	for row := -g.skipped; row < g.rows; row += p.rows {
+	for row := 0; row < g.rows; row += p.rows {
 		p.next()
-		check(row+p.rows <= g.rows && (p.rows > 0 || row == -g.skipped && !c.holdsCells() && c.Role != seriesRole), "the pages do not match their row group")
-		if row >= 0 || p.rows == 0 {
-			take(max(row, 0), p)
-		} else {
-			check(row+p.rows <= 0, "the pages of two columns differ")
-		}
+		check(row+p.rows <= g.rows && (p.rows > 0 || row == 0 && !c.holdsCells() && c.Role != seriesRole), "the pages do not match their row group")
+		take(row, p)
 	}
 	p.rest, p.stored = nil, nil
 	return nil
@@ -157,7 +161,7 @@ func (g *Group) intoColumn(c *points.Column) pageSink {
 			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !g.only.NoTexts {
 				c.Texts = p.appendTexts(c.Texts)
 			}
-		case g.Wanted != nil && !g.Wanted(points.Run{From: uint32(firstRow), To: uint32(firstRow + p.rows)}):
+		case g.Wanted != nil && g.picking == nil && !g.Wanted(points.Run{From: uint32(firstRow), To: uint32(firstRow + p.rows)}):
 			c.Bits = append(c.Bits, make([]uint64, p.present)...)
 		case p.differences(c.Kind):
 			if c.Bits = cast[uint64](p.appendDeltas(cast[int64](c.Bits))); p.decimal != nil {

@@ -19,8 +19,8 @@ type rowGroup struct {
 	span   model.Span
 	rows   int
 	chunks []chunk // by column
-	// indexes has a place for the time and for each tag, or none if the group cannot be narrowed.
-	indexes []atomic.Pointer[valueIndex]
+	// directory is nil in a file that is adopted or packed.
+	directory *atomic.Pointer[directory]
 }
 
 type chunk struct {

@@ -22,10 +22,13 @@ type Projection struct {
 }
 
 func (p Projection) wants(c column) bool {
-	if c.Role == versionRole {
+	switch c.Role {
+	case timeRole, tagRole, seriesRole:
+		return true
+	case versionRole:
 		return !p.NoVersions
 	}
-	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.picks(c.Name) && !p.omits(c.kind()))
+	return !p.NoCells && (c == cellsColumn || p.picks(c.Name) && !p.omits(c.kind()))
 }
 
 func (p Projection) omits(kind points.Kind) bool {
@@ -46,7 +49,7 @@ func (p Projection) picks(field string) bool {
 
 // MayHave reports whether the file may have something that the projection asks for.
 func (r *Reader) MayHave(p Projection) bool {
-	return p.NoCells || slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && p.wants(c) })
+	return p.NoCells || slices.ContainsFunc(r.columns, func(c column) bool { return p.wants(c) && c.holdsCells() })
 }
 
 // Group is a row group that is to be fetched, and then decoded.
@@ -57,9 +60,11 @@ type Group struct {
 	// wanted holds positions among the file's columns, and extents the bytes of each.
 	wanted  []int
 	extents []extent
+	// strips has one for each of those too, if the file has a shelf. They are nil until they are found there or fetched.
+	strips  []*Strip
 	adopted *adoptedGroup
-	// skipped counts the stored rows before those that it was narrowed to.
-	skipped int
+	// picking is set if only some of its series are read.
+	picking *picking
 	// piece, unless it is zero, has the rows whose texts are wanted.
 	piece points.Run
 	// Wanted, if set, says whether any of some rows will be used. Numbers in pages with none are left undecoded, as zeros.
@@ -73,7 +78,7 @@ func (r *Reader) Group(number int, only Projection) *Group {
 	}
 	g := &Group{file: r, rowGroup: r.groups[number], only: only}
 	for i, c := range r.columns {
-		if only.wants(c) {
+		if only.wants(c) && !r.lacks(number, i) {
 			g.wanted = append(g.wanted, i)
 		}
 	}
@@ -81,6 +86,11 @@ func (r *Reader) Group(number int, only Projection) *Group {
 		g.adopted = &adoptedGroup{Decoder: r.foreign.Decoder(number)}
 	}
 	return g
+}
+
+// lacks reports whether the seal vouches that a field's column has no cell in a group.
+func (r *Reader) lacks(number, position int) bool {
+	return r.groups[number].chunks[position].values == 0 && r.foreign == nil && r.object.seal.length > 0 && r.shelf != nil && r.columns[position].kind() != 0
 }
 
 // mayHaveEmptyRows allows for an adopted file, whose rows all stay, and for the files that are made of one.
@@ -100,22 +110,12 @@ func (r *Reader) mayHaveEmptyRows(number int) bool {
 // SeeksEmptyRows reports whether its cells are read only to tell which rows have none.
 func (g *Group) SeeksEmptyRows() bool { return g.only.OnlySeries && !g.only.NoCells }
 
-// Missing returns about how many bytes Fetch will ask for. With none, it does not wait.
-func (g *Group) Missing() (bytes int64) {
-	if g.adopted != nil {
-		return g.file.object.missing(g.adoptedRanges())
-	}
-	for _, i := range g.wanted {
-		if r := g.chunks[i].bytes; r.start < g.file.object.tail.offset {
-			bytes += max(r.end-r.start, 1)
-		}
-	}
-	return bytes
-}
-
 // DecodedBytes estimates the memory of what is wanted of it.
 func (g *Group) DecodedBytes() (bytes float64) {
 	const cellBytes, perPackedByte = 12, 16
+	if g.Picked() {
+		return g.pickedBytes()
+	}
 	sparse := g.adopted == nil && g.hasSparseTags()
 	if sparse {
 		bytes = g.sparseTagBytes()
@@ -132,20 +132,6 @@ func (g *Group) DecodedBytes() (bytes float64) {
 		}
 	}
 	return bytes
-}
-
-// Fetch gets the bytes that opening the file did not.
-func (g *Group) Fetch(ctx context.Context) (err error) {
-	if g.adopted != nil {
-		g.adopted.source, err = g.file.object.sourceWith(ctx, g.adoptedRanges())
-		return err
-	}
-	ranges := make([]byteRange, len(g.wanted))
-	for i, column := range g.wanted {
-		ranges[i] = g.chunks[column].bytes
-	}
-	g.extents, err = g.file.object.getAll(ctx, ranges)
-	return err
 }
 
 // Read fetches the group and decodes all of it.

@@ -95,6 +95,9 @@ func (o *object) get(ctx context.Context, r byteRange) (extent, error) {
 
 // getAll returns an extent for each of the ranges. It joins those that follow each other.
 func (o *object) getAll(ctx context.Context, ranges []byteRange) ([]extent, error) {
+	if len(ranges) == 0 {
+		return nil, nil
+	}
 	extents := make([]extent, len(ranges))
 	fetches, ctx := tasks.WithContext(ctx)
 	fetches.SetLimit(parallelFetches)

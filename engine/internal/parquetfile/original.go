@@ -41,7 +41,7 @@ func (o *Original) Open(ctx context.Context, file *model.File) error {
 	if err != nil {
 		return err
 	}
-	o.reader, o.meta = reader.Through(o.FetchRows), file.Meta
+	o.reader, o.meta = reader.Through(o.FetchRows, nil), file.Meta
 	return nil
 }
 

@@ -12,13 +12,7 @@ const pieceTextBytes = 32 << 20
 
 // Pieces cuts a fetched group's rows into runs whose text is small enough. It returns nil if the group is.
 func (g *Group) Pieces() (pieces []points.Run, err error) {
-	var stored int64
-	for _, position := range g.wanted {
-		if g.file.columns[position].holdsTexts() {
-			stored += g.chunks[position].unpacked
-		}
-	}
-	if g.only.NoTexts || stored <= 2*pieceTextBytes || g.adopted != nil { // An adopted file's groups are cut to size.
+	if !g.needsPieces() {
 		return nil, nil
 	}
 	bytes, p := make([]int, g.rows), pages.Get().(*page)
@@ -39,7 +33,20 @@ func (g *Group) Pieces() (pieces []points.Run, err error) {
 	return pieces, nil
 }
 
-func (c column) holdsTexts() bool { return c == cellsColumn || c.kind() == points.Text }
+// needsPieces is false for an adopted file, whose groups are cut to size.
+func (g *Group) needsPieces() bool { return g.adopted == nil && g.storedTextBytes() > 2*pieceTextBytes }
+
+// storedTextBytes returns the size of the strings that are to be decoded.
+func (g *Group) storedTextBytes() (bytes int64) {
+	for _, position := range g.wanted {
+		if !g.only.NoTexts && g.file.columns[position].holdsTexts() {
+			bytes += g.chunks[position].unpacked
+		}
+	}
+	return bytes
+}
+
+func (c column) holdsTexts() bool { return c == cellsColumn || c.Role == fieldRoles[points.Text].name }
 
 // DecodePiece is DecodeCells, in place of the cells that are there. Those of other rows may be missing.
 func (g *Group) DecodePiece(vectors *points.Vectors, piece points.Run) error {

@@ -114,6 +114,8 @@ func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, 
 		held := e.service.memory.Empty()
 		defer held.Release()
 		results, rest, err = e.readOpen(ctx, part, held)
+	case wholeSlice:
+		return e.addWhole(ctx, part, turn)
 	case cutSlice:
 		results[0], err = e.resultOfCut(ctx, part)
 	default:
@@ -122,10 +124,8 @@ func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, 
 	if err != nil {
 		return err
 	}
-	select {
-	case <-turn:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := awaitTurn(ctx, turn); err != nil {
+		return err
 	}
 	for _, result := range results {
 		if err := take(ctx, result); err != nil {
@@ -136,6 +136,30 @@ func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, 
 		return nil
 	}
 	return e.each(ctx, rest, take)
+}
+
+func awaitTurn(ctx context.Context, turn <-chan struct{}) error {
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// addWhole reads a leg at once, and gives its rows to the total once the turn has come.
+func (e *execution) addWhole(ctx context.Context, part slice, turn <-chan struct{}) error {
+	if err := e.takeTurn(ctx, (&listed{files: part.files}).stored(), queryPatience); err != nil {
+		return err
+	}
+	var rows *aggregate
+	if err := e.scan(ctx, part, func(a *aggregate) { rows = a }); err != nil {
+		return err
+	}
+	if err := awaitTurn(ctx, turn); err != nil {
+		return err
+	}
+	return e.total.absorb(rows, e.Grow)
 }
 
 // include adds the result of the next slice. Last values come newest first, and a slice adds none if its lines all have later ones.
@@ -163,7 +187,7 @@ func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) 
 	})
 }
 
-// scan reads a slice's files. What it gives to keep is valid only during that call.
+// scan reads a slice's files. The memory of what it gives to keep is counted only during that call.
 func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate)) error {
 	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small}
 	if part.Grain > 1 {

@@ -75,22 +75,14 @@ func (a *aggregate) partial() *partial {
 func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 	const mostUnpaid = 256 << 10
 	paid := a.memory
-	old := a.order
-	a.order = make([]*line, 0, max(len(old), len(p.lines)))
+	lines := a.joining(len(p.lines))
 	next, text := 0, p.text
 	cut := func(bytes int32) (part string) {
 		part, text = text[:bytes], text[bytes:]
 		return part
 	}
 	for _, part := range p.lines {
-		key := lineKey{points.Series(cut(part.tagBytes)), cut(part.fieldBytes)}
-		passed, found := a.seek(old, key)
-		if a.order, old = append(a.order, old[:passed]...), old[passed:]; found {
-			a.order, old = append(a.order, old[0]), old[1:]
-		} else {
-			a.newLine(key)
-		}
-		l := a.order[len(a.order)-1]
+		l := lines.next(lineKey{points.Series(cut(part.tagBytes)), cut(part.fieldBytes)})
 		for end := next + int(part.rows); next < end; next++ {
 			sums := &p.sums[next]
 			row, err := a.rowOf(l, sums.start)
@@ -100,12 +92,7 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 			if err != nil {
 				return err
 			}
-			row.showsTexts = row.showsTexts || sums.showsTexts
-			if row.Start, row.old = min(row.Start, sums.start), row.old || sums.old; row.Count == 0 {
-				row.Summary = sums.Summary
-			} else {
-				sums.Parts(row.Add)
-			}
+			row.addSums(sums)
 			if first := p.ends[0]; first != nil {
 				row.First.KeepFirst(first[next].point(cut(first[next].textBytes)))
 			}
@@ -114,9 +101,79 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 			}
 		}
 	}
-	a.order = append(a.order, old...)
+	lines.end()
 	return charge(a.memory - paid)
 }
+
+func (r *Row) addSums(sums *rowSums) {
+	r.Start, r.old, r.showsTexts = min(r.Start, sums.start), r.old || sums.old, r.showsTexts || sums.showsTexts
+	if r.Count == 0 {
+		r.Summary = sums.Summary
+	} else {
+		sums.Parts(r.Add)
+	}
+}
+
+// absorb is include for rows that nobody else has. It takes them over where it can.
+func (a *aggregate) absorb(other *aggregate, charge func(bytes int64) error) error {
+	paid, lines := a.memory, a.joining(len(other.order))
+	other.sortLines()
+	for _, from := range other.order {
+		l := lines.next(from.lineKey)
+		l.rows = slices.Grow(l.rows, len(from.rows))
+		for _, row := range from.rows {
+			if err := a.absorbRow(l, row); err != nil {
+				return err
+			}
+		}
+	}
+	lines.end()
+	return charge(a.memory - paid)
+}
+
+func (a *aggregate) absorbRow(l *line, row *Row) error {
+	ends := row.ends(a.Needs)
+	if len(l.rows) == 0 || l.rows[len(l.rows)-1].step.Max < row.step.Min {
+		err := a.addRow(l)
+		row.First, row.Last, l.rows = ends[0], ends[1], append(l.rows, row)
+		return err
+	}
+	into, err := a.rowOf(l, row.Start)
+	if err != nil {
+		return err
+	}
+	into.addSums(&rowSums{row.Start, row.Summary, row.old, row.showsTexts})
+	into.First.KeepFirst(ends[0])
+	into.Last.KeepLast(ends[1])
+	return nil
+}
+
+// joiner finds or makes lines of an aggregate, which must be asked for in order. The aggregate is whole again after end.
+type joiner struct {
+	*aggregate
+	// old holds its lines that have yet to be passed.
+	old []*line
+}
+
+func (a *aggregate) joining(lines int) joiner {
+	j := joiner{a, a.order}
+	a.order = make([]*line, 0, max(len(j.old), lines))
+	return j
+}
+
+func (j *joiner) next(key lineKey) *line {
+	passed, found := j.seek(j.old, key)
+	if found {
+		passed++
+	}
+	j.order, j.old = append(j.order, j.old[:passed]...), j.old[passed:]
+	if !found {
+		return j.newLine(key)
+	}
+	return j.order[len(j.order)-1]
+}
+
+func (j *joiner) end() { j.order = append(j.order, j.old...) }
 
 // seek is a binary search of sorted lines that is quick near their start, since most results have the same lines.
 func (s *shape) seek(lines []*line, key lineKey) (position int, found bool) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
@@ -35,6 +36,7 @@ type sliceKind int
 
 const (
 	timeSlice  sliceKind = iota // from its files
+	wholeSlice                  // from its files, with no key and straight into the total
 	cutSlice                    // from a timeline, to which its key belongs
 	openSlice                   // in batches
 	batchSlice                  // from its files, with the times of each series
@@ -53,6 +55,9 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	}
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+		if e.readsWhole(leg, files) {
+			return []slice{{Leg: leg, files: files, kind: wholeSlice}}, nil
+		}
 		// A query of a few series reads little of each file, and has few viewers to share that with.
 		if leg.Grain > 1 || hasWindows(files) || len(files) == 0 || len(e.Tags) > 0 || !e.cacheable() {
 			return e.divide(leg, files), nil
@@ -61,7 +66,22 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	})
 }
 
-func (s *Selector) cacheable() bool { return s.Match == nil || s.MatchKey != "" }
+// A query that names up to fewValues of the tag by which its files are striped reads few series. It reads them again more quickly
+// than it could find and add the results of slices, unless it needs over shortLeg of their raw points.
+const fewValues, shortLeg = 16, 2 * time.Minute
+
+// readsWhole reports whether a leg is to be one slice, whose result is not kept.
+func (e *execution) readsWhole(leg Leg, files []*model.File) bool {
+	if e.onlyLast() || leg.Grain == 1 && uint64(leg.Span.Max-leg.Span.Min) > uint64(shortLeg) {
+		return false
+	}
+	return slices.ContainsFunc(files, func(file *model.File) bool {
+		values, named := e.Tags[file.Striping.Tag]
+		return named && len(values) <= fewValues
+	})
+}
+
+func (s *Selector) cacheable() bool { return !s.rehearses && (s.Match == nil || s.MatchKey != "") }
 
 // divideRaw sets apart the ends of a leg, which differ at each refresh.
 func (e *execution) divideRaw(leg Leg, files []*model.File) []slice {

@@ -95,7 +95,7 @@ func (s *Service) follow(ctx context.Context, h hint, table string) error {
 	if err != nil {
 		return err
 	}
-	selector := Selector{Table: table, Span: span, Fields: namesOf(h.Fields, names)}
+	selector := Selector{Table: table, Span: span, Fields: namesOf(h.Fields, names), rehearses: h.Picks}
 	if len(selector.Fields) == 0 {
 		return errUselessHint
 	}

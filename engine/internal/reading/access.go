@@ -5,11 +5,12 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/engine/internal/foreign"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// One query may fill this fraction of the cache with ranges, as much with footers, and as much with results.
+// One query may fill this fraction of the cache with what it fetches, and as much each with footers, with what it decodes and with results.
 const allowanceFraction = 6
 
 // Access is one query's use of a Cache. It finds all that is kept, but adds only up to an allowance. A query that
@@ -17,7 +18,7 @@ const allowanceFraction = 6
 type Access struct {
 	cache *Cache
 	// These count what is left of each allowance.
-	ranges, footers, results atomic.Int64
+	ranges, footers, decoded, results atomic.Int64
 }
 
 // Access begins a query's use.
@@ -25,6 +26,7 @@ func (c *Cache) Access() *Access {
 	a, allowance := &Access{cache: c}, c.Size()/allowanceFraction
 	a.ranges.Store(allowance)
 	a.footers.Store(allowance)
+	a.decoded.Store(allowance)
 	a.results.Store(allowance)
 	return a
 }
@@ -34,14 +36,51 @@ func (a *Access) GetRange(ctx context.Context, key string, offset, length int64)
 	return a.cache.objects.GetRange(ctx, key, offset, length)
 }
 
-// fetchOf reads a file through the cache. The bytes must not be changed.
-func (a *Access) fetchOf(file *model.File) parquetfile.Fetch {
+// through returns a reader of a file that uses the cache. An adopted one keeps its ranges as they were asked for, and any other keeps strips.
+func (a *Access) through(footer *parquetfile.Reader, file *model.File) *parquetfile.Reader {
+	if foreign.IsMeta(file.Meta) {
+		return footer.Through(a.fetchOf(file), nil)
+	}
+	return footer.Through(a.sharedFetch(file, new(atomic.Int64)), &shelf{a, file})
+}
+
+// fetchOf reads a file through the cache.
+func (a *Access) fetchOf(file *model.File) parquetfile.Fetch { return a.sharedFetch(file, &a.ranges) }
+
+// sharedFetch lets the queries that need one range at the same time share its request, and keeps it within an allowance.
+// The bytes must not be changed.
+func (a *Access) sharedFetch(file *model.File, allowance *atomic.Int64) parquetfile.Fetch {
 	return func(ctx context.Context, offset, length int64) ([]byte, error) {
 		size := func(data []byte) int64 { return int64(cap(data)) }
-		return load(ctx, a.cache, &a.ranges, entryKey{file.Key, part{file.ID, offset, length}}, size, func() ([]byte, error) {
+		return load(ctx, a.cache, allowance, entryKey{file.Key, part{file.ID, offset, length}}, size, func() ([]byte, error) {
 			return a.GetRange(ctx, file.Key, offset, length)
 		})
 	}
+}
+
+// shelf implements parquetfile.Shelf.
+type shelf struct {
+	*Access
+	file *model.File
+}
+
+func (s *shelf) keyOf(offset int64) entryKey {
+	return entryKey{s.file.Key, part{file: s.file.ID, offset: offset}}
+}
+
+func (s *shelf) Strip(offset int64) *parquetfile.Strip {
+	strip, _ := s.cache.get(s.keyOf(offset)).(*parquetfile.Strip)
+	return strip
+}
+
+func (s *shelf) Keep(offset int64, strip *parquetfile.Strip, bytes int64) {
+	if entry := (&cached{s.keyOf(offset), strip, bytes}); s.ranges.Add(-entry.size()) >= 0 {
+		s.cache.put(entry)
+	}
+}
+
+func (s *shelf) Grow(offset, bytes int64) bool {
+	return s.decoded.Add(-bytes) >= 0 && s.cache.grow(s.keyOf(offset), bytes)
 }
 
 // forgetUnread drops what is kept of a file that could not be read, since that may have been damaged on its way.
@@ -68,12 +107,12 @@ func (a *Access) open(ctx context.Context, objects model.Objects, file *model.Fi
 		if err != nil {
 			return nil, Blame(file, err)
 		}
-		return reader.Through(nil), nil
+		return reader.Through(nil, nil), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return reader.Through(a.fetchOf(file)), nil
+	return a.through(reader, file), nil
 }
 
 // Kept returns the Result of a key if that is at hand, or else nil.

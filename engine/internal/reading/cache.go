@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,14 +33,14 @@ type entryKey struct {
 	part
 }
 
-// part is a range of a file. It has the file's id, since the key of an adopted object may be used again for other bytes.
+// part is a range of a file, or with no length a strip. It has the file's id, since the key of an adopted object may be used again for other bytes.
 type part struct {
 	file           model.ID
 	offset, length int64
 }
 
 // The entries that are no range of an object have impossible offsets.
-const footerOffset, resultOffset = -1, -2
+const footerOffset, resultOffset = parquetfile.FooterOffset, -2
 
 type cached struct {
 	entryKey
@@ -104,6 +105,20 @@ func (c *Cache) put(entry *cached) {
 	c.byKey[entry.entryKey] = c.recent.PushFront(entry)
 	c.bytes += entry.size()
 	c.trim()
+}
+
+// grow counts more memory for an entry, and reports whether that is kept.
+func (c *Cache) grow(key entryKey, bytes int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.byKey[key]
+	if element == nil {
+		return false
+	}
+	element.Value.(*cached).bytes += bytes
+	c.bytes += bytes
+	c.trim()
+	return c.byKey[key] != nil
 }
 
 // Size returns how many bytes it may keep at present.

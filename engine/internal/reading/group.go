@@ -40,7 +40,7 @@ type Group struct {
 	inPieces, passed bool
 }
 
-// Decoded is all of a group's rows, and those that are selected and visible.
+// Decoded is a group's rows, and those that are selected and visible. It may lack the series that a selection's Tags rule out.
 type Decoded struct {
 	points.Vectors
 	Runs []Run
@@ -98,13 +98,11 @@ func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group)
 func (g *Group) visitRows(selection *Selection, file *model.File, visit func(*Group) error) error {
 	g.Decoded = scratch.Get().(*Decoded)
 	defer scratch.Put(g.Decoded)
-	if found, err := g.stored.Narrow(selection.Tags); err != nil {
-		return Blame(file, err)
-	} else if !found {
-		return nil
-	}
 	if err := g.stored.DecodeRows(&g.Vectors); err != nil {
 		return Blame(file, err)
+	}
+	if selection.Rehearses {
+		g.stored.KeepDirectory(&g.Vectors)
 	}
 	g.findRuns(selection)
 	if g.ctx.Err() != nil { // Some runs may be missing.

@@ -65,6 +65,8 @@ type Selection struct {
 	// Match, if set, must accept the series too. It is called from several goroutines at once, and may give any answer once its context has ended.
 	Match    func(context.Context, points.Series) bool
 	Striping model.Striping
+	// Rehearses readies the cache for reads of any few series.
+	Rehearses bool
 	parquetfile.Projection
 }
 
@@ -131,15 +133,40 @@ func Blame(file *model.File, err error) error {
 // Each visits the row groups that have a visible row. Visits run side by side, each on a core, up to
 // their call of Group.AwaitTurn, and from there one at a time and in order. None is running when it returns.
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
-	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
 		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects, partBytes: r.PartBytes,
-		wide: semaphore.NewWeighted(ahead), tails: newWindow(ahead, r.Widen), chunks: newWindow(ahead, r.Widen), visits: make(chan struct{}, r.Cores.Size()),
-		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, groupsAhead),
+		sought: parquetfile.Seek(request.Tags), horizons: horizonsOf(request.Files),
 	}
-	outer := ctx
+	err := tasks.Call(func() error {
+		done, err := p.visitKept(ctx, visit)
+		if err != nil || done == len(p.Files) {
+			return err
+		}
+		return p.run(ctx, r, done, visit)
+	})
+	if access, cached := r.Objects.(*Access); cached && ctx.Err() == nil {
+		access.forgetUnread(err)
+	}
+	return err
+}
+
+// horizonsOf returns, for each file, the first time in those behind it.
+func horizonsOf(files []*model.File) []int64 {
+	horizons := make([]int64, len(files))
+	for i, first := len(files)-1, int64(math.MaxInt64); i >= 0; i-- {
+		horizons[i], first = first, min(first, files[i].Span.Min)
+	}
+	return horizons
+}
+
+// run visits the files from a position on.
+func (p *pipeline) run(ctx context.Context, r Reader, first int, visit func(*Group) error) error {
+	ahead := max(r.Ahead/2, 1)
+	p.wide, p.tails, p.chunks = semaphore.NewWeighted(ahead), newWindow(ahead, r.Widen), newWindow(ahead, r.Widen)
+	p.files, p.groups = make(chan *openFile, min(filesAhead, len(p.Files)-first)), make(chan *Group, groupsAhead)
+	p.visits = make(chan struct{}, r.Cores.Size())
 	p.tasks, ctx = tasks.WithContext(ctx)
-	p.tasks.Go(func() error { return p.open(ctx) })
+	p.tasks.Go(func() error { return p.open(ctx, first) })
 	p.tasks.Go(func() error { return p.fetch(ctx) })
 	p.tasks.Go(func() error { return p.decode(ctx, visit) })
 	defer func() {
@@ -147,17 +174,15 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 			footer.Release()
 		}
 	}()
-	err := p.tasks.Wait()
-	if access, cached := r.Objects.(*Access); cached && outer.Err() == nil {
-		access.forgetUnread(err)
-	}
-	return err
+	return p.tasks.Wait()
 }
 
 // pipeline has three stages, each of which starts its work in order and waits for none of it. Each takes
 // what it needs in that order too, so the oldest row group never waits for something that a later one holds.
 type pipeline struct {
 	Request
+	sought             parquetfile.Sought
+	horizons           []int64
 	objects            model.Objects
 	cores              model.Cores
 	footers, rowGroups model.Memory
@@ -187,18 +212,18 @@ type openFile struct {
 	footer                  model.Reservation
 }
 
-func (p *pipeline) open(ctx context.Context) (err error) {
+func (p *pipeline) open(ctx context.Context, first int) (err error) {
 	defer close(p.files)
 	access, cached := p.objects.(*Access)
 	for position, file := range p.Files {
-		if !p.MayPick(file) {
+		if position < first || !p.MayPick(file) {
 			continue
 		}
 		var kept *parquetfile.Reader
 		if cached {
 			kept = access.keptFooter(file)
 		}
-		if kept != nil && p.Opened == nil && !kept.MayCarryAny(p.Tags) { // Most flushes lack any one series.
+		if kept != nil && p.passesOver(kept) {
 			continue
 		}
 		untilDue, due := context.WithCancel(ctx)
@@ -213,18 +238,28 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 			p.tasks.Go(func() error { return p.openAhead(ctx, untilDue, f) })
 			continue
 		}
-		f.reader = kept.Through(access.fetchOf(file))
+		f.reader = access.through(kept, file)
 		close(f.opened)
 	}
 	return nil
 }
 
+// passesOver reports whether nothing is wanted of a file that is open already. Most flushes lack any one series.
+func (p *pipeline) passesOver(file *parquetfile.Reader) bool {
+	for group := range file.Groups() {
+		if p.mayCarry(file, group) {
+			return false
+		}
+	}
+	return p.Opened == nil
+}
+
+func (p *pipeline) mayCarry(file *parquetfile.Reader, group int) bool {
+	return len(p.Tags) == 0 || file.MayHold(group, p.sought) && file.MayCarry(group, p.Tags)
+}
+
 func (p *pipeline) fetch(ctx context.Context) error {
 	defer close(p.groups)
-	horizons := make([]int64, len(p.Files)) // the first time in the files behind each
-	for i, first := len(p.Files)-1, int64(math.MaxInt64); i >= 0; i-- {
-		horizons[i], first = first, min(first, p.Files[i].Span.Min)
-	}
 	var hider *Hider
 	for f := range p.files {
 		if err := p.awaitOpen(ctx, f); err != nil {
@@ -238,7 +273,7 @@ func (p *pipeline) fetch(ctx context.Context) error {
 		if len(numbers) == 0 {
 			p.closeFile(f)
 		}
-		for g := range p.groupsOf(f, numbers, hider, horizons[f.position]) {
+		for g := range p.groupsOf(f, numbers, hider) {
 			if err := p.start(ctx, g); err != nil {
 				return err
 			}
@@ -257,7 +292,8 @@ func (p *pipeline) prepare(ctx context.Context, f *openFile) ([]int, error) {
 	if p.Opened != nil {
 		p.Opened(f.reader)
 	}
-	numbers, err := f.reader.RuleOut(ctx, p.inQuestion(f), p.Tags, p.cores, p.rowGroups)
+	numbers := slices.DeleteFunc(p.inQuestion(f), func(number int) bool { return p.Wants != nil && !p.Wants(f.position, number) })
+	numbers, err := f.reader.RuleOut(ctx, numbers, p.Tags, p.cores, p.rowGroups)
 	if err != nil || len(numbers) == 0 || p.NoCells {
 		return numbers, err
 	}
@@ -269,7 +305,7 @@ func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
 		return nil
 	}
 	for number, span := range f.reader.Spans() {
-		if span.Overlaps(p.Span) && f.reader.MayCarry(number, p.Tags) && (p.Wants == nil || p.Wants(f.position, number)) {
+		if span.Overlaps(p.Span) && p.mayCarry(f.reader, number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -277,8 +313,8 @@ func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
 }
 
 // groupsOf makes each as it is asked for. A list would keep all that they fetch and decode until the file's end.
-func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon int64) iter.Seq[*Group] {
-	spans, horizons := f.reader.Spans(), make([]int64, len(numbers))
+func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider) iter.Seq[*Group] {
+	spans, horizons, horizon := f.reader.Spans(), make([]int64, len(numbers)), p.horizons[f.position]
 	for i, number := range slices.Backward(numbers) {
 		horizons[i], horizon = horizon, min(horizon, spans[number].Min)
 	}
@@ -286,8 +322,9 @@ func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon in
 		for i, number := range numbers {
 			g := &Group{
 				File: f.position, Number: number, Span: spans[number], Only: len(spans) == 1, Horizon: horizons[i],
-				stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
+				stored: f.reader.Group(number, p.Projection), hider: hider,
 			}
+			g.stored.Pick(p.sought)
 			if i == len(numbers)-1 {
 				g.last = f
 			}
@@ -299,6 +336,7 @@ func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider, horizon in
 }
 
 func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
+	g.fetched, g.done = make(chan struct{}), make(chan struct{})
 	if g.held, err = p.chunks.take(ctx, g.stored.Missing()); err != nil {
 		return err
 	}
@@ -318,8 +356,7 @@ func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
 }
 
 func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
-	previous := make(chan struct{})
-	close(previous)
+	previous := noWait
 	for g := range p.groups {
 		if err := await(ctx, g.fetched); err != nil {
 			return err

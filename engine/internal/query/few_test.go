@@ -13,7 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Listed values narrow a row group to some of its pages, and a function that matches the same ones does not.
+// Listed values pick some pages of a row group, and a function that matches the same ones does not.
 func TestListedValuesPickWhatAMatchDoesInFilesOfManyPages(t *testing.T) {
 	t.Parallel()
 	const devices, seconds = 90, 300
@@ -77,6 +77,42 @@ func TestAQueryThatIsCalledOffInAMatchLeavesNoResultInTheCache(t *testing.T) {
 		snapshot.Close()
 		if ctx.Err() == nil && (err != nil || len(groups) != 1 || groups[0].Fields.Of("f")[0].Count != 2) {
 			t.Errorf("the next query gets %v and %v", groups, err)
+		}
+	}
+}
+
+// Its legs are read whole, and on the spot once the cache has them. A function that matches the same series does neither.
+func TestAFewSeriesOfStripedFilesAreCountedAsAMatchCountsThem(t *testing.T) {
+	t.Parallel()
+	const devices, seconds = 64, 100
+	n := newFakeNode()
+	n.AtLevel = 6
+	write := func(from, to, shift int) {
+		var lines strings.Builder
+		for i := devices * from; i < devices*to; i++ {
+			fmt.Fprintf(&lines, "raw,device=d%d,%s f=%d.25 %d\n", i%devices, fmt.Sprintf("rare%d=x", i%devices), i+shift, int64(i/devices)*second)
+		}
+		n.MustLoad(t, lines.String())
+	}
+	write(0, seconds, 0)
+	n.MustMerge(t, model.Merge{Inputs: n.FilesOf("raw", model.AllTime()), Files: 4}, "device")
+	write(40, 45, 7) // These overwrite some.
+	n.MustRollUp(t, model.RollupTask{Table: "raw", Into: "sums", Window: 5 * time.Second, Span: model.Span{Max: seconds*second - 1}})
+	n.MustMerge(t, model.Merge{Inputs: n.FilesOf("sums", model.AllTime()), Files: 4}, "device")
+	for i := range n.Files {
+		n.Files[i].PendingDeletes = []model.Delete{{Tags: map[string]string{"device": "d3"}, Span: model.Span{Min: 20 * second, Max: 30*second - 1}}}
+	}
+	whole := model.Coverage{Whole: []model.Span{model.AllTime()}}
+	n.Sources["sums"], n.Coverage["raw"], n.Coverage["sums"] = "raw", whole, whole
+	for _, span := range []model.Span{{Min: 10 * second, Max: 90*second - 1}, {Min: 12 * second, Max: 87 * second}, {Min: 41 * second, Max: 43 * second}} {
+		for device := range devices {
+			wanted := []string{fmt.Sprint("d", device), fmt.Sprint("d", 5*device)}
+			listed := Selector{Table: "raw", Span: span, Fields: []string{"f"}, Tags: map[string][]string{"device": wanted}}
+			matched, how := listed, Aggregation{Step: Step{Every: 20 * time.Second}, Needs: Sums | First}
+			matched.Tags, matched.Match = nil, func(_ context.Context, s points.Series) bool { return slices.Contains(wanted, s.Tag("device")) }
+			if got, want := aggregated(t, n.Queries, listed, how), aggregated(t, n.Queries, matched, how); len(want) == 0 || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%v in %v:\n got %v\nwant %v", wanted, span, got, want)
+			}
 		}
 	}
 }
