@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,8 +24,10 @@ type panel struct {
 	name string
 	// It shows so long a range in steps. With no step, it shows the last value of every turbine.
 	length, step time.Duration
-	// oneTurbine is set if it shows another turbine each time. Otherwise it shows every site.
-	oneTurbine bool
+	// oneTurbine is set if it shows another turbine each time, and oneSite if another site. Otherwise it shows every site.
+	oneTurbine, oneSite bool
+	// site is that of the query under way.
+	site string
 	// rpc is set if it asks the rollup by minutes through Query. Otherwise it asks the raw table in InfluxQL, as Grafana does.
 	rpc bool
 }
@@ -40,7 +43,19 @@ func (m *fleetModel) panels(history time.Duration) (all []panel) {
 		twin.name, twin.rpc = p.name+"-rpc", true
 		all = append(all, p, twin)
 	}
-	return append(all, panel{fleetModel: m, name: "latest", length: history})
+	site := panel{fleetModel: m, name: "site-long", length: history, step: 10 * time.Minute, oneSite: true}
+	return append(all, panel{fleetModel: m, name: "latest", length: history}, site)
+}
+
+// rule returns the panel of an alert, and its number for ask. Each turbine and each site has one, and they take turns.
+func (m *fleetModel) rule(turn int) (p panel, n int) {
+	p = panel{fleetModel: m, name: "alert", length: 5 * time.Minute, step: time.Minute}
+	n = turn % (m.feed.Turbines() + m.feed.Gateways)
+	if p.oneSite = n%(m.perSite()+1) == 0; p.oneSite {
+		return p, n / (m.perSite() + 1)
+	}
+	p.oneTurbine = true
+	return p, n - n/(m.perSite()+1) - 1
 }
 
 // panelAnswer is what a reader gave a panel. Its judge is not timed, and is given an instant up to which the reader had every
@@ -55,6 +70,9 @@ func (p panel) ask(ctx context.Context, reader *keelsonNode, n int, end time.Tim
 	turbine := everyTurbine
 	if p.oneTurbine {
 		turbine = n * stride % p.feed.Turbines()
+	}
+	if p.oneSite {
+		p.site = fmt.Sprint("s", n*stride%p.feed.Gateways)
 	}
 	if p.rpc {
 		end = end.Truncate(time.Minute)
@@ -89,7 +107,7 @@ func (p panel) want(site string, turbine int, start int64, within model.Span) su
 	if p.oneTurbine {
 		return p.sum(turbine/p.perSite(), turbine, step)
 	}
-	return p.sum(numberIn(site), turbine, step)
+	return p.sum(numberIn(cmp.Or(p.site, site)), turbine, step)
 }
 
 // numberIn returns the number of a site or a turbine.
@@ -100,7 +118,7 @@ func numberIn(name string) int {
 
 func (p panel) checkRows(rows int, span model.Span) error {
 	want := int(span.Max/int64(p.step) - span.Min/int64(p.step) + 1)
-	if !p.oneTurbine {
+	if !p.oneTurbine && !p.oneSite {
 		want *= p.feed.Gateways
 	}
 	if rows != want {
@@ -121,6 +139,8 @@ func (p panel) statement(turbine int, span model.Span) string {
 	switch {
 	case p.step == 0:
 		function, groups = "last", `"turbine"::tag`
+	case p.oneSite:
+		where, groups = fmt.Sprintf(`("site"::tag = '%s') AND %s`, p.site, where), fmt.Sprintf("time(%.0fm) fill(null)", p.step.Minutes())
 	case p.oneTurbine:
 		where, groups = fmt.Sprintf(`("turbine"::tag =~ /^%s$/) AND %s`, turbines.Turbine(turbine), where), fmt.Sprintf("time(%.0fm) fill(null)", p.step.Minutes())
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,13 +18,19 @@ import (
 // panelShares gives each panel's percentage of the mixed queries.
 var panelShares = map[string]int{"turbine-long": 60, "sites-15m": 30, "sites-long": 5, "latest": 5}
 
-// mixedStretches last for the run's duration each. The readers begin cold, and the leader is killed as the last begins.
-var mixedStretches = []string{"mixed-start", "mixed-calm", "mixed-failover"}
+// mixedStretches last for the run's duration each. The readers all begin cold, so they have no hints. They are replaced
+// one after another in the third, and the leader is killed as the last begins.
+var mixedStretches = []string{"mixed-start", "mixed-calm", replacing, "mixed-failover"}
+
+const replacing = "mixed-replace"
 
 // liveFleet is a fleet that reports at its full rate.
 type liveFleet struct {
 	*dashboards
 	writes samples
+	pool   *readerPool
+	// rules counts the alerts that have been asked.
+	rules atomic.Int64
 
 	mu sync.Mutex
 	// saved holds, for each second, when the posts up to it had all been saved.
@@ -31,9 +38,9 @@ type liveFleet struct {
 }
 
 // mix offers the panels to the run's readers, each on two cores, on a schedule from which they are timed.
-func (d *dashboards) mix(ctx context.Context, panels []panel) error {
+func (d *dashboards) mix(ctx context.Context, panels []panel) (err error) {
 	const leastStretch, setUp = 20 * time.Second, 5 * time.Second
-	if d.Queries == 0 {
+	if d.Queries+d.Alerts == 0 {
 		return nil
 	}
 	length, start := max(d.Duration, leastStretch), time.Now().Add(setUp).Truncate(time.Second)
@@ -47,22 +54,25 @@ func (d *dashboards) mix(ctx context.Context, panels []panel) error {
 	for _, p := range panels {
 		drawn = append(drawn, slices.Repeat([]panel{p}, panelShares[p.name])...)
 	}
-	for turn, reader := range d.readers {
-		if err := pinToPair(reader.Process().PID, turn); err != nil {
-			return err
-		}
+	pool, err := newReaderPool(d.local, d.readers)
+	if err != nil {
+		return err
 	}
+	defer func() { err = errors.Join(err, pool.close(ctx)) }()
 	var reports, stretches sync.WaitGroup
 	defer reports.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f := &liveFleet{dashboards: d}
+	f := &liveFleet{dashboards: d, pool: pool}
 	reports.Go(func() { f.report(ctx) })
 	for i, name := range mixedStretches {
 		stretches.Go(func() { f.offer(ctx, name, drawn, start.Add(time.Duration(i)*length), length) })
 	}
 	defer stretches.Wait()
-	machine.Sleep(ctx, time.Until(start.Add(time.Duration(len(mixedStretches)-1)*length)))
+	machine.Sleep(ctx, time.Until(start.Add(time.Duration(slices.Index(mixedStretches, replacing))*length)))
+	if err := pool.replaceUntil(ctx, start.Add(time.Duration(len(mixedStretches)-1)*length)); err != nil {
+		return err
+	}
 	leader, _, err := d.leader(ctx)
 	if err != nil {
 		return err
@@ -110,49 +120,75 @@ func (f *liveFleet) settled(at time.Time) int64 {
 	return f.model.feed.Start + int64(seconds)*int64(time.Second) - 1
 }
 
-// offer asks for ranges that end at the present. Turbines are drawn by Zipf's law.
+// mixedStretch is what the queries of one stretch took.
+type mixedStretch struct {
+	phase
+	byPanel map[string]*samples
+	// young is of those that a reader got in its first youngFor, having replaced another.
+	young   samples
+	failed  atomic.Int64
+	queries sync.WaitGroup
+}
+
+// offer asks for ranges that end at the present. The panels' turbines are drawn by Zipf's law.
 func (f *liveFleet) offer(ctx context.Context, name string, drawn []panel, start time.Time, length time.Duration) {
-	var all phase
-	var queries sync.WaitGroup
-	var failed atomic.Int64
-	var stops []func()
-	machine.Sleep(ctx, time.Until(start))
-	for _, reader := range f.readers {
-		stops = append(stops, f.charge(&all, reader))
-	}
-	byPanel, random := map[string]*samples{}, rand.New(rand.NewPCG(f.Seed, uint64(start.Unix())))
+	s, random := &mixedStretch{byPanel: map[string]*samples{"alert": {}}}, rand.New(rand.NewPCG(f.Seed, uint64(start.Unix())))
 	for _, p := range drawn {
-		byPanel[p.name] = new(samples)
+		s.byPanel[p.name] = new(samples)
 	}
-	for due := start; due.Sub(start) < length && machine.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(f.Queries)) {
-		p, reader := drawn[random.IntN(len(drawn))], f.readers[random.IntN(len(f.readers))]
-		n := int(math.Pow(float64(f.model.feed.Turbines()), random.Float64()))
-		queries.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-			defer cancel()
-			got, err := p.ask(ctx, reader.(*keelsonNode), n, due)
-			all.took.add(time.Since(due))
-			if byPanel[p.name].add(time.Since(due)); err == nil {
-				f.judge(p, got, f.settled(due.Add(-got.staleness)))
-			} else if failed.Add(1) == 1 {
-				f.tell("%s: %v", p.name, err)
-			}
-		})
+	machine.Sleep(ctx, time.Until(start))
+	stop, rate := f.charge(&s.phase, f.pool.all), f.Queries+f.Alerts
+	for due := start; due.Sub(start) < length && machine.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(rate)) {
+		p, n := drawn[random.IntN(len(drawn))], int(math.Pow(float64(f.model.feed.Turbines()), random.Float64()))
+		if random.IntN(rate) < f.Alerts {
+			p, n = f.model.rule(int(f.rules.Add(1)))
+		}
+		reader := f.pool.pick(random)
+		s.queries.Go(func() { f.ask(ctx, s, p, reader, n, due) })
 	}
-	for _, stop := range stops {
-		stop()
-	}
+	stop()
 	row := Row{Scenario: name}
 	row.ms("write_p99", f.writes.p99())
 	f.writes.reset()
-	queries.Wait()
-	all.addTo(&row, "query")
-	row.ms("query_p99", all.took.p99())
-	for _, p := range slices.CompactFunc(slices.Clone(drawn), func(a, b panel) bool { return a.name == b.name }) {
-		row.ms(p.name+"_p99", byPanel[p.name].p99())
+	s.queries.Wait()
+	s.addTo(&row)
+	if name == replacing {
+		row.count("replaced", int64(f.pool.ready.count()))
+		row.spread("ready", &f.pool.ready)
 	}
-	row.trouble("queries_failed", failed.Load())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.publish(row)
+}
+
+func (f *liveFleet) ask(ctx context.Context, s *mixedStretch, p panel, reader servingReader, n int, due time.Time) {
+	const youngFor = 20 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	got, err := p.ask(ctx, reader.keelsonNode, n, due)
+	took := time.Since(due)
+	s.took.add(took)
+	s.byPanel[p.name].add(took)
+	if due.Sub(reader.since) < youngFor {
+		s.young.add(took)
+	}
+	if err == nil {
+		f.judge(p, got, f.settled(due.Add(-got.staleness)))
+	} else if s.failed.Add(1) == 1 {
+		f.tell("%s: %v", p.name, err)
+	}
+}
+
+func (s *mixedStretch) addTo(row *Row) {
+	s.phase.addTo(row, "query")
+	row.ms("query_p99", s.took.p99())
+	if s.young.count() > 0 {
+		row.ms("new_reader_p99", s.young.p99())
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.byPanel)) {
+		if took := s.byPanel[name]; took.count() > 0 {
+			row.ms(name+"_p99", took.p99())
+		}
+	}
+	row.trouble("queries_failed", s.failed.Load())
 }

@@ -1,8 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
@@ -18,11 +22,36 @@ type fleetModel struct {
 	feed turbines.Feed
 	// ticks are in order of time: the minutes of the history, and then the seconds of the feed.
 	ticks []tick
+	last  atomic.Pointer[lastReports]
 }
 
 type tick struct {
 	span  model.Span
 	sites []summary
+	// running is made for the first range that cuts the tick, since thousands of those may follow.
+	running func() []runningSums
+}
+
+// runningSums has a site's readings of a tick in order of time, each with the sum of those before it.
+type runningSums struct{ times, sums []int64 }
+
+// within returns a summary that has no bounds.
+func (r runningSums) within(span model.Span) summary {
+	from, _ := slices.BinarySearch(r.times, span.Min)
+	to := max(from, sort.Search(len(r.times), func(i int) bool { return r.times[i] > span.Max }))
+	return summary{count: int64(to - from), sum: r.sums[to] - r.sums[from]}
+}
+
+func (m *fleetModel) runningSumsOf(t tick) []runningSums {
+	sites := make([]runningSums, len(t.sites))
+	for site := range sites {
+		r := runningSums{sums: []int64{0}}
+		for _, line := range slices.SortedFunc(m.lines(t, site, everyTurbine), func(a, b turbines.Line) int { return cmp.Compare(a.Time, b.Time) }) {
+			r.times, r.sums = append(r.times, line.Time), append(r.sums, r.sums[len(r.times)]+m.feed.Hundredths(line, 0))
+		}
+		sites[site] = r
+	}
+	return sites
 }
 
 func (m *fleetModel) perSite() int { return m.feed.Turbines() / m.feed.Gateways }
@@ -30,7 +59,8 @@ func (m *fleetModel) perSite() int { return m.feed.Turbines() / m.feed.Gateways 
 // extend adds ticks of a width, from one instant until another.
 func (m *fleetModel) extend(from, until time.Time, width time.Duration) {
 	for ; from.Before(until); from = from.Add(width) {
-		t := tick{spanAround(from.UnixNano(), width), make([]summary, m.feed.Gateways)}
+		t := tick{span: spanAround(from.UnixNano(), width), sites: make([]summary, m.feed.Gateways)}
+		t.running = sync.OnceValue(func() []runningSums { return m.runningSumsOf(t) })
 		for site := range t.sites {
 			t.sites[site] = m.sumLines(t, site, everyTurbine, t.span)
 		}
@@ -38,11 +68,15 @@ func (m *fleetModel) extend(from, until time.Time, width time.Duration) {
 	}
 }
 
-// lines yields a site's readings in a tick, each turbine's in order.
-func (m *fleetModel) lines(t tick, site int) iter.Seq[turbines.Line] {
+// lines yields the readings of a site, or of one of its turbines, in a tick. Each turbine's are in order.
+func (m *fleetModel) lines(t tick, site, only int) iter.Seq[turbines.Line] {
+	from, to := site*m.perSite(), (site+1)*m.perSite()
+	if only != everyTurbine {
+		from, to = only, only+1
+	}
 	return func(yield func(turbines.Line) bool) {
 		if t.span.Max-t.span.Min >= int64(time.Second) {
-			for turbine := site * m.perSite(); turbine < (site+1)*m.perSite(); turbine++ {
+			for turbine := from; turbine < to; turbine++ {
 				if !yield(turbines.Line{Turbine: turbine, Time: t.span.Min + int64(scatter(turbine)%time.Minute)}) {
 					return
 				}
@@ -51,7 +85,7 @@ func (m *fleetModel) lines(t tick, site int) iter.Seq[turbines.Line] {
 		}
 		own := int((t.span.Min - m.feed.Start) / int64(time.Second))
 		for second := max(own-1, 0); second <= own; second++ {
-			for line := range m.feed.Lines(turbines.Post{Gateway: site, Second: second}) {
+			for line := range m.feed.LinesOf(turbines.Post{Gateway: site, Second: second}, from, to) {
 				if t.span.Holds(line.Time) && !yield(line) {
 					return
 				}
@@ -66,8 +100,8 @@ const stride = 7919
 func scatter(n int) time.Duration { return time.Duration(n*stride) * time.Millisecond }
 
 func (m *fleetModel) sumLines(t tick, site, turbine int, within model.Span) (s summary) {
-	for line := range m.lines(t, site) {
-		if (turbine == everyTurbine || turbine == line.Turbine) && within.Holds(line.Time) {
+	for line := range m.lines(t, site, turbine) {
+		if within.Holds(line.Time) {
 			s.add(summaryOf(m.feed.Hundredths(line, 0)))
 		}
 	}
@@ -79,13 +113,16 @@ func (m *fleetModel) ticksIn(span model.Span) []tick {
 	return ticks[:sort.Search(len(ticks), func(i int) bool { return ticks[i].span.Min > span.Max })]
 }
 
-// sum returns the power of a site, or of one of its turbines.
+// sum returns the power of a site, or of one of its turbines. A site's has bounds only if the span cuts no tick.
 func (m *fleetModel) sum(site, turbine int, span model.Span) (s summary) {
 	for _, t := range m.ticksIn(span) {
-		if turbine == everyTurbine && span.Covers(t.span) {
-			s.add(t.sites[site])
-		} else {
+		switch {
+		case turbine != everyTurbine:
 			s.add(m.sumLines(t, site, turbine, span))
+		case span.Covers(t.span):
+			s.add(t.sites[site])
+		default:
+			s.add(t.running()[site].within(span))
 		}
 	}
 	return s
@@ -93,11 +130,26 @@ func (m *fleetModel) sum(site, turbine int, span model.Span) (s summary) {
 
 // lastTimes returns when each turbine last reported, up to an instant.
 func (m *fleetModel) lastTimes(until int64) []int64 {
+	last := m.last.Load()
+	if last == nil || last.until != until {
+		last = &lastReports{until, m.findLastTimes(until)}
+		m.last.Store(last)
+	}
+	return slices.Clone(last.times)
+}
+
+// lastReports is a result of lastTimes. Most queries of one second need the same.
+type lastReports struct {
+	until int64
+	times []int64
+}
+
+func (m *fleetModel) findLastTimes(until int64) []int64 {
 	const mostSilentTicks = 3
 	times, ticks := make([]int64, m.feed.Turbines()), m.ticksIn(model.Span{Max: until})
 	for _, t := range ticks[max(len(ticks)-mostSilentTicks, 0):] {
 		for site := range t.sites {
-			for line := range m.lines(t, site) {
+			for line := range m.lines(t, site, everyTurbine) {
 				if line.Time <= until {
 					times[line.Turbine] = line.Time
 				}

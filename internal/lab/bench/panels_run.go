@@ -47,8 +47,8 @@ func (r *run) dashboards(ctx context.Context) error {
 
 // dashboardMix leaves out the single panels.
 func (r *run) dashboardMix(ctx context.Context) error {
-	if r.Queries == 0 {
-		return fmt.Errorf("%w: it needs --queries", ErrUnsupported)
+	if r.Queries+r.Alerts == 0 {
+		return fmt.Errorf("%w: it needs --queries or --alerts", ErrUnsupported)
 	}
 	return r.showPanels(ctx, (*dashboards).mix)
 }
@@ -118,7 +118,7 @@ func (d *dashboards) write(ctx context.Context, minutes int) error {
 		posts.Go(func() error {
 			var text []byte
 			for site := range minute.sites {
-				for line := range d.model.lines(minute, site) {
+				for line := range d.model.lines(minute, site, everyTurbine) {
 					text = d.model.feed.AppendLine(text, line)
 				}
 			}
@@ -180,9 +180,15 @@ func (d *dashboards) timePanels(ctx context.Context, panels []panel) (err error)
 	for _, p := range panels {
 		v := &viewer{panel: p}
 		defer func() { err = errors.Join(err, d.dismiss(ctx, v)) }()
-		if err := d.timeStill(ctx, v); errors.Is(err, ErrUnsupported) {
+		if err := d.timeCold(ctx, v); errors.Is(err, ErrUnsupported) {
 			d.tell("%s is left out: %v", p.name, err)
 		} else if viewers = append(viewers, v); err != nil {
+			return err
+		}
+	}
+	for _, v := range viewers { // These come after all of the cold queries, whose readers would otherwise be given hints.
+		const busyClients = 8
+		if err := errors.Join(d.timePhase(ctx, v, &v.busy, busyClients, d.Duration), d.timePhase(ctx, v, &v.warm, 1, d.Duration/4)); err != nil {
 			return err
 		}
 	}
@@ -206,9 +212,9 @@ func (d *dashboards) timePanels(ctx context.Context, panels []panel) (err error)
 	return nil
 }
 
-// timeStill times the phases in which the history does not change.
-func (d *dashboards) timeStill(ctx context.Context, v *viewer) error {
-	const busyClients, slowestPanel = 8, 20 * time.Second
+// timeCold asks one new reader after another once, and keeps the last.
+func (d *dashboards) timeCold(ctx context.Context, v *viewer) error {
+	const slowestPanel = 20 * time.Second
 	for trial := range d.Trials {
 		if err := d.dismiss(ctx, v); err != nil {
 			return err
@@ -228,7 +234,7 @@ func (d *dashboards) timeStill(ctx context.Context, v *viewer) error {
 			return fmt.Errorf("%w: it is too slow to ask again", ErrUnsupported)
 		}
 	}
-	return errors.Join(d.timePhase(ctx, v, &v.busy, busyClients, d.Duration), d.timePhase(ctx, v, &v.warm, 1, d.Duration/4))
+	return nil
 }
 
 func (d *dashboards) dismiss(ctx context.Context, v *viewer) error {
@@ -247,7 +253,7 @@ func (d *dashboards) timePhase(ctx context.Context, v *viewer, p *phase, clients
 	if _, err := v.reader.catalog.ListFiles(ctx, connect.NewRequest(current)); err != nil {
 		return err
 	}
-	defer d.charge(p, v.reader)()
+	defer d.charge(p, func() []Node { return []Node{v.reader} })()
 	var asking errgroup.Group
 	for began := time.Now(); clients > 0; clients-- {
 		asking.Go(func() error {
@@ -271,11 +277,13 @@ func (d *dashboards) judge(p panel, got panelAnswer, settled int64) {
 	d.verdicts.expect(err == nil, func() string { return fmt.Sprintf("an answer of %s is wrong: %v", p.name, err) })
 }
 
-// charge adds to a phase what a reader uses until the returned function is called.
-func (d *dashboards) charge(p *phase, reader Node) (stop func()) {
+// charge adds to a phase what some readers use until the returned function is called. More may join them meanwhile.
+func (d *dashboards) charge(p *phase, readers func() []Node) (stop func()) {
 	add := func(sign int64) {
-		gets, bytes := d.local.dataReads.of(reader.Name())
-		p.gets, p.bytes, p.cpu = p.gets+sign*gets, p.bytes+sign*bytes, p.cpu+time.Duration(sign)*cpuOf(reader.Process())
+		for _, reader := range readers() {
+			gets, bytes := d.local.dataReads.of(reader.Name())
+			p.gets, p.bytes, p.cpu = p.gets+sign*gets, p.bytes+sign*bytes, p.cpu+time.Duration(sign)*cpuOf(reader.Process())
+		}
 	}
 	add(-1)
 	return func() { add(1) }

@@ -31,3 +31,31 @@ func TestAPanelsJudgeAllowsOnlyUnsettledPointsToBeMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestEachTurbineAndEachSiteHasOneRule(t *testing.T) {
+	m := &fleetModel{feed: turbines.Feed{Gateways: 3}}
+	seen := map[bool][]int{}
+	for turn := range m.feed.Turbines() + m.feed.Gateways {
+		p, n := m.rule(turn)
+		if seen[p.oneSite] = append(seen[p.oneSite], n); p.oneSite == p.oneTurbine || n != len(seen[p.oneSite])-1 {
+			t.Fatalf("turn %d has number %d of %+v", turn, n, p)
+		}
+	}
+	if len(seen[true]) != m.feed.Gateways {
+		t.Errorf("%d sites have a rule", len(seen[true]))
+	}
+}
+
+func TestASitesCutSecondIsTheSumOfItsTurbines(t *testing.T) {
+	start := time.Unix(6000, 0)
+	m := &fleetModel{feed: turbines.Feed{Shape: turbines.Shapes()[0], Gateways: 3, Start: start.UnixNano()}}
+	m.extend(start, start.Add(3*time.Second), time.Second)
+	span := model.Span{Min: start.Add(700 * time.Millisecond).UnixNano(), Max: start.Add(2300 * time.Millisecond).UnixNano()}
+	var want summary
+	for turbine := range m.perSite() {
+		want.add(m.sum(1, m.perSite()+turbine, span))
+	}
+	if got := m.sum(1, everyTurbine, span); want.count == 0 || got.count != want.count || got.sum != want.sum {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

@@ -74,8 +74,13 @@ func (f Feed) begin(gateway, second int) int64 {
 
 // Lines yields the lines of a post, series by series.
 func (f Feed) Lines(p Post) iter.Seq[Line] {
+	return f.LinesOf(p, p.Gateway*turbinesPerSite, (p.Gateway+1)*turbinesPerSite)
+}
+
+// LinesOf is Lines for the gateway's turbines from one up to another.
+func (f Feed) LinesOf(p Post, from, to int) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
-		for turbine := p.Gateway * turbinesPerSite; turbine < (p.Gateway+1)*turbinesPerSite; turbine++ {
+		for turbine := from; turbine < to; turbine++ {
 			first, period := f.clock(p, turbine)
 			for sensor := range f.Sensors {
 				for tick := range int64(f.Rate) {

@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+// readerPool is the readers behind a load balancer that checks /readyz. Each has two cores.
+type readerPool struct {
+	cluster *localCluster
+	// ready has how long each new reader took to pass that check, from its start.
+	ready samples
+
+	mu      sync.Mutex
+	serving []servingReader
+	// first and added stay up when they are replaced, so that their costs can still be read.
+	first, added []Node
+	// freePair is the turn of the two cores that no serving reader has.
+	freePair int
+}
+
+type servingReader struct {
+	*keelsonNode
+	pair int
+	// since is zero for one of the first.
+	since time.Time
+}
+
+func newReaderPool(cluster *localCluster, readers []Node) (*readerPool, error) {
+	p := &readerPool{cluster: cluster, first: readers, freePair: len(readers)}
+	for pair, reader := range readers {
+		if err := pinToPair(reader.Process().PID, pair); err != nil {
+			return nil, err
+		}
+		p.serving = append(p.serving, servingReader{keelsonNode: reader.(*keelsonNode), pair: pair})
+	}
+	return p, nil
+}
+
+func (p *readerPool) pick(random *rand.Rand) servingReader {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.serving[random.IntN(len(p.serving))]
+}
+
+func (p *readerPool) all() []Node {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Concat(p.first, p.added)
+}
+
+// replaceUntil replaces one reader after another, each once at most, and returns at a time. One that is not ready by then never serves.
+func (p *readerPool) replaceUntil(ctx context.Context, end time.Time) error {
+	bounded, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	for place := range p.first {
+		if err := p.replace(bounded, place); bounded.Err() != nil {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	machine.Sleep(ctx, time.Until(end))
+	return ctx.Err()
+}
+
+func (p *readerPool) replace(ctx context.Context, place int) error {
+	began := time.Now()
+	reader, err := p.cluster.AddReader(ctx)
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	p.added = append(p.added, reader)
+	p.mu.Unlock()
+	if err := pinToPair(reader.Process().PID, p.freePair); err != nil {
+		return err
+	}
+	if err := await(ctx, reader.Name()+" to be ready", reader.(*keelsonNode).ready); err != nil {
+		return err
+	}
+	p.ready.add(time.Since(began))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.serving[place], p.freePair = servingReader{reader.(*keelsonNode), p.freePair, time.Now()}, p.serving[place].pair
+	return nil
+}
+
+func (p *readerPool) close(ctx context.Context) (err error) {
+	for _, reader := range p.added {
+		err = errors.Join(err, p.cluster.RemoveReader(ctx, reader))
+	}
+	return err
+}
