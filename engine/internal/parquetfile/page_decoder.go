@@ -37,8 +37,6 @@ type page struct {
 	reader  thrift.BytesReader
 	headers *thrift.Decoder
 	scratch []byte
-	indexes []int32
-	changes points.Bitmap
 }
 
 var pages = sync.Pool{New: func() any {

@@ -35,7 +35,9 @@ func (s *mapShelf) Grow(_, bytes int64) bool {
 // shelved opens a file through a new shelf, and counts the requests that follow.
 func shelved(t *testing.T, body []byte, full bool) (_ *Reader, _ *mapShelf, requests *int) {
 	requests = new(int)
-	fetch := func(_ context.Context, offset, length int64) ([]byte, error) { return body[offset : offset+length], nil }
+	fetch := func(_ context.Context, offset, length int64) ([]byte, error) {
+		return body[offset : offset+length], nil
+	}
 	shelf := &mapShelf{strips: map[int64]*Strip{}, full: full}
 	r := must(open(t.Context(), object{fetch: fetch, gap: 1 << 30}, int64(len(body))))
 	return r.Through(func(ctx context.Context, offset, length int64) ([]byte, error) {
