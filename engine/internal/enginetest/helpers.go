@@ -71,18 +71,18 @@ func Delayed(objects model.Objects, roundTrip time.Duration) model.Objects {
 }
 
 // EachGroup visits the row groups of a table's files, as they decode.
-func (n *Node[I, Q, E]) EachGroup(t *testing.T, table string, visit func(*points.Vectors)) {
+func (n *Node[I, Q, E]) EachGroup(t Failer, table string, visit func(*points.Vectors)) {
 	t.Helper()
 	for _, listed := range n.FilesOf(table, model.AllTime()) {
-		file, err := reading.Open(t.Context(), n, &listed)
+		file, err := reading.Open(context.Background(), n, &listed)
 		for group := 0; err == nil && group < len(file.Spans()); group++ {
 			var rows points.Vectors
-			if err = file.Group(group, parquetfile.Projection{}).Read(t.Context(), &rows); err == nil {
+			if err = file.Group(group, parquetfile.Projection{}).Read(context.Background(), &rows); err == nil {
 				visit(&rows)
 			}
 		}
 		if err != nil {
-			t.Fatal(err)
+			t.Fatalf("%v", err)
 		}
 	}
 }

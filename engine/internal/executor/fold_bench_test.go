@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var foldGateways = flag.Int("fold-gateways", turbines.FullGateways, "how many gateways feed BenchmarkFold; 500 make 7 million series of C")
+var foldGateways = flag.Int("fold-gateways", turbines.FullGateways, "how many gateways feed the benchmarks of folds; 500 make 7 million series of C")
 
 // BenchmarkFold takes a chain of two rollups through three windows, as a leader does, with the bucket in memory. For
 // each stage of the last window it reports the milliseconds of the clock and of all cores. A profile has the stages as labels.
@@ -75,15 +75,26 @@ func (f timedFold) add(stage string, span model.Span) {
 }
 
 func (f timedFold) finish(stage string) {
+	var stored int
+	f.time(stage, func(context.Context) error {
+		stored = f.land()
+		return nil
+	})
+	f.ReportMetric(float64(stored)/1e6, stage+"-stored-MB")
+	f.ReportMetric(float64(f.fold.Size())/1e6, stage+"-held-MB")
+}
+
+// land makes the window, and returns its size.
+func (f timedFold) land() (stored int) {
 	var sink model.Outputs
 	task := f.task
 	task.Inputs = f.node.FilesOf(task.Table, task.Span)
-	f.time(stage, func(ctx context.Context) error { return f.fold.Finish(ctx, f.node, task, &sink) })
-	var stored int
+	if err := f.fold.Finish(f.Context(), f.node, task, &sink); err != nil {
+		f.Fatal(err)
+	}
 	for _, output := range sink.All() {
 		f.node.Land(task.Into, output, nil)
 		stored += len(output.Body)
 	}
-	f.ReportMetric(float64(stored)/1e6, stage+"-stored-MB")
-	f.ReportMetric(float64(f.fold.Size())/1e6, stage+"-held-MB")
+	return stored
 }

@@ -240,7 +240,7 @@ func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
 	}
 }
 
-// The delete is so large that the fold drops its sums, and a job for one stripe makes it count again. The posts fill every cohort.
+// The delete is so large that the fold drops its sums, and a job for one stripe makes it count again.
 func TestReadingsThatAreDeletedAndSentAgainOutOfOrderAreNoRetries(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

@@ -262,38 +262,31 @@ func (f *foldedFiles) newSources(listing []model.File) (sources []*tally.Source)
 	return sources
 }
 
-// recounted records the cohorts that a recount has found in the files.
-func (f *foldedFiles) recounted(sources []*tally.Source) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, source := range sources {
-		f.known[source.File.ID].Cohorts.Include(&source.Cohorts)
-	}
-}
-
 // sourcesOf returns the files of a listing that has been compared and read.
 func (f *foldedFiles) sourcesOf(listing []model.File) (sources []*tally.Source) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	inherited := map[*replacement]tally.Cohorts{}
+	known := map[*replacement][]model.ID{nil: nil}
 	for _, file := range f.relevant(listing) {
-		sources = append(sources, &tally.Source{File: file, Cohorts: f.cohortsOf(file.ID, inherited)})
+		sources = append(sources, &tally.Source{File: file, CopyOf: f.originsOf(f.known[file.ID].from, known)})
 	}
 	return sources
 }
 
-func (f *foldedFiles) cohortsOf(id model.ID, inherited map[*replacement]tally.Cohorts) tally.Cohorts {
-	file := f.known[id]
-	if file.from == nil {
-		return file.Cohorts
+// originsOf returns the inputs of a replacement, and all files that those stand for.
+func (f *foldedFiles) originsOf(r *replacement, known map[*replacement][]model.ID) []model.ID {
+	if origins, found := known[r]; found {
+		return origins
 	}
-	all, known := inherited[file.from]
-	if !known {
-		for i := range file.from.inputs {
-			all.Include(new(f.cohortsOf(file.from.inputs[i].ID, inherited)))
+	var origins []model.ID
+	earlier := map[*replacement]bool{}
+	for i := range r.inputs {
+		origins = append(origins, r.inputs[i].ID)
+		if from := f.known[r.inputs[i].ID].from; !earlier[from] {
+			origins, earlier[from] = append(origins, f.originsOf(from, known)...), true
 		}
-		inherited[file.from] = all
 	}
-	all.Include(&file.Cohorts)
-	return all
+	slices.SortFunc(origins, model.ID.Compare)
+	known[r] = slices.Compact(origins)
+	return known[r]
 }

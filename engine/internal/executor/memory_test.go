@@ -233,7 +233,7 @@ func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
 	const devices = 8000
 	n := newFakeNode()
 	n.WriteFlags(t, devices)
-	task := enginetest.Hourly("flags", "hourly", 16<<20)
+	task := enginetest.Hourly("flags", "hourly", 20<<20)
 	task.Inputs, task.Budget.Files = n.FilesOf("flags", model.AllTime()), 16
 	var sink model.Outputs
 	if err := n.Executor.StreamRollup(t.Context(), n, task, &sink); err != nil {

@@ -137,7 +137,7 @@ func (o *rollupOutput) shareOut(results []*tally.Result) [][]tally.Rows {
 			slots[partOf(model.Stripes(r.Stripes))] = r.Slots
 		default:
 			for _, slot := range r.Slots {
-				i := partOf(model.StripeOf(r.Series(slot).Tag(o.task.StripeTag)))
+				i := partOf(r.StripeOf(slot, o.task.StripeTag))
 				slots[i] = append(slots[i], slot)
 			}
 		}

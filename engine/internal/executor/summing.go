@@ -137,7 +137,6 @@ func (s *summing) reconcile(ctx context.Context, reader sumsReader, listing []mo
 		} else if err != nil {
 			return err
 		}
-		s.files.recounted(sources)
 	}
 	if len(t.Spoiled()) == 0 {
 		return nil

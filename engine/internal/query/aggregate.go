@@ -123,7 +123,7 @@ func (a *aggregate) Add(c *tally.Cells) error {
 	if a.timelineBytes > 0 {
 		add = a.keepRun
 	}
-	for _, p := range c.Pieces {
+	for p := range c.Pieces() {
 		slot := p.Slot
 		if len(a.GroupBy) == 0 {
 			slot = 0

@@ -156,7 +156,7 @@ type spanning struct {
 
 // Add implements tally.Totals.
 func (s *spanning) Add(c *tally.Cells) error {
-	for _, p := range c.Pieces {
+	for p := range c.Pieces() {
 		s.positions = append(s.positions, make([]int32, max(int(p.Slot)+1-len(s.positions), 0))...)
 		first, last := c.Times[p.From], c.Times[p.To-1]
 		if s.positions[p.Slot] == 0 {

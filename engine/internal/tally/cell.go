@@ -15,6 +15,7 @@ type cell struct {
 	bits uint64
 	// rank is its version in a repair. In a doubt it counts copies.
 	rank uint64
+	// slot is numbered from the base of its partition.
 	slot uint32
 	kind points.Kind
 }
@@ -61,11 +62,11 @@ func (p *partition) total(field string, cells []cell) error {
 	var byKind [points.Kinds]Cells
 	for _, c := range cells {
 		k := &byKind[c.kind]
-		if last := len(k.Pieces) - 1; last < 0 || k.Pieces[last].Slot != c.slot {
-			k.Pieces = append(k.Pieces, Piece{c.slot, uint32(len(k.Bits)), uint32(len(k.Bits))})
+		if slot := c.slot - p.base(); len(k.blocks) == 0 || k.blocks[len(k.blocks)-1].slot != slot {
+			k.blocks = append(k.blocks, block{slot: slot, count: 1, from: uint32(len(k.Bits))})
 		}
 		k.Times, k.Bits = append(k.Times, c.time), append(k.Bits, c.bits)
-		k.Pieces[len(k.Pieces)-1].To++
+		k.blocks[len(k.blocks)-1].each++
 	}
 	for kind := range byKind {
 		if k := &byKind[kind]; len(k.Bits) > 0 {

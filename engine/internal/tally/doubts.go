@@ -16,7 +16,10 @@ type doubts struct {
 	mu      sync.Mutex
 	byField map[string]*[]cell
 	sorted  bool
-	spans   spansByValue
+	// suspects may have copies of them, and so may a group in the span whose record is forgotten. last has added to both.
+	suspects map[*countedGroup]bool
+	span     model.Span
+	last     *countedGroup
 }
 
 // doubtRoom returns how many cells may be in doubt. They have a quarter of the memory, and what the totals leave of it.
@@ -32,54 +35,40 @@ func (t *Tally) crowded() bool {
 }
 
 // doubt keeps a piece's cells for settling. It spoils the slot instead if there is no room, or no way to settle it.
-func (t *Tally) doubt(g *group, in *partition, c *Cells, p Piece) {
-	if in.stateOf(p.Slot) != sound || g.doubted > max(g.doubtRoom, 0) {
-		in.spoil(p.Slot)
+func (t *Tally) doubt(g *group, s *section, c *Cells, p Piece) {
+	if s.doubts == nil {
+		s.doubts = &doubts{byField: map[string]*[]cell{}, suspects: map[*countedGroup]bool{}, span: noSpan}
+	}
+	d := s.doubts
+	if d.last != g.counted {
+		d.last, d.suspects[g.counted], g.doubtRoom = g.counted, true, t.doubtRoom()
+		for _, other := range g.suspect.groups {
+			d.suspects[other] = true
+		}
+	}
+	if s.stateOf(p.Slot) != sound || t.doubted.Load() > g.doubtRoom {
+		s.spoil(p.Slot)
 		return
 	}
-	if g.doubted == 0 {
-		g.doubtRoom = t.doubtRoom() - t.doubted.Load()
-	}
-	if in.doubts == nil {
-		in.doubts = &doubts{byField: map[string]*[]cell{}, spans: spansByValue{}}
-	}
-	cells := in.doubts.byField[c.Field]
+	cells := d.byField[c.Field]
 	if cells == nil {
 		cells = new([]cell)
-		in.doubts.byField[c.Field] = cells
+		d.byField[c.Field] = cells
 	}
 	for i := p.From; i < p.To; i++ {
-		*cells = append(*cells, cell{c.Times[i], c.Bits[i], 1, p.Slot, c.Kind})
+		*cells = append(*cells, cell{c.Times[i], c.Bits[i], 1, s.base() + p.Slot, c.Kind})
 	}
-	at, span := &g.doubtful, model.Span{Min: c.Times[p.From], Max: c.Times[p.To-1]}
-	if t.Striping.Tag != "" {
-		in.doubts.spans.include(hashOf(in.index.seriesOf(p.Slot).Tag(t.Striping.Tag)), span)
+	if span := (model.Span{Min: c.Times[p.From], Max: c.Times[p.To-1]}); meet(span, s.ledger.forgotten) {
+		d.span = hull(d.span, span)
 	}
-	if at.stripes != 0 {
-		span = hull(at.span, span)
-	}
-	at.cohorts.add(in.index.cohortOf(p.Slot))
-	at.stripes, at.span, g.doubted = at.stripes|in.stripes, span, g.doubted+int64(p.To-p.From)
-}
-
-// noteDoubts records where the sections that a visit has counted had some.
-func (t *Tally) noteDoubts(g *group) {
-	if g.doubtful.stripes != 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.doubtful = append(t.doubtful, g.doubtful)
-	}
+	t.doubted.Add(int64(p.To - p.From))
 }
 
 // settle reads every counted copy of the doubted points again, the doubts themselves included. A point
 // with no more copies than doubts has never been in the totals. Partitions are compared side by side.
 func (t *Tally) settle(ctx context.Context, reader reading.Reader) (err error) {
-	places := t.doubtful
-	t.doubtful = nil
-	if t.doubted.Store(0); len(places) == 0 {
-		return nil
-	}
-	unread := t.reread(ctx, reader, places, (*group).compare)
+	t.doubted.Store(0)
+	unread := t.reread(ctx, reader)
 	for p := range t.partitions() {
 		if p.doubts == nil {
 			continue
@@ -87,9 +76,9 @@ func (t *Tally) settle(ctx context.Context, reader reading.Reader) (err error) {
 		for field, cells := range p.doubts.byField {
 			late := slices.DeleteFunc(*cells, func(c cell) bool {
 				if unread != nil {
-					p.spoil(c.slot)
+					p.spoil(c.slot - p.base())
 				}
-				return c.rank != 0 || p.stateOf(c.slot) == spoiled
+				return c.rank != 0 || p.stateOf(c.slot-p.base()) == spoiled
 			})
 			err = cmp.Or(err, p.total(field, late))
 		}
@@ -98,40 +87,47 @@ func (t *Tally) settle(ctx context.Context, reader reading.Reader) (err error) {
 	return cmp.Or(err, unread)
 }
 
-// reread visits the counted sections that may overlap one of the places, in any order. A recounted stripe may have its
+// reread compares the doubts with the sections that may have copies of them, in any order. A recounted stripe may have its
 // rows from other files than the rest, so a group is visited only in the stripes in which it was counted.
-func (t *Tally) reread(ctx context.Context, reader reading.Reader, places []place, visit func(*group, *section)) error {
+func (t *Tally) reread(ctx context.Context, reader reading.Reader) error {
 	var stripes StripeSet
-	for i := range places {
-		stripes |= places[i].stripes
-	}
-	doubted := spansByValue{}
-	for p := range t.partitions() {
-		if p.doubts != nil {
-			for value, span := range p.doubts.spans {
-				doubted.include(value, span)
-			}
-		}
-	}
 	var sources []*Source
 	counted := map[*Source]map[int]StripeSet{}
-	for i := range t.counted {
-		if g := &t.counted[i]; slices.ContainsFunc(places, func(p place) bool { return p.overlaps(&g.place) }) && g.sightings.mayHave(doubted) {
+	for p := range t.partitions() {
+		if p.doubts == nil || len(p.doubts.byField) == 0 {
+			continue
+		}
+		for _, g := range t.countedIn(p, p.doubts.span) {
+			p.doubts.suspects[g] = true
+		}
+		for g := range p.doubts.suspects {
 			if counted[g.source] == nil {
 				sources, counted[g.source] = append(sources, g.source), map[int]StripeSet{}
 			}
-			counted[g.source][g.number] |= g.stripes
+			counted[g.source][g.number] |= p.stripes
 		}
+		stripes |= p.stripes
 	}
+	slices.SortFunc(sources, func(a, b *Source) int { return a.File.ID.Compare(b.File.ID) })
 	request := reading.Request{Selection: t.Selection, Wants: func(file, group int) bool { return counted[sources[file]][group] != 0 }}
-	return t.read(ctx, reader, request, sources, stripes&t.Kept(), func(g *group) error {
+	return t.read(ctx, reader, request, sources, stripes, func(g *group) error {
 		for i := range g.sections {
 			if s := &g.sections[i]; counted[sources[g.File]][g.Number]&s.stripes != 0 {
-				visit(g, s)
+				g.compare(s)
 			}
 		}
 		return nil
 	})
+}
+
+// countedIn returns the groups that may have rows of a partition in a span.
+func (t *Tally) countedIn(p *partition, span model.Span) (groups []*countedGroup) {
+	for i := 0; i < len(t.counted) && span != noSpan; i++ {
+		if g := t.counted[i]; g.stripes&p.stripes != 0 && g.span.Overlaps(span) {
+			groups = append(groups, g)
+		}
+	}
+	return groups
 }
 
 // compare shows a section's cells to the doubts of its partition.
@@ -158,13 +154,13 @@ func (g *group) compare(s *section) {
 // compare takes one from the rank of a doubt for each copy of it, which may wrap it around.
 func (s *section) compare(doubted []cell, c *Cells) {
 	at := 0
-	for _, p := range c.Pieces {
+	for p := range c.Pieces() {
 		// Slots mostly come in order, so the search mostly ends where the last piece did.
-		first := cell{slot: p.Slot, time: c.Times[p.From]}
+		first := cell{slot: s.base() + p.Slot, time: c.Times[p.From]}
 		if at > 0 && byPoint(doubted[at-1], first) >= 0 || at < len(doubted) && byPoint(doubted[at], first) < 0 {
 			at, _ = slices.BinarySearchFunc(doubted, first, byPoint)
 		}
-		for i := p.From; i < p.To && at < len(doubted) && doubted[at].slot == p.Slot; {
+		for i := p.From; i < p.To && at < len(doubted) && doubted[at].slot == first.slot; {
 			switch d := &doubted[at]; {
 			case d.time < c.Times[i]:
 				at++

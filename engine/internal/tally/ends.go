@@ -3,73 +3,72 @@ package tally
 import (
 	"math"
 	"time"
-	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// endsPage holds the first and last value of one field in each of its slots.
-type endsPage struct {
-	// windows is set once the page has been given summaries.
-	windows *[pageSlots]sourceWindows
-	// width is that of the slots' windows.
-	width       time.Duration
-	first, last endValues
-}
-
-// endValues is by slot. A value that came from a summary keeps that cell's kind, and is timed at the start of its window.
-type endValues struct {
-	times [pageSlots]int64
-	bits  [pageSlots]uint64
-	kinds [pageSlots]points.Kind
+// end is the first or last value of a slot. One that came from a summary keeps that cell's kind, and is timed at the start of its window.
+type end struct {
+	time int64
+	bits uint64
 }
 
 // sourceWindows bounds the summaries of a slot: the starts of their windows, and the times of their points.
 type sourceWindows struct{ first, last, firstPoint, lastPoint int64 }
 
-var noWindows = sourceWindows{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64}
+var (
+	noFirst, noLast = end{time: math.MaxInt64}, end{time: math.MinInt64}
+	noWindows       = filled(sourceWindows{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64})
+)
 
-var noEnds = endsPage{first: endValues{times: filled[int64](math.MaxInt64)}, last: endValues{times: filled[int64](math.MinInt64)}}
-
-// addEnds may be given the columns of a summary in any order, since each is judged by the time of its own row.
-func (s *Sums) addEnds(field *pages[sumPage], c *Cells) {
-	first, last := !c.Kind.Summarises() || c.Kind.IsFirst(), !c.Kind.Summarises() || c.Kind.IsLast()
-	if !first && !last && c.Kind != points.Count {
-		return
-	}
-	bounds := c.Kind == points.Count || c.Kind == points.FirstOffset || c.Kind == points.LastOffset
-	var page *endsPage
-	var number uint32
-	for _, p := range c.Pieces {
-		if page == nil || p.Slot/pageSlots != number {
-			number = p.Slot / pageSlots
-			page = s.endsIn(field.page(number, &noSums), bounds)
+// addEnds takes a block that lies within the page. It may be given the columns of a summary in any order, since each
+// is judged by the time of its own row.
+func (f *fieldSums) addEnds(page *runningPage, c *Cells, b block) {
+	slots, firsts := page.slots[b.slot%pageSlots:][:b.count], page.firsts[b.slot%pageSlots:][:b.count]
+	switch kind := c.Kind; {
+	case !kind.Summarises():
+		keepEnds(slots, firsts, c, b)
+	case kind == points.Count || kind == points.FirstOffset || kind == points.LastOffset:
+		windows := f.windows.page(b.slot/pageSlots, &noWindows)
+		for i := range b.count {
+			p := b.piece(i)
+			windows[p.Slot%pageSlots].add(c, p.From, p.To-1)
 		}
-		i, from, to := p.Slot%pageSlots, p.From, p.To-1
-		if bounds {
-			page.windows[i].add(c, from, to)
-			continue
+	case kind.IsFirst():
+		for i := range slots {
+			slots[i].keepFirst(&firsts[i], c, b.piece(uint32(i)).From)
 		}
-		if e := &page.first; first && c.Times[from] <= e.times[i] {
-			e.times[i], e.bits[i], e.kinds[i] = c.Times[from], c.Bits[from], c.Kind
-		}
-		if e := &page.last; last && c.Times[to] >= e.times[i] {
-			e.times[i], e.bits[i], e.kinds[i] = c.Times[to], c.Bits[to], c.Kind
+	case kind.IsLast():
+		for i := range slots {
+			slots[i].keepLast(c, b.piece(uint32(i)).To-1)
 		}
 	}
 }
 
-func (s *Sums) endsIn(page *sumPage, withWindows bool) *endsPage {
-	if page.ends == nil {
-		page.ends = new(noEnds)
-		page.ends.width = s.EndsOf
-		s.bytes += int64(unsafe.Sizeof(noEnds))
+// keepEnds takes points. It leaves the first values alone while they come in order.
+func keepEnds(slots []running, firsts []end, c *Cells, b block) {
+	from := b.from
+	for i := range slots {
+		r := &slots[i]
+		if r.lastKind == 0 || c.Times[from] <= r.last.time {
+			r.keepFirst(&firsts[i], c, from)
+		}
+		from += b.each
+		r.keepLast(c, from-1)
 	}
-	if withWindows && page.ends.windows == nil {
-		page.ends.windows = new(filled(noWindows))
-		s.bytes += int64(unsafe.Sizeof(*page.ends.windows))
+}
+
+func (r *running) keepFirst(first *end, c *Cells, cell uint32) {
+	if c.Times[cell] <= first.time {
+		*first, r.firstKind = end{c.Times[cell], c.Bits[cell]}, c.Kind
 	}
-	return page.ends
+}
+
+func (r *running) keepLast(c *Cells, cell uint32) {
+	if c.Times[cell] >= r.last.time {
+		r.last, r.lastKind = end{c.Times[cell], c.Bits[cell]}, c.Kind
+	}
 }
 
 // add takes the first and last cell of a piece.
@@ -84,38 +83,43 @@ func (w *sourceWindows) add(c *Cells, first, last uint32) {
 	}
 }
 
-func (page *endsPage) forget(i uint32) {
-	page.first.times[i], page.first.kinds[i] = math.MaxInt64, 0
-	page.last.times[i], page.last.kinds[i] = math.MinInt64, 0
-	if page.windows != nil {
-		page.windows[i] = noWindows
-	}
+// pageEnds is the first or the last values of a page.
+type pageEnds struct {
+	ends  [pageSlots]end
+	kinds [pageSlots]points.Kind
 }
 
-// cells leaves out a string, and an end that lies in a source window which did not record it: the value of the next
+// endCells leaves out a string, and an end that lies in a source window which did not record it: the value of the next
 // window would be a guess.
-func (page *endsPage) cells(c *pageCells) {
-	page.cellsOf(&page.first, points.FirstOffset, c)
-	page.cellsOf(&page.last, points.LastOffset, c)
+func (page *runningPage) endCells(windows *[pageSlots]sourceWindows, width time.Duration, c *pageCells) {
+	firsts, lasts := pageEnds{ends: page.firsts}, pageEnds{}
+	for i := range page.slots {
+		r := &page.slots[i]
+		firsts.kinds[i], lasts.kinds[i], lasts.ends[i] = r.firstKind, r.lastKind, r.last
+	}
+	firsts.cells(points.FirstOffset, windows, width, c)
+	lasts.cells(points.LastOffset, windows, width, c)
 }
 
-func (page *endsPage) cellsOf(e *endValues, offset points.Kind, c *pageCells) {
-	kinds, times := e.kinds, e.times
-	if page.windows != nil {
-		for i := range kinds {
-			kinds[i], times[i] = page.windows[i].pointOf(offset, kinds[i], times[i])
-		}
+func (e *pageEnds) cells(offset points.Kind, windows *[pageSlots]sourceWindows, width time.Duration, c *pageCells) {
+	for i := 0; windows != nil && i < pageSlots; i++ {
+		e.kinds[i], e.ends[i].time = windows[i].pointOf(offset, e.kinds[i], e.ends[i].time)
 	}
 	// Neighbours mostly have one kind and one window, and are then taken together.
-	for from, to := 0, 0; from < pageSlots; from = to {
-		kind, window := kinds[from], windowOf(times[from], page.width)
-		for ; to < pageSlots && kinds[to] == kind && window.Holds(times[to]); to++ {
-			c.bits[offset][to] = uint64(times[to] - window.Min)
+	for from, to, window := 0, 0, (model.Span{Min: 1}); from < pageSlots; from = to {
+		kind, stored := e.kinds[from], offset.Storing(e.kinds[from])
+		if stored == 0 {
+			to++
+			continue
 		}
-		if stored, run := offset.Storing(kind), slotSet(uint64(1)<<to-uint64(1)<<from); stored != 0 {
-			c.slots[offset], c.slots[stored] = c.slots[offset]|run, c.slots[stored]|run
-			copy(c.bits[stored][from:to], e.bits[from:to])
+		if !window.Holds(e.ends[from].time) {
+			window = windowOf(e.ends[from].time, width)
 		}
+		for ; to < pageSlots && e.kinds[to] == kind && window.Holds(e.ends[to].time); to++ {
+			c.bits[offset][to], c.bits[stored][to] = uint64(e.ends[to].time-window.Min), e.ends[to].bits
+		}
+		run := slotSet(uint64(1)<<to - uint64(1)<<from)
+		c.slots[offset], c.slots[stored] = c.slots[offset]|run, c.slots[stored]|run
 	}
 }
 

@@ -11,117 +11,131 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// group is a row group whose runs have been cut at windows and given slots.
+// A value of the stripe tag with deviceCells is taken for a device, whose series share their times. It has blocks of its own.
+const deviceCells = 16
+
+// group is a row group whose rows have been shared out among the kept partitions.
 type group struct {
 	*reading.Group
-	// pieces are of rows, and prints has one for each.
-	pieces  []Piece
-	prints  []fingerprint
-	cohorts Cohorts
-	// These are as in its tally's Config.
-	window, slotWindow time.Duration
-	// sections share the pieces out among the kept partitions.
-	sections  []section
-	uncounted sync.WaitGroup
-	// stamp is that of its source.
-	stamp uint32
-	// The present section has had so many doubts, and had room for so many at the first. All of the visit's lie in doubtful.
-	doubted, doubtRoom int64
-	doubtful           place
+	// tags has the window too, if the tally has several. lead is the stripe tag, and has no rows if there is none.
+	tags     []groupTag
+	lead     points.Tag
+	sections []section
+	// counted is set once it has had its turn.
+	counted *countedGroup
+	// doubtRoom is the tally's, as it was at the present section's first doubt.
+	doubtRoom int64
 
 	// The rest is scratch.
-	printer                   printer
-	entries                   []fingerprint
-	series, stripes           []byte
-	current                   Cells
-	times                     []int64
-	sparse, proven, unspoiled []Piece
+	lookUp  lookUp
+	suspect suspectRows
+	sorted  reading.Decoded
+	absent  groupTag
+	windows points.Tag
+	runs    []reading.Run
+	stripes []byte
+	// rows and blocks are by partition.
+	rows, blocks           [model.StripeCount][]block
+	current                Cells
+	times                  []int64
+	sparse, behind, proven []block
+	patches                []patch
 }
 
-// section is a group's pieces in one partition, in order of row.
+// section is a group's rows in one partition.
 type section struct {
 	*partition
-	pieces []Piece
-	prints []fingerprint
-	// group is set once it is queued, and err once it has been counted.
-	group *group
-	err   error
+	// rows are blocks that have no slots yet. Both are in order of row.
+	rows, blocks []block
 }
 
 var groups = sync.Pool{New: func() any { return new(group) }}
 
 func (t *Tally) newGroup(decoded *reading.Group) *group {
 	g := groups.Get().(*group)
-	g.Group, g.window, g.slotWindow, g.cohorts = decoded, t.Window, t.slotWindow(), Cohorts{}
-	g.printer.reset(t.secret)
-	g.cutAtWindows()
-	for i := range g.Tags {
-		g.addPrints(&g.Tags[i])
+	g.Group, g.lookUp.group = decoded, g
+	if g.findLead(t); g.scattered() {
+		regroup(&g.sorted, g.Decoded, g.lead)
+		g.Decoded = &g.sorted
+		g.findLead(t)
+	}
+	g.tags = points.Resize(g.tags, len(g.Tags))
+	for i, tag := range g.Tags {
+		g.tags[i].reset(tag)
+	}
+	runs := g.Runs
+	if width := t.slotWindow(); width > 0 {
+		runs = g.cutAtWindows(width)
 	}
 	if t.Share.slots.length > 0 {
-		kept := 0
-		for i, p := range g.prints {
-			if t.Share.slots.matches(p.high) {
-				g.pieces[kept], g.prints[kept] = g.pieces[i], p
-				kept++
-			}
-		}
-		g.pieces, g.prints = g.pieces[:kept], g.prints[:kept]
+		runs = slices.DeleteFunc(runs, func(r reading.Run) bool { return !t.Share.slots.matches(g.hash(r.From)) })
 	}
 	if t.Share.fields.length > 0 {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
-	if t.Striped {
-		g.divide(t)
-	} else {
-		g.addSection(t.parts[0].Load(), 0, len(g.pieces))
-	}
+	g.divide(t, runs)
 	return g
 }
 
-// divide makes a section for each stripe. A file mostly has its rows in order of stripe, and then no piece moves.
-func (g *group) divide(t *Tally) {
-	numberOf := func(value string) byte { return byte(bits.TrailingZeros64(uint64(model.StripeOf(value)))) }
-	tag, present := g.Tag(t.Striping.Tag)
+// findLead also works out the partition of each of its values.
+func (g *group) findLead(t *Tally) {
+	present := false
+	if t.Striping.Tag != "" {
+		g.lead, present = g.Tag(t.Striping.Tag)
+	}
 	if !present {
-		g.addSection(t.parts[numberOf("")].Load(), 0, len(g.pieces))
-		return
+		g.lead = g.absentTag().Tag
 	}
-	g.stripes = points.Resize(g.stripes, len(tag.Values))
-	for i, value := range tag.Values {
-		g.stripes[i] = numberOf(value)
-	}
-	// Stripe i will have the pieces from starts[i] up to starts[i+1].
-	var starts [model.StripeCount + 1]int
-	stripeOf, sorted := func(p Piece) byte { return g.stripes[tag.Of[p.From]] }, true
-	for from, to := 0, 0; from < len(g.pieces); from = to {
-		stripe := stripeOf(g.pieces[from])
-		for to < len(g.pieces) && stripeOf(g.pieces[to]) == stripe {
-			to++
-		}
-		starts[stripe+1] += to - from
-		sorted = sorted && (to == len(g.pieces) || stripeOf(g.pieces[to]) > stripe)
-	}
-	for i := range model.StripeCount {
-		starts[i+1] += starts[i]
-	}
-	if !sorted {
-		next, prints := starts, slices.Clone(g.prints)
-		for i, p := range slices.Clone(g.pieces) {
-			at := &next[stripeOf(p)]
-			g.pieces[*at], g.prints[*at] = p, prints[i]
-			*at++
-		}
-	}
-	for i := range model.StripeCount {
-		g.addSection(t.parts[i].Load(), starts[i], starts[i+1])
+	g.stripes = points.Resize(g.stripes, len(g.lead.Values))
+	clear(g.stripes)
+	for i := 0; i < len(g.stripes) && t.Striped; i++ {
+		g.stripes[i] = byte(bits.TrailingZeros64(uint64(model.StripeOf(g.lead.Values[i]))))
 	}
 }
 
-func (g *group) addSection(p *partition, from, to int) {
-	if p != nil && from < to {
-		g.sections = append(g.sections, section{partition: p, pieces: g.pieces[from:to], prints: g.prints[from:to]})
+// divide makes a section for each kept partition that has some of the runs.
+func (g *group) divide(t *Tally, runs []reading.Run) {
+	for i := range t.parts {
+		g.rows[i] = g.rows[i][:0]
 	}
+	for len(runs) > 0 {
+		first, count := runs[0], g.alike(runs)
+		stripe := g.stripes[g.lead.Of[first.From]]
+		g.rows[stripe] = append(g.rows[stripe], block{count: count, from: first.From, each: first.To - first.From})
+		runs = runs[count:]
+	}
+	for i := range t.parts {
+		if p := t.parts[i].Load(); p != nil && len(g.rows[i]) > 0 {
+			g.sections = append(g.sections, section{p, g.rows[i], g.blocks[i]})
+		}
+	}
+}
+
+// alike returns how many of the first runs adjoin, and have one length and one stripe. It stops at the end of a device.
+func (g *group) alike(runs []reading.Run) uint32 {
+	next, lead := runs[0], g.lead.Of
+	each, entry, since := next.To-next.From, lead[next.From], next.From
+	for i, run := range runs {
+		if run != next {
+			return uint32(i)
+		}
+		if other := lead[run.From]; other != entry {
+			if int(run.From-since)*len(g.Columns) >= deviceCells || g.stripes[other] != g.stripes[entry] {
+				return uint32(i)
+			}
+			entry, since = other, run.From
+		}
+		next = reading.Run{From: run.To, To: run.To + each}
+	}
+	return uint32(len(runs))
+}
+
+// absentTag returns one that no row has.
+func (g *group) absentTag() *groupTag {
+	if len(g.absent.Of) < len(g.Times) {
+		g.absent.reset(points.Tag{Values: []string{""}, Of: make([]int32, len(g.Times))})
+	}
+	return &g.absent
 }
 
 func windowOf(at int64, width time.Duration) model.Span {
@@ -131,101 +145,83 @@ func windowOf(at int64, width time.Duration) model.Span {
 	return model.Span{Min: points.WindowStart(at, width), Max: points.WindowEnd(at, width)}
 }
 
-// cutAtWindows makes the pieces, and starts each one's fingerprint with that of its window.
-func (g *group) cutAtWindows() {
-	window := windowOf(g.Span.Min, g.slotWindow)
-	start := g.printer.ofWindow(window.Min)
-	pieces, prints := points.Resize(g.pieces, len(g.Runs)), points.Resize(g.prints, len(g.Runs))
-	if window.Covers(g.Span) {
-		for i, run := range g.Runs {
-			pieces[i], prints[i] = Piece{From: run.From, To: run.To}, start
-		}
-		g.pieces, g.prints = pieces, prints
-		return
-	}
-	pieces, prints = pieces[:0], prints[:0]
+// cutAtWindows returns runs that lie within one window each, and gives their first rows that window as a tag.
+func (g *group) cutAtWindows(width time.Duration) []reading.Run {
+	tag := points.Tag{Name: windowName, Values: g.windows.Values[:0], Of: points.Resize(g.windows.Of, len(g.Times))}
+	entries, entry, window := map[int64]int32{}, int32(0), model.Span{Min: 1}
+	runs := g.runs[:0]
 	for _, run := range g.Runs {
 		for from, to := run.From, run.To; from < run.To; from, to = to, run.To {
 			if !window.Holds(g.Times[from]) {
-				window = windowOf(g.Times[from], g.slotWindow)
-				start = g.printer.ofWindow(window.Min)
+				var known bool
+				window = windowOf(g.Times[from], width)
+				if entry, known = entries[window.Min]; !known {
+					entry, tag.Values = int32(len(tag.Values)), append(tag.Values, windowValue(window.Min))
+					entries[window.Min] = entry
+				}
 			}
 			if g.Times[to-1] > window.Max {
 				for to = from + 1; g.Times[to] <= window.Max; {
 					to++
 				}
 			}
-			pieces, prints = append(pieces, Piece{From: from, To: to}), append(prints, start)
+			runs, tag.Of[from] = append(runs, reading.Run{From: from, To: to}), entry
 		}
 	}
-	g.pieces, g.prints = pieces, prints
-}
-
-// addPrints draws for each entry of the dictionary once, unless fewer pieces are left than it has entries.
-func (g *group) addPrints(tag *points.Tag) {
-	prints, of := g.prints[:len(g.pieces)], tag.Of
-	if len(prints) < len(tag.Values) {
-		for i, p := range g.pieces {
-			prints[i] = prints[i].plus(g.printer.ofEntry(tag, of[p.From]))
-		}
-		return
-	}
-	entries := points.Resize(g.entries, len(tag.Values))
-	for i := range entries {
-		entries[i] = g.printer.ofEntry(tag, int32(i))
-	}
-	for i, p := range g.pieces {
-		prints[i] = prints[i].plus(entries[of[p.From]])
-	}
-	g.entries = entries
-}
-
-// label appends that of a row.
-func (g *group) label(to *labels, row uint32) {
-	g.series = g.AppendSeries(g.series[:0], row)
-	if to.addSeries(g.series); g.slotWindow > 0 {
-		to.windows = append(withRoom(to.windows), points.WindowStart(g.Times[row], g.slotWindow))
-	}
+	g.runs, g.windows, g.tags = runs, tag, points.Resize(g.tags, len(g.tags)+1)
+	g.tags[len(g.tags)-1].reset(tag)
+	return runs
 }
 
 func (g *group) release() {
+	for _, s := range g.sections {
+		g.blocks[s.number] = s.blocks
+	}
+	for i := range g.tags {
+		g.tags[i].Tag = points.Tag{}
+	}
 	clear(g.sections)
-	g.Group, g.current, g.sections, g.doubted, g.doubtful = nil, Cells{}, g.sections[:0], 0, place{}
+	clear(g.absent.numbers)
+	g.Group, g.lead, g.counted, g.current, g.sections = nil, points.Tag{}, nil, Cells{}, g.sections[:0]
+	g.lookUp, g.suspect.groups = lookUp{tags: g.lookUp.tags[:0]}, nil
 	groups.Put(g)
 }
 
 // cells returns a column's within a section, which are valid until the next call.
 func (g *group) cells(s *section, column int) *Cells {
 	c := &g.Columns[column]
-	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.pieces}
+	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks}
 	if len(c.Rows) == 0 {
 		return &g.current
 	}
 	g.times, g.sparse = points.Resize(g.times, len(c.Rows)), g.sparse[:0]
-	pieces := s.pieces
-	for i, _ := slices.BinarySearch(c.Rows, pieces[0].From); i < len(c.Rows) && len(pieces) > 0; i++ {
-		row := c.Rows[i]
-		g.times[i] = g.Times[row]
-		pieces = skipTo(pieces, row)
-		switch last := len(g.sparse) - 1; {
-		case len(pieces) == 0 || row < pieces[0].From:
-		case i > 0 && c.Rows[i-1] >= pieces[0].From:
-			g.sparse[last].To++
-		default:
-			g.sparse = append(g.sparse, Piece{pieces[0].Slot, uint32(i), uint32(i + 1)})
+	for blocks, from := s.blocks, c.CellAt(s.blocks[0].from); from < len(c.Rows); {
+		if blocks = skipTo(blocks, c.Rows[from]); len(blocks) == 0 {
+			break
 		}
+		b, to := blocks[0], from
+		if c.Rows[from] < b.from {
+			skipped, _ := slices.BinarySearch(c.Rows[from:min(from+int(b.from-c.Rows[from]), len(c.Rows))], b.from)
+			from += skipped
+			continue
+		}
+		rows := b.piece((c.Rows[from] - b.from) / b.each)
+		for ; to < len(c.Rows) && c.Rows[to] < rows.To; to++ {
+			g.times[to] = g.Times[c.Rows[to]]
+		}
+		g.sparse, from = appendPiece(g.sparse, Piece{rows.Slot, uint32(from), uint32(to)}), to
 	}
-	g.current.Times, g.current.Pieces = g.times, g.sparse
+	g.current.Times, g.current.blocks = g.times, g.sparse
 	return &g.current
 }
 
-// skipTo drops the pieces that end before a row. It gallops, so that a sparse column costs by its cells.
-func skipTo(pieces []Piece, row uint32) []Piece {
-	for step := 1; len(pieces) > 0 && pieces[0].To <= row; step *= 2 {
-		if step > len(pieces) || pieces[step-1].To > row {
+// skipTo drops the blocks that end before a row. It gallops, so that a sparse column costs by its cells.
+func skipTo(blocks []block, row uint32) []block {
+	for step := 1; len(blocks) > 0 && blocks[0].to() <= row; step *= 2 {
+		if step > len(blocks) || blocks[step-1].to() > row {
 			step = 1
 		}
-		pieces = pieces[step:]
+		blocks = blocks[step:]
 	}
-	return pieces
+	return blocks
 }

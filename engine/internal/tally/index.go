@@ -1,215 +1,199 @@
 package tally
 
 import (
-	"math"
+	"encoding/binary"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// Cohorts is a set of cohorts. A slot's cohort is the row group in which it was first seen, modulo 256.
-// Series that arrive together mostly stay together, so these few bytes tell most of the files that lack a slot.
-type Cohorts [4]uint64
+// Two columns of an index stand for no tag. No tag can have their names.
+const (
+	// restName is that of the spelling of all tags that have no column.
+	restName = ""
+	// windowName is that of the start of a slot's window, in eight bytes.
+	windowName = "\x00"
+)
 
-func (c *Cohorts) add(cohort uint8) { c[cohort/64] |= 1 << (cohort % 64) }
+// A column costs four bytes in every slot. So an index has at most mostColumns, and makes only a few for tags that are sparse.
+const mostColumns, mostSparseColumns = 64, 8
 
-// Include adds another set.
-func (c *Cohorts) Include(o *Cohorts) {
-	*c = Cohorts{c[0] | o[0], c[1] | o[1], c[2] | o[2], c[3] | o[3]}
-}
-
-func (c *Cohorts) overlap(o *Cohorts) bool { return c[0]&o[0]|c[1]&o[1]|c[2]&o[2]|c[3]&o[3] != 0 }
-
-// index numbers slots as they are first seen. It holds few pointers, which spares the collector.
+// index numbers the slots of a partition as they are first seen. A slot is the number of its value in each column, so two
+// are never taken for one.
 //
-// With millions of slots, hashing costs two misses of the cache. But files are sorted, so a slot is
-// mostly followed by the one that followed it last time, and that lies next to it in memory.
+// Files are sorted, so series that report together get consecutive slots, whatever the order of their lines was. One
+// look-up then finds the first of them, and the rest are only compared.
 type index struct {
-	// base is the number of its first slot.
-	base uint32
 	// The count and the size can be read while the lock is held for a row group.
 	count, bytes atomic.Int64
 
-	mu     sync.RWMutex
-	slots  []slot
-	labels labels
-	// table is open-addressed. An entry is half of the fingerprint's low word, and the slot's number plus one.
-	table []uint64
+	mu      sync.RWMutex
+	columns []column
+	slots   table
+	length  uint32
 }
 
-// slot is what a look-up touches.
-type slot struct {
-	print fingerprint
-	// next is a guess, which is changed under the read lock.
-	next   uint32
-	cohort uint8
+// column has a value for each slot.
+type column struct {
+	name string
+	dictionary
+	of []uint32
 }
 
-const (
-	noSlot = math.MaxUint32
-	// warmedEntries of the table are loaded together, once guesses fail.
-	warmedEntries = 32
-)
+func (c *column) at(slot uint32) string { return c.value(c.of[slot]) }
 
-// lookUp gives each of a section's pieces its slot, and the group their cohorts. It calls grown whenever it has taken more memory.
-func (x *index) lookUp(g *group, s *section, cohort func() uint8, grown func() error) (err error) {
-	x.mu.RLock()
-	found := x.assign(g, s, 0, func(int) uint32 { return noSlot })
-	x.mu.RUnlock()
-	if found == len(s.pieces) {
-		return nil
-	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.assign(g, s, found, func(piece int) uint32 {
-		g.label(&x.labels, s.pieces[piece].From)
-		number := x.add(s.prints[piece], cohort())
-		if size := x.size(); size != x.bytes.Load() {
-			x.bytes.Store(size)
-			if x.count.Store(int64(len(x.slots))); len(x.slots) > 1 {
-				err = grown()
-			}
-		}
-		if err != nil {
-			return noSlot
-		}
-		return number
-	})
-	x.count.Store(int64(len(x.slots)))
-	return err
-}
+func (x *index) len() uint32 { return uint32(x.count.Load()) }
 
-// assign starts at a piece, and returns the first whose slot is new and was not added.
-func (x *index) assign(g *group, s *section, i int, add func(piece int) uint32) int {
-	warmed, lastMiss := 0, -2
-	for guess := uint32(noSlot); ; i++ {
-		if i = x.follow(g, s, i, guess); i == len(s.pieces) {
+// position returns that of a column, or -1.
+func (x *index) position(name string) int {
+	for i := range x.columns {
+		if x.columns[i].name == name {
 			return i
 		}
-		if lastMiss == i-1 && i >= warmed {
-			warmed = min(i+warmedEntries, len(s.prints))
-			x.warm(s.prints[i:warmed])
-		}
-		number := x.find(s.prints[i])
-		if lastMiss = i; number == noSlot {
-			if number = add(i); number == noSlot {
-				return i
-			}
-		}
-		if i > 0 {
-			if next := &x.slots[s.pieces[i-1].Slot-x.base].next; atomic.LoadUint32(next) != number {
-				atomic.StoreUint32(next, number)
-			}
-		}
-		g.cohorts.add(x.slots[number].cohort)
-		s.pieces[i].Slot, guess = x.base+number, atomic.LoadUint32(&x.slots[number].next)
 	}
+	return -1
 }
 
-// follow assigns slots for as long as the guesses hold, and returns the piece at which one fails.
-func (x *index) follow(g *group, of *section, i int, guess uint32) int {
-	slots, base, pieces, prints, cohort := x.slots, x.base, of.pieces, of.prints[:len(of.pieces)], -1
-	for ; i < len(pieces) && uint(guess) < uint(len(slots)); i++ {
-		s := &slots[guess]
-		if s.print != prints[i] {
-			break
-		}
-		if int(s.cohort) != cohort {
-			cohort = int(s.cohort)
-			g.cohorts.add(s.cohort)
-		}
-		pieces[i].Slot, guess = base+guess, atomic.LoadUint32(&s.next)
+// admit returns the position of a tag's column, which it makes if there are fewer than so many. Otherwise the tag belongs
+// to the rest. Once one does, no tag gets a column, since some slots may have it in their rest.
+func (x *index) admit(name string, most int) int {
+	if i := x.position(name); i >= 0 {
+		return i
 	}
-	return i
+	if name != windowName && name != restName && (len(x.columns) >= most || x.position(restName) >= 0) {
+		return x.admit(restName, most)
+	}
+	c := column{name: strings.Clone(name), of: make([]uint32, x.length)}
+	c.number("")
+	x.columns = append(x.columns, c)
+	return len(x.columns) - 1
 }
 
-// warm lets the misses of the cache for several look-ups overlap.
-func (x *index) warm(prints []fingerprint) {
-	if len(x.table) == 0 {
+// publish reports whether the index has taken more memory.
+func (x *index) publish() (grown bool) {
+	bytes := 8 * len(x.slots)
+	for i := range x.columns {
+		c := &x.columns[i]
+		bytes += len(c.name) + c.size() + 4*cap(c.of)
+	}
+	if int64(bytes) == x.bytes.Load() {
+		return false
+	}
+	x.count.Store(int64(x.length))
+	x.bytes.Store(int64(bytes))
+	return true
+}
+
+// guess gives some blocks the slots that their hashes probably have, and loads what a comparison with those will need.
+// Each step needs the last, but its own misses of the cache overlap.
+func (x *index) guess(blocks []block, hashes []uint64) {
+	const slotsInLine, cachedValues = 16, 128
+	if x.length == 0 {
 		return
 	}
 	var all uint64
-	for _, p := range prints {
-		all |= x.table[p.low>>32&uint64(len(x.table)-1)]
+	for _, hash := range hashes {
+		all += *x.slots.at(hash >> 32)
+	}
+	for i, hash := range hashes {
+		blocks[i].slot, _ = x.slots.find(hash, func(uint32) bool { return true })
+	}
+	for i := range x.columns {
+		c := &x.columns[i]
+		for _, b := range blocks {
+			for slot := b.slot; slot < min(b.slot+min(b.count, 16*slotsInLine), x.length); slot += slotsInLine {
+				all += uint64(c.of[slot])
+			}
+		}
+		if len(c.extents) < cachedValues {
+			continue
+		}
+		for _, b := range blocks {
+			all += uint64(c.extents[c.of[b.slot]].length)
+		}
+		for _, b := range blocks {
+			if value := c.at(b.slot); value != "" {
+				all += uint64(value[0])
+			}
+		}
 	}
 	runtime.KeepAlive(all)
 }
 
-func (x *index) find(p fingerprint) uint32 {
-	for at := p.low >> 32; len(x.table) > 0; at++ {
-		entry := x.table[at&uint64(len(x.table)-1)]
-		if entry == 0 {
-			break
-		}
-		if entry>>32 == p.low>>32 && x.slots[uint32(entry)-1].print == p {
-			return uint32(entry) - 1
-		}
-	}
-	return noSlot
+func windowValue(start int64) string {
+	return string(binary.LittleEndian.AppendUint64(nil, uint64(start)))
 }
 
-// add makes a slot, and returns its position.
-func (x *index) add(p fingerprint, cohort uint8) uint32 {
-	if 4*len(x.slots) >= 3*len(x.table) {
-		x.grow()
-	}
-	x.slots = append(withRoom(x.slots), slot{p, uint32(len(x.slots) + 1), cohort})
-	enter(x.table, p.low>>32<<32|uint64(len(x.slots)))
-	return uint32(len(x.slots) - 1)
+// slotNames tells what the slots that a partition had at one moment stand for, however its index has grown since.
+type slotNames struct {
+	length uint32
+	// tags are in order of name.
+	tags []column
+	// rest and windows are nil if no slot has such a value. All slots then have the same window.
+	rest, windows *column
+	window        int64
 }
 
-func enter(table []uint64, entry uint64) {
-	at := entry >> 32
-	for table[at&uint64(len(table)-1)] != 0 {
-		at++
-	}
-	table[at&uint64(len(table)-1)] = entry
-}
-
-// grow doubles the table.
-func (x *index) grow() {
-	table := make([]uint64, max(16, 2*len(x.table)))
-	for _, entry := range x.table {
-		if entry != 0 {
-			enter(table, entry)
-		}
-	}
-	x.table = table
-}
-
-func (x *index) seriesOf(slot uint32) points.Series {
+func (x *index) names(window int64) *slotNames {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.labels.series(slot - x.base)
-}
-
-func (x *index) cohortOf(slot uint32) uint8 {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	return x.slots[slot-x.base].cohort
-}
-
-func (x *index) len() uint32 { return uint32(x.count.Load()) }
-
-func (x *index) size() int64 {
-	return int64(x.labels.size() + 8*len(x.table) + cap(x.slots)*int(unsafe.Sizeof(slot{})))
-}
-
-// withRoom grows a long slice that is full. It copies in steps, since the runtime cannot interrupt a copy, and a
-// collection that waits for one has meanwhile stopped consensus.
-func withRoom[T any](s []T) []T {
-	const step = 1 << 16
-	if len(s) < max(cap(s), step) {
-		return s
+	n := &slotNames{length: x.length, window: window}
+	for _, c := range x.columns {
+		switch c.name {
+		case restName:
+			n.rest = new(c)
+		case windowName:
+			n.windows = new(c)
+		default:
+			n.tags = append(n.tags, c)
+		}
 	}
-	grown := make([]T, 0, len(s)+len(s)/2)
-	for some := range slices.Chunk(s, step) {
-		grown = append(grown, some...)
-		runtime.Gosched()
+	slices.SortFunc(n.tags, func(a, b column) int { return strings.Compare(a.name, b.name) })
+	return n
+}
+
+// appendSeries appends the spelling of a slot's.
+func (n *slotNames) appendSeries(series []byte, slot uint32) []byte {
+	tags := n.tags
+	if n.rest != nil {
+		for name, value := range points.Series(n.rest.at(slot)).Tags() {
+			for ; len(tags) > 0 && tags[0].name < name; tags = tags[1:] {
+				series = appendTag(series, tags[0].name, tags[0].at(slot))
+			}
+			series = appendTag(series, name, value)
+		}
 	}
-	return grown
+	for i := range tags {
+		series = appendTag(series, tags[i].name, tags[i].at(slot))
+	}
+	return series
+}
+
+func appendTag(series []byte, name, value string) []byte {
+	return (&points.Tag{Name: name}).AppendSpelling(series, value)
+}
+
+// tag returns the value that a slot has for one.
+func (n *slotNames) tag(slot uint32, name string) string {
+	for i := range n.tags {
+		if n.tags[i].name == name {
+			return n.tags[i].at(slot)
+		}
+	}
+	if n.rest == nil {
+		return ""
+	}
+	return points.Series(n.rest.at(slot)).Tag(name)
+}
+
+// start returns that of a slot's window.
+func (n *slotNames) start(slot uint32) int64 {
+	if n.windows == nil {
+		return n.window
+	}
+	return int64(binary.LittleEndian.Uint64([]byte(n.windows.at(slot))))
 }

@@ -9,19 +9,17 @@ import (
 )
 
 // Indexes lets the folds and jobs of one chain of rollups share the index of each stripe. A table's series hardly change from
-// window to window, and numbering them takes most of a fold's memory, and five times as long as summing them.
+// window to window, and numbering them takes several times as long as summing them.
 //
 // An index holds no sums, so sharing one cannot change a result. It is safe for concurrent use.
 type Indexes struct {
-	secret secret
-
 	mu sync.Mutex
 	// leases has those that hold an index or once did, oldest first.
 	leases []*Lease
 }
 
 // NewIndexes returns an empty set.
-func NewIndexes() *Indexes { return &Indexes{secret: newSecret()} }
+func NewIndexes() *Indexes { return new(Indexes) }
 
 // Lease is one tally's use of the shared indexes. It must be closed.
 type Lease struct {
@@ -43,7 +41,7 @@ type claim struct {
 	prepaid atomic.Int64
 }
 
-func newClaim(stripe uint32) *claim { return &claim{index: &index{base: stripe << stripeShift}} }
+func newClaim(uint32) *claim { return &claim{index: new(index)} }
 
 // Lease returns one for a tally of the task.
 func (x *Indexes) Lease(task model.RollupTask) *Lease {

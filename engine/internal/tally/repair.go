@@ -14,7 +14,7 @@ import (
 const fewPasses = 8
 
 // Repair counts the spoiled slots afresh. Sums forget them first, and other totals must hold nothing of them. The sources are the files
-// as they are now listed, each with at least the cohorts that it was counted with.
+// as they are now listed.
 //
 // Only cells of the same time can overwrite each other. So it sweeps through time, and the cells before
 // a row group's horizon are final. If too many overlap to hold, it leaves half to another pass.
@@ -23,7 +23,7 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 	if len(slots) == 0 {
 		return nil
 	}
-	t.forget(slots)
+	t.forgetSpoiled()
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Min, b.File.Span.Min) })
 	r := repair{Tally: t, passes: []pass{{slots, t.Span}}, limit: max(t.Memory/4/cellBytes, 2)}
 	for made := 0; len(r.passes) > 0; made++ {
@@ -37,7 +37,7 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 	}
 	for _, slot := range slots {
 		if p := t.partitionOf(slot); p != nil {
-			p.states[slot-p.index.base] = repaired
+			p.states[slot-p.base()] = repaired
 		}
 	}
 	return nil
@@ -68,15 +68,38 @@ func (t *Tally) SparingWindow(files []*model.File) time.Duration {
 	return time.Duration(longest / windows)
 }
 
-func (t *Tally) forget(slots []uint32) {
+func (t *Tally) forgetSpoiled() {
 	for p := range t.partitions() {
-		from, _ := slices.BinarySearch(slots, p.index.base)
-		to, _ := slices.BinarySearch(slots, p.index.base+p.index.len())
-		if sums, forgets := p.totals.(*Sums); forgets && from < to {
-			sums.Forget(slots[from:to])
+		if sums, forgets := p.totals.(*Sums); forgets && slices.Contains(p.states, spoiled) {
+			sums.Forget(p.spoiled())
 			p.result = nil
 		}
 	}
+}
+
+// holders returns the counted files that may have one of the slots, which are in order, and the stripes of those.
+func (t *Tally) holders(slots []uint32) (files map[model.ID]bool, stripes StripeSet) {
+	files = map[model.ID]bool{}
+	own := make([][]uint32, len(t.parts))
+	for _, slot := range slots {
+		number := t.numberOf(slot)
+		own[number] = append(own[number], slot-number<<stripeShift)
+	}
+	for p := range t.partitions() {
+		if len(own[p.number]) == 0 {
+			continue
+		}
+		stripes |= p.stripes
+		for _, g := range t.countedIn(p, p.ledger.forgotten) {
+			files[g.source.File.ID] = true
+		}
+		for _, r := range p.ledger.records {
+			if id := r.group.source.File.ID; !files[id] && r.hasAny(own[p.number]) {
+				files[id] = true
+			}
+		}
+	}
+	return files, stripes
 }
 
 // pass is some of the spoiled slots, which are neighbours among those, within a span.
@@ -101,15 +124,10 @@ type repair struct {
 }
 
 func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*Source) error {
-	var cohorts Cohorts
-	var stripes StripeSet
-	for _, slot := range r.slots {
-		if p := r.partitionOf(slot); p != nil {
-			cohorts.add(p.index.cohortOf(slot))
-			stripes |= p.stripes
-		}
-	}
-	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return !s.Cohorts.overlap(&cohorts) })
+	holders, stripes := r.holders(r.slots)
+	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool {
+		return !holders[s.File.ID] && !slices.ContainsFunc(s.CopyOf, func(id model.ID) bool { return holders[id] })
+	})
 	request := reading.Request{Selection: r.Selection}
 	request.Span, request.NoVersions = r.span, false
 	if r.final = r.span.Min; len(r.held) != 1 { // A lone field keeps its room, which the last pass has emptied.
@@ -151,15 +169,15 @@ func (r *repair) take(g *group, s *section, column int, version uint64) {
 	c := g.cells(s, column)
 	held := r.held[c.Field]
 	r.cells -= int64(len(held))
-	for _, p := range c.Pieces {
-		if s.stateOf(p.Slot) != spoiled || !r.hasSlot(p.Slot) {
+	for p := range c.Pieces() {
+		if s.stateOf(p.Slot) != spoiled || !r.hasSlot(s.base()+p.Slot) {
 			continue
 		}
 		for i := p.From; i < p.To && c.Times[i] <= r.span.Max; i++ {
 			if len(g.Versions) > 0 {
 				version = g.Versions[g.Columns[column].Row(int(i))]
 			}
-			held = append(held, cell{c.Times[i], c.Bits[i], version, p.Slot, c.Kind})
+			held = append(held, cell{c.Times[i], c.Bits[i], version, s.base() + p.Slot, c.Kind})
 		}
 	}
 	r.held[c.Field], r.cells = held, r.cells+int64(len(held))

@@ -20,7 +20,7 @@ type Result struct {
 	// Schema has the columns that they need.
 	Schema parquetfile.Schema
 
-	names slotNames
+	names *slotNames
 	sums  *Sums
 }
 
@@ -50,29 +50,23 @@ func (r *Result) Within(tag string, stripes StripeSet) *Result {
 	}
 	some := *r
 	some.Stripes, some.Slots = r.Stripes&stripes, slices.DeleteFunc(slices.Clone(r.Slots), func(slot uint32) bool {
-		return StripeSet(model.StripeOf(r.Series(slot).Tag(tag)))&stripes == 0
+		return StripeSet(r.StripeOf(slot, tag))&stripes == 0
 	})
 	some.Cells = r.Cells * uint64(len(some.Slots)) / uint64(max(len(r.Slots), 1))
 	return &some
 }
 
-// Holds reports whether a result is still that of its partition.
-func (t *Tally) Holds(r *Result) bool {
-	p := t.partitionOf(r.names.base)
-	return p != nil && p.result == r
-}
-
-func (p *partition) newResult(tags parquetfile.Schema, names slotNames) *Result {
-	sums, base := p.totals.(*Sums), p.index.base
+func (p *partition) newResult(tags parquetfile.Schema, names *slotNames) *Result {
+	sums := p.totals.(*Sums)
 	r := &Result{Stripes: p.stripes, Schema: maps.Clone(tags), names: names, sums: sums}
-	used, cells := make([]slotSet, 1+p.index.len()/pageSlots), new(pageCells)
+	used, cells := make([]slotSet, 1+names.length/pageSlots), new(pageCells)
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]slotSet
-		for number, page := range field.all() {
-			page.cells(cells)
+		for number := range field.running.all() {
+			sums.cells(field, number, cells)
 			for kind, slots := range &cells.slots {
 				kinds[kind] |= slots
-				used[number-base/pageSlots] |= slots
+				used[number] |= slots
 				r.Cells += uint64(slots.len())
 			}
 		}
@@ -85,22 +79,15 @@ func (p *partition) newResult(tags parquetfile.Schema, names slotNames) *Result 
 	r.Slots = make([]uint32, 0, p.index.len())
 	for number, slots := range used {
 		for ; slots != 0; slots &= slots - 1 {
-			r.Slots = append(r.Slots, base+uint32(number*pageSlots+slots.first()))
+			r.Slots = append(r.Slots, uint32(number*pageSlots+slots.first()))
 		}
 	}
 	return r
 }
 
-// Series returns a slot's.
-func (r *Result) Series(slot uint32) points.Series {
-	series, _ := r.names.at(slot)
-	return series
-}
-
-// Window returns the start of a slot's.
-func (r *Result) Window(slot uint32) int64 {
-	_, start := r.names.at(slot)
-	return start
+// StripeOf returns a slot's, by a tag.
+func (r *Result) StripeOf(slot uint32, tag string) model.Stripes {
+	return model.StripeOf(r.names.tag(slot, tag))
 }
 
 // Rows is some of a result's slots, in order.

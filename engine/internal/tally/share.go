@@ -17,11 +17,10 @@ const (
 	leastFieldBytes, mostFieldBytes = 16 << 20, 512 << 20
 )
 
-// Share is the fields whose hash, in the slots whose fingerprint, ends in certain bits. The zero value is all. What is
+// Share is the fields whose hash, in the slots whose hash, ends in certain bits. The zero value is all. What is
 // too large for its memory is counted in halves, each of which reads the files again.
 type Share struct {
 	slots, fields suffix
-	secret        secret
 }
 
 // suffix is the last bits of a hash.
@@ -39,9 +38,7 @@ func (s suffix) halves() (first, second suffix) {
 // Splits returns how often the slots were halved, and the fields.
 func (s Share) Splits() (slots, fields uint) { return s.slots.length, s.fields.length }
 
-var fieldSeed = maphash.MakeSeed()
-
-func (s Share) holdsField(name string) bool { return s.fields.matches(maphash.String(fieldSeed, name)) }
+func (s Share) holdsField(name string) bool { return s.fields.matches(maphash.String(seed, name)) }
 
 // TooLarge is the model.ErrTooLarge of a tally.
 type TooLarge struct {
@@ -85,7 +82,7 @@ func (t *Tally) affords(cells int64) bool {
 // halve returns a *TooLarge, unless no smaller share would take less. It halves the fields when
 // their number or their names are what fills the memory, which no share of the slots would help.
 func (t *Tally) halve() error {
-	first := Share{t.Share.slots, t.Share.fields, t.secret}
+	first := t.Share
 	second, slots := first, uint64(0)
 	for p := range t.partitions() {
 		slots += uint64(p.index.len())

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -36,22 +37,25 @@ func (s StripeSet) First(count int) StripeSet {
 	return s &^ rest
 }
 
-// stripeShift is where a slot's number has its stripe, if the tally is striped.
+// stripeShift is where a slot has the number of its partition, when it stands among those of others.
 const stripeShift = 26
 
 // partition is all that a tally knows of the series of one stripe, or of every series if it is not striped.
 // Those of one tally share nothing, so they are summed side by side, and one can be dropped by itself.
 type partition struct {
+	number  uint32
 	stripes StripeSet
 	*claim
-	// summedBytes is the size of the fronts and the totals.
-	summedBytes atomic.Int64
-	queue       sectionQueue
+	// summedBytes is the size of the totals and the latest times.
+	summedBytes, ledgerBytes atomic.Int64
 
-	// The rest belongs to the visit that serves the queue.
-	totals Totals
-	fronts byField[frontPage]
-	doubts *doubts
+	// mu guards the rest while row groups are counted.
+	mu          sync.Mutex
+	totals      Totals
+	latest      map[string]*pages[latestPage]
+	latestBytes int64
+	ledger      ledger
+	doubts      *doubts
 	// seen has the slots that the claim counts as used.
 	seen []slotSet
 	// states is by slot, and may be shorter than their number.
@@ -69,43 +73,66 @@ const (
 	repaired
 )
 
+func (p *partition) base() uint32 { return p.number << stripeShift }
+
 func (p *partition) size() int64 {
-	return p.index.bytes.Load() - p.prepaid.Load() + p.summedBytes.Load()
+	return p.index.bytes.Load() - p.prepaid.Load() + p.summedBytes.Load() + p.ledgerBytes.Load()
+}
+
+// restart forgets all but the slots and their states.
+func (p *partition) restart(totals Totals) {
+	p.totals, p.doubts, p.ledger = totals, nil, ledger{forgotten: noSpan}
+	p.latest, p.latestBytes = map[string]*pages[latestPage]{}, 0
+	p.summedBytes.Store(0)
+	p.ledgerBytes.Store(0)
+}
+
+func (p *partition) awaitUnlocked() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 }
 
 // add reports whether the partition has grown.
 func (p *partition) add(c *Cells) (grew bool, err error) {
 	err, p.result = p.totals.Add(c), nil
-	size := p.fronts.bytes + p.totals.Size()
+	size := p.latestBytes + p.totals.Size()
 	return p.summedBytes.Swap(size) != size, err
 }
 
-func (p *partition) see(pieces []Piece) {
+func (p *partition) see(blocks []block) {
 	used, slots := p.used.Load(), p.index.len()
 	if used == int64(slots) {
 		return
 	}
 	p.seen = points.Resize(p.seen, int(1+slots/pageSlots))
-	for _, piece := range pieces {
-		if page, bit := &p.seen[(piece.Slot-p.index.base)/pageSlots], slotSet(1)<<(piece.Slot%pageSlots); *page&bit == 0 {
-			*page |= bit
-			used++
-		}
+	for b := range byPage(blocks) {
+		page := &p.seen[b.slot/pageSlots]
+		used += int64((b.slotsInPage() &^ *page).len())
+		*page |= b.slotsInPage()
 	}
 	p.used.Store(used)
 }
 
 func (p *partition) stateOf(slot uint32) state {
-	if slot -= p.index.base; int(slot) < len(p.states) {
+	if int(slot) < len(p.states) {
 		return p.states[slot]
 	}
 	return sound
 }
 
 func (p *partition) spoil(slot uint32) {
-	slot -= p.index.base
 	p.states = points.Resize(p.states, max(len(p.states), int(slot)+1))
 	p.states[slot] = spoiled
+}
+
+// spoiled returns such slots, in order.
+func (p *partition) spoiled() (slots []uint32) {
+	for slot, s := range p.states {
+		if s == spoiled {
+			slots = append(slots, uint32(slot))
+		}
+	}
+	return slots
 }
 
 // partitions yields those that are kept, in order.
@@ -144,7 +171,9 @@ func (t *Tally) open(stripes StripeSet) {
 	}
 	for i := range uint32(len(t.parts)) {
 		if own := t.stripesAt(i); own&stripes != 0 {
-			t.parts[i].Store(&partition{stripes: own, claim: claim(i), totals: t.newTotals()})
+			p := &partition{number: i, stripes: own, claim: claim(i)}
+			p.restart(t.newTotals())
+			t.parts[i].Store(p)
 		}
 	}
 }
@@ -162,9 +191,9 @@ func (t *Tally) Drop(stripes StripeSet) {
 	var bytes, count int64
 	for p := range t.partitions() {
 		if p.stripes&stripes != 0 {
-			t.parts[t.numberOf(p.index.base)].Store(nil)
+			t.parts[p.number].Store(nil)
 			if bytes, count = bytes+p.size(), count+int64(p.stripes.Len()); t.Lease != nil {
-				t.Lease.release(t.numberOf(p.index.base))
+				t.Lease.release(p.number)
 			}
 		}
 	}

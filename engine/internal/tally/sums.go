@@ -2,102 +2,165 @@ package tally
 
 import (
 	"math"
+	"runtime"
 	"time"
-	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 // Sums is the Totals of a rollup: a summary of each field of each slot. The zero value is empty.
 type Sums struct {
-	// EndsOf is the width of the windows if their first and last values are kept too, and otherwise zero.
+	// EndsOf is the width of the windows if their first and last values are put out too, and otherwise zero.
 	EndsOf time.Duration
-	byField[sumPage]
+	fields map[string]*fieldSums
+	bytes  int64
 }
 
-// sumPage holds what floats need, until one of its slots needs more.
-type sumPage struct {
-	// The pointers come first, so that the collector looks no further.
-	full   *[pageSlots]points.Summary
-	ends   *endsPage
-	floats [pageSlots]floats
+// fieldSums has pages for each kind of thing that it keeps, so a slot pays only for the kinds that its neighbours need.
+type fieldSums struct {
+	running pages[runningPage]
+	// A page of full summaries takes over from the running numbers once a slot needs more than floats do.
+	full pages[[pageSlots]points.Summary]
+	// windows is for the slots that are given summaries.
+	windows pages[[pageSlots]sourceWindows]
 }
 
-// floats is a summary of floats. Its bounds are crossed until it has some.
-type floats struct {
-	count               uint64
+// runningPage has no pointers, and fills a size of the allocator's.
+type runningPage struct {
+	slots  [pageSlots]running
+	firsts [pageSlots]end
+}
+
+// running is all that a point which comes in order touches. Its bounds are crossed until it has a number.
+type running struct {
+	count               uint32
+	firstKind, lastKind points.Kind
 	sum, rest, min, max float64
+	last                end
 }
 
-var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})}
+// mostCount leaves a running count room for any row group.
+const mostCount = math.MaxInt32
+
+var (
+	noRunning   = runningPage{filled(running{min: math.Inf(1), max: math.Inf(-1), last: noLast}), filled(noFirst)}
+	noSummaries [pageSlots]points.Summary
+)
+
+func (s *Sums) field(name string) *fieldSums {
+	if s.fields[name] == nil {
+		if s.fields == nil {
+			s.fields = map[string]*fieldSums{}
+		}
+		f := new(fieldSums)
+		f.running.bytes, f.full.bytes, f.windows.bytes = &s.bytes, &s.bytes, &s.bytes
+		s.fields[name], s.bytes = f, s.bytes+fieldBytes
+	}
+	return s.fields[name]
+}
 
 // Add implements Totals.
 func (s *Sums) Add(c *Cells) error {
-	field := s.field(c.Field)
-	if s.EndsOf > 0 {
-		s.addEnds(field, c)
-	}
-	if c.Kind.IsFirst() || c.Kind.IsLast() {
-		return nil
-	}
-	for pieces := c.Pieces; len(pieces) > 0; {
-		number := pieces[0].Slot / pageSlots
-		page, done := field.page(number, &noSums), 0
-		switch {
-		case page.full != nil:
-		case c.Kind == points.Float:
-			done = page.addFloats(number, pieces, c.Bits)
-		default:
-			done = page.addParts(number, pieces, c.Kind, c.Bits)
+	f := s.field(c.Field)
+	for blocks := c.blocks; len(blocks) > 0; {
+		count := f.warm(blocks)
+		for b := range byPage(blocks[:count]) {
+			page := f.running.page(b.slot/pageSlots, &noRunning)
+			f.addEnds(page, c, b)
+			if !c.Kind.IsFirst() && !c.Kind.IsLast() {
+				f.addNumbers(page, c, b)
+			}
 		}
-		for ; done < len(pieces) && pieces[done].Slot/pageSlots == number; done++ {
-			p := pieces[done]
-			s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, c.Bits[p.From:p.To])
-		}
-		pieces = pieces[done:]
+		blocks = blocks[count:]
 	}
 	return nil
 }
 
-// addFloats takes the leading pieces that are of this page, which has the number, and returns how many.
-// It stops at one that makes a sum huge.
-func (page *sumPage) addFloats(number uint32, pieces []Piece, cells []uint64) int {
-	for i, p := range pieces {
-		if p.Slot/pageSlots != number {
-			return i
+// warm loads the slots of the first few blocks, and returns how many. Millions of sums are in no cache, and
+// these loads wait for memory together, which the arithmetic could not.
+func (f *fieldSums) warm(blocks []block) (count int) {
+	const mostSlots = 256
+	var all, slots uint32
+	for ; count < len(blocks) && slots < mostSlots; count++ {
+		b := blocks[count]
+		for slot, to := b.slot, b.slot+min(b.count, mostSlots); slot < to; {
+			page, at := f.running.peek(slot/pageSlots), slot%pageSlots
+			some := min(to-slot, pageSlots-at)
+			for i := at; page != nil && i < at+some; i++ {
+				all += page.slots[i%pageSlots].count
+			}
+			slot += some
 		}
-		f := &page.floats[p.Slot%pageSlots]
-		sum, rest := math.Float64frombits(cells[p.From]), 0.0
-		if p.To-p.From == 1 { // A branch on a young bound would often be guessed wrong.
-			f.min, f.max = min(f.min, sum), max(f.max, sum)
-		} else {
-			sum, rest, f.min, f.max = points.AddFloats(cells[p.From:p.To], f.min, f.max)
-		}
-		sum, rest = points.AddSums(f.sum, f.rest, sum, rest)
-		if points.IsHuge(sum) {
-			return i
-		}
-		f.count, f.sum, f.rest = f.count+uint64(p.To-p.From), sum, rest
+		slots += b.count
 	}
-	return len(pieces)
+	runtime.KeepAlive(all)
+	return count
 }
 
-// addParts is addFloats for any other kind. It also stops at a piece that a summary of floats cannot take.
-func (page *sumPage) addParts(number uint32, pieces []Piece, kind points.Kind, cells []uint64) int {
-	for i, p := range pieces {
-		if p.Slot/pageSlots != number {
+// addNumbers takes a block that lies within the page.
+func (f *fieldSums) addNumbers(page *runningPage, c *Cells, b block) {
+	slots, cells := page.slots[b.slot%pageSlots:][:b.count], c.Bits[b.from:b.to()]
+	full, done := f.full.peek(b.slot/pageSlots), 0
+	switch {
+	case full != nil:
+	case c.Kind != points.Float:
+		done = addParts(slots, c.Kind, cells, int(b.each))
+	case b.each == 1:
+		done = addFloats(slots, cells)
+	default:
+		done = addRunsOfFloats(slots, cells, int(b.each))
+	}
+	if done < len(slots) && full == nil {
+		full = f.widen(b.slot / pageSlots)
+	}
+	for i := uint32(done); i < b.count; i++ {
+		p := b.piece(i)
+		full[p.Slot%pageSlots].AddAll(c.Kind, c.Bits[p.From:p.To])
+	}
+}
+
+// addFloats gives each slot one, and returns how many have taken theirs. It stops at a sum or a count that is too large.
+func addFloats(slots []running, cells []uint64) int {
+	for i, bits := range cells[:len(slots)] {
+		r, value := &slots[i], math.Float64frombits(bits)
+		sum, rest := points.AddSums(r.sum, r.rest, value, 0)
+		if points.IsHuge(sum) || r.count > mostCount {
 			return i
 		}
-		f := &page.floats[p.Slot%pageSlots]
-		sum, rest := f.sum, f.rest
-		for _, bits := range cells[p.From:p.To] {
+		r.count, r.sum, r.rest = r.count+1, sum, rest
+		r.min, r.max = min(r.min, value), max(r.max, value) // A branch on a young bound would often be guessed wrong.
+	}
+	return len(slots)
+}
+
+// addRunsOfFloats is addFloats with so many for each slot.
+func addRunsOfFloats(slots []running, cells []uint64, each int) int {
+	for i := range slots {
+		r := &slots[i]
+		sum, rest, least, most := points.AddFloats(cells[i*each:][:each], r.min, r.max)
+		if sum, rest = points.AddSums(r.sum, r.rest, sum, rest); points.IsHuge(sum) || r.count > mostCount {
+			return i
+		}
+		r.count, r.sum, r.rest, r.min, r.max = r.count+uint32(each), sum, rest, least, most
+	}
+	return len(slots)
+}
+
+// addParts is addRunsOfFloats for any other kind. It also stops at a cell that is no part of a summary of floats.
+func addParts(slots []running, kind points.Kind, cells []uint64, each int) int {
+	for i := range slots {
+		r := &slots[i]
+		count, sum, rest := uint64(r.count), r.sum, r.rest
+		for _, bits := range cells[i*each:][:each] {
 			switch value := math.Float64frombits(bits); kind {
 			case points.Count:
-				f.count += bits
+				if count += bits; max(count, bits) > mostCount {
+					return i
+				}
 			case points.Min:
-				f.min = min(f.min, value)
+				r.min = min(r.min, value)
 			case points.Max:
-				f.max = max(f.max, value)
+				r.max = max(r.max, value)
 			case points.Sum, points.SumRest:
 				if points.IsHuge(value) {
 					return i
@@ -107,30 +170,26 @@ func (page *sumPage) addParts(number uint32, pieces []Piece, kind points.Kind, c
 				return i
 			}
 		}
-		f.sum, f.rest = sum, rest
+		r.count, r.sum, r.rest = uint32(count), sum, rest
 	}
-	return len(pieces)
+	return len(slots)
 }
 
 // widen may come between the parts of a summary, so it carries over each by itself.
-func (s *Sums) widen(page *sumPage) *[pageSlots]points.Summary {
-	if page.full != nil {
-		return page.full
-	}
-	page.full = new([pageSlots]points.Summary)
-	s.bytes += int64(unsafe.Sizeof(*page.full))
-	for i, f := range page.floats {
-		full := &page.full[i]
-		full.Count, full.Sum = f.count, f.sum
-		full.Add(points.SumRest, math.Float64bits(f.rest))
-		if !math.IsInf(f.min, 1) {
-			full.Add(points.Min, math.Float64bits(f.min))
+func (f *fieldSums) widen(number uint32) *[pageSlots]points.Summary {
+	page := f.full.page(number, &noSummaries)
+	for i, r := range &f.running.peek(number).slots {
+		full := &page[i]
+		full.Count, full.Sum = uint64(r.count), r.sum
+		full.Add(points.SumRest, math.Float64bits(r.rest))
+		if !math.IsInf(r.min, 1) {
+			full.Add(points.Min, math.Float64bits(r.min))
 		}
-		if !math.IsInf(f.max, -1) {
-			full.Add(points.Max, math.Float64bits(f.max))
+		if !math.IsInf(r.max, -1) {
+			full.Add(points.Max, math.Float64bits(r.max))
 		}
 	}
-	return page.full
+	return page
 }
 
 // Size implements Totals.
@@ -138,58 +197,32 @@ func (s *Sums) Size() int64 { return s.bytes }
 
 // Forget empties the slots, which are in order.
 func (s *Sums) Forget(slots []uint32) {
-	for _, field := range s.fields {
-		eachPage(field, slots, func(page *sumPage, first, end int) {
-			for _, slot := range slots[first:end] {
-				if page.floats[slot%pageSlots] = noSums.floats[0]; page.full != nil {
-					page.full[slot%pageSlots] = points.Summary{}
-				}
-				if page.ends != nil {
-					page.ends.forget(slot % pageSlots)
-				}
-			}
-		})
+	for _, f := range s.fields {
+		f.running.reset(slots, func(page *runningPage, i uint32) { page.slots[i], page.firsts[i] = noRunning.slots[i], noFirst })
+		f.full.reset(slots, func(page *[pageSlots]points.Summary, i uint32) { page[i] = points.Summary{} })
+		f.windows.reset(slots, func(page *[pageSlots]sourceWindows, i uint32) { page[i] = noWindows[i] })
 	}
 }
 
-// eachPage visits those that hold any of the slots, which are in order, with the range of them.
-func eachPage(field *pages[sumPage], slots []uint32, visit func(page *sumPage, first, end int)) {
-	for first, end := 0, 0; first < len(slots); first = end {
-		number := slots[first] / pageSlots
-		for end < len(slots) && slots[end]/pageSlots == number {
-			end++
-		}
-		if page := field.peek(number); page != nil {
-			visit(page, first, end)
-		}
+// cells gives the summaries of a page that exists, as points.Summary.Parts would.
+func (s *Sums) cells(f *fieldSums, number uint32, c *pageCells) {
+	page := f.running.peek(number)
+	if c.slots = ([points.Kinds]slotSet{}); s.EndsOf > 0 {
+		page.endCells(f.windows.peek(number), s.EndsOf, c)
 	}
-}
-
-// cells gives the page's summaries as points.Summary.Parts would.
-func (page *sumPage) cells(c *pageCells) {
-	if c.slots = ([points.Kinds]slotSet{}); page.ends != nil {
-		page.ends.cells(c)
-	}
-	if page.full != nil {
-		for i := range page.full {
-			page.full[i].Parts(func(kind points.Kind, bits uint64) { c.set(kind, i, bits) })
+	if full := f.full.peek(number); full != nil {
+		for i := range full {
+			full[i].Parts(func(kind points.Kind, bits uint64) { c.set(kind, i, bits) })
 		}
 		return
 	}
 	var counted, bounded, rounded slotSet
-	for i := range page.floats {
-		f := &page.floats[i]
-		c.bits[points.Count][i], c.bits[points.Sum][i] = f.count, math.Float64bits(f.sum)
-		c.bits[points.Min][i], c.bits[points.Max][i] = math.Float64bits(f.min), math.Float64bits(f.max)
-		if f.count > 0 {
-			counted |= 1 << i
-		}
-		if f.min <= f.max {
-			bounded |= 1 << i
-		}
-		if f.rest != 0 {
-			c.bits[points.SumRest][i], rounded = math.Float64bits(f.rest), rounded|1<<i
-		}
+	for i := range page.slots {
+		r := &page.slots[i]
+		c.bits[points.Count][i], c.bits[points.Sum][i] = uint64(r.count), math.Float64bits(r.sum)
+		c.bits[points.Min][i], c.bits[points.Max][i] = math.Float64bits(r.min), math.Float64bits(r.max)
+		c.bits[points.SumRest][i] = math.Float64bits(r.rest)
+		counted, bounded, rounded = counted.with(i, r.count > 0), bounded.with(i, r.min <= r.max), rounded.with(i, r.rest != 0)
 	}
 	c.slots[points.SumRest] = rounded
 	c.slots[points.Count], c.slots[points.Sum], c.slots[points.Min], c.slots[points.Max] = counted, bounded, bounded, bounded

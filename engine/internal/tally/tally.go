@@ -1,9 +1,9 @@
 // Package tally counts each visible point of some files once, without sorting them.
 //
-// A slot is one series in one window. For each field of a slot, the tally keeps a front: the latest
-// time that it has seen, and the gaps behind that. A cell beyond the front or in a gap cannot overwrite
-// anything, so it goes straight into the totals. That is nearly every cell, in any order. The others are
-// settled in two steps, each of which reads only the files that can hold the series:
+// A slot is one series in one window. Series that report together have consecutive slots, so a row group is counted in
+// blocks of them. A cell beyond the latest time of its field and slot cannot overwrite anything, and goes straight into the
+// totals. So does an earlier one, unless the ledger says that another file may have its row. That is nearly every cell,
+// in any order. The others are settled in two steps, each of which reads only the files that can hold the series:
 //
 //   - Such a cell is a doubt. If no other copy of the point was counted, it was merely late,
 //     and is counted now. If all copies agree, it was a retry, and is dropped.
@@ -24,6 +24,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -37,18 +38,6 @@ type Totals interface {
 	// Size estimates its memory in bytes.
 	Size() int64
 }
-
-// Cells holds some of one kind of a field. Only those within the pieces are meant.
-type Cells struct {
-	Field  string
-	Kind   points.Kind
-	Times  []int64
-	Bits   []uint64
-	Pieces []Piece
-}
-
-// Piece is cells of one slot, in order of time. It excludes To.
-type Piece struct{ Slot, From, To uint32 }
 
 // Config says what to count.
 type Config struct {
@@ -86,12 +75,9 @@ func (c *Config) slotWindow() time.Duration {
 // Tally is for one caller at a time. Only Size and Kept may be called beside another method.
 type Tally struct {
 	Config
-	secret    secret
 	newTotals func() Totals
 	// parts holds nil for the stripes that it does not keep.
 	parts []atomic.Pointer[partition]
-	// cohorts counts the row groups that have had a new slot.
-	cohorts atomic.Uint32
 	// The names of so many fields take nameBytes, and the doubts have so many cells.
 	fieldCount, nameBytes, doubted atomic.Int64
 
@@ -100,21 +86,19 @@ type Tally struct {
 	droppedBytes int64
 
 	mu      sync.Mutex
-	stamps  uint32
-	counted []countedGroup
-	recent  recentSightings
-	// doubtful has a place for each row group whose doubts are unsettled.
-	doubtful []place
+	counted []*countedGroup
 	// tags has the columns of all that a slot may have.
 	tags   parquetfile.Schema
 	fields map[string]bool
+	// named is what Series last knew of the slots.
+	named *slotNames
 }
 
 // Source is a file, and how far it has been counted. Only one call at a time may be given it.
 type Source struct {
-	File    model.File
-	Cohorts Cohorts
-	stamp   uint32
+	File model.File
+	// CopyOf holds the files that were counted in its place. Only a repair looks at it.
+	CopyOf []model.ID
 	// next is the first row group that may not have been counted.
 	next int
 }
@@ -125,19 +109,11 @@ func (s *Source) Begun() bool { return s.next > 0 }
 type countedGroup struct {
 	source *Source
 	number int
-	place
-	sightings *sightings
-}
-
-// place bounds where some cells are.
-type place struct {
+	// stripes holds those in which it is counted.
 	stripes StripeSet
-	cohorts Cohorts
 	span    model.Span
-}
-
-func (p *place) overlaps(o *place) bool {
-	return p.stripes&o.stripes != 0 && p.span.Overlaps(o.span) && p.cohorts.overlap(&o.cohorts)
+	// ledgerBytes is how much each ledger might keep when it was counted.
+	ledgerBytes int64
 }
 
 // New returns an empty tally that is not striped. Its slots are numbered from zero.
@@ -153,14 +129,9 @@ func NewRollup(config Config) *Tally {
 
 func newTally(config Config, newTotals func() Totals) *Tally {
 	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.
-	t := &Tally{Config: config, secret: config.Share.secret, newTotals: newTotals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
+	t := &Tally{Config: config, newTotals: newTotals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
 	if !t.Striped || t.slotWindow() > 0 || t.Share != (Share{}) {
 		t.Lease = nil
-	}
-	if t.Lease != nil {
-		t.secret = t.Lease.of.secret
-	} else if t.Share == (Share{}) {
-		t.secret = newSecret()
 	}
 	if t.parts = make([]atomic.Pointer[partition], 1); t.Striped {
 		t.parts = make([]atomic.Pointer[partition], model.StripeCount)
@@ -172,9 +143,8 @@ func newTally(config Config, newTotals func() Totals) *Tally {
 // Restart forgets all that was counted, but not which slots are spoiled. It is for a tally from New whose totals cannot
 // forget a slot. The files must be added again, as new sources.
 func (t *Tally) Restart(totals Totals) {
-	p := t.parts[0].Load()
-	p.totals, p.fronts, p.doubts, t.counted, t.doubtful = totals, byField[frontPage]{}, nil, nil, nil
-	p.summedBytes.Store(0)
+	t.parts[0].Load().restart(totals)
+	t.counted = nil
 	t.doubted.Store(0)
 }
 
@@ -191,10 +161,10 @@ func (t *Tally) Recount(ctx context.Context, reader reading.Reader, sources []*S
 		stripes = AllStripes
 	}
 	t.mu.Lock()
-	for i := range t.counted {
-		t.counted[i].stripes &^= stripes
+	for _, g := range t.counted {
+		g.stripes &^= stripes
 	}
-	t.counted = slices.DeleteFunc(t.counted, func(g countedGroup) bool { return g.stripes == 0 })
+	t.counted = slices.DeleteFunc(t.counted, func(g *countedGroup) bool { return g.stripes == 0 })
 	t.mu.Unlock()
 	t.open(stripes)
 	err := t.add(ctx, reader, sources, stripes)
@@ -231,16 +201,19 @@ func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Sou
 	done = len(sources)
 	request := reading.Request{Selection: t.Selection, Opened: t.Opened, Wants: func(file, group int) bool { return group >= next[file] }}
 	err = t.read(ctx, reader, request, sources, stripes, func(g *group) error {
-		seen := sightingsOf(g, t.Striping.Tag)
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
 		source := sources[g.File]
-		if t.crowded() && source.next <= g.Number { // A group that comes in pieces cannot be taken up in the middle.
+		if t.crowded() {
 			done = g.File
 			return errCrowded
 		}
-		err := t.countGroup(g, source, seen)
+		t.enter(g, source)
+		if t.Striped {
+			g.PassTurn()
+		}
+		err := tasks.Call(func() error { return t.countSections(g) })
 		if err != nil {
 			fatal.CompareAndSwap(nil, &err)
 		}
@@ -255,70 +228,22 @@ func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Sou
 	return done, err
 }
 
-func (t *Tally) countGroup(g *group, source *Source, seen sightings) error {
-	t.enqueue(g, source, seen)
+// enter records a row group as counted. From here on only a failure of the whole tally can stop it.
+func (t *Tally) enter(g *group, source *Source) {
+	const ledgerFraction, mostLedgerBytes = 16, 256 << 20
+	share := min(t.Memory/ledgerFraction, mostLedgerBytes)
 	if t.Striped {
-		g.PassTurn()
+		share /= int64(max(t.Kept().Len(), 1))
 	}
-	t.countQueued(g)
-	g.LeaveCore()
-	return g.awaitSections()
-}
-
-// enqueue records a row group as counted, and puts it in line at each of its partitions. So each partition sees
-// the row groups in order, though several are counted at once. From here on only a failure of the whole tally can stop it.
-func (t *Tally) enqueue(g *group, source *Source, seen sightings) {
-	const mostSightingBytes = 64 << 20 // That is a minute of 50,000 values that report each second.
+	g.counted = &countedGroup{source: source, number: g.Number, span: g.Span, ledgerBytes: share}
+	for i := range g.sections {
+		g.counted.stripes |= g.sections[i].stripes
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if source.stamp == 0 && !g.Only {
-		t.stamps++
-		source.stamp = t.stamps
-	}
-	g.stamp, source.next = source.stamp, g.Number+1
-	g.uncounted.Add(len(g.sections))
-	var stripes StripeSet
-	for i := range g.sections {
-		s := &g.sections[i]
-		s.group, stripes = g, stripes|s.stripes
-		s.queue.push(s)
-	}
-	source.Cohorts.Include(&g.cohorts)
-	t.counted = append(t.counted, countedGroup{source, g.Number, place{stripes, g.cohorts, g.Span}, t.recent.keep(seen, min(t.Memory/16, mostSightingBytes))})
+	source.next, t.counted = g.Number+1, append(t.counted, g.counted)
 	if !t.tags.Packed() {
 		t.tags.Grow(func() { t.tags.Add(&points.Vectors{Tags: g.Tags}) })
-	}
-}
-
-// countSection keeps nothing for a field that has no cell in the share. One row group may have more fields than fit.
-func (t *Tally) countSection(g *group, s *section) error {
-	if t.Lease != nil {
-		s.see(s.pieces)
-	}
-	for i := range g.Columns {
-		c := g.cells(s, i)
-		if len(c.Pieces) == 0 || t.partitionOf(s.index.base) == nil {
-			continue
-		}
-		grew, err := s.add(t.prove(g, s.partition, c))
-		if grew && err == nil {
-			t.noteField(c.Field)
-			err = t.checkSize()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *Tally) noteField(name string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.fields[name] {
-		t.fields[name] = true
-		t.fieldCount.Add(1)
-		t.nameBytes.Add(int64(len(name)))
 	}
 }
 
@@ -336,23 +261,13 @@ func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading
 	return reader.Each(ctx, request, func(decoded *reading.Group) error {
 		g := t.newGroup(decoded)
 		defer g.release()
-		if err := t.lookUp(g); err != nil {
-			return err
+		for i := range g.sections {
+			if err := g.lookUp.assign(&g.sections[i], t.checkSize); err != nil {
+				return err
+			}
 		}
 		return visit(g)
 	})
-}
-
-// lookUp gives each of a group's pieces its slot. It checks the size as it goes: a row group's series, spelled
-// out, can be thousands of times its size.
-func (t *Tally) lookUp(g *group) error {
-	cohort := sync.OnceValue(func() uint8 { return uint8(t.cohorts.Add(1)) })
-	for i := range g.sections {
-		if err := g.sections[i].index.lookUp(g, &g.sections[i], cohort, t.checkSize); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (t *Tally) size() int64 {
@@ -368,11 +283,20 @@ func (t *Tally) Size() int64 {
 	const groupBytes = 400 // with its file
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.size() + t.doubted.Load()*cellBytes + int64(len(t.counted))*groupBytes + t.recent.bytes
+	return t.size() + t.doubted.Load()*cellBytes + int64(len(t.counted))*groupBytes
 }
 
-// Series returns a slot's. The totals may call it.
-func (t *Tally) Series(slot uint32) points.Series { return t.partitionOf(slot).index.seriesOf(slot) }
+// Series returns that of a slot of a tally from New. Only its totals may call it.
+func (t *Tally) Series(slot uint32) points.Series {
+	if t.named == nil || slot >= t.named.length {
+		t.named = t.namesOf(t.parts[0].Load())
+	}
+	return points.Series(t.named.appendSeries(make([]byte, 0, 128), slot))
+}
+
+func (t *Tally) namesOf(p *partition) *slotNames {
+	return p.index.names(windowOf(t.Span.Min, t.Window).Min)
+}
 
 // Hide spoils the slots that the deletes may touch. It returns the stripes in which those are so many that it
 // is quicker to count them afresh.
@@ -406,13 +330,14 @@ func (c *Config) StripesHiddenBy(d model.Delete) StripeSet {
 
 func (t *Tally) hideIn(p *partition, hider *reading.Hider) (hidden uint32) {
 	names := t.namesOf(p)
-	for slot := names.base; slot < names.base+uint32(len(names.extents)); slot++ {
-		series, start := names.at(slot)
+	var series []byte
+	for slot := range names.length {
+		series = names.appendSeries(series[:0], slot)
 		window := t.Span
 		if t.Window > 0 {
-			window = model.Span{Min: start, Max: points.WindowEnd(start, t.Window)}
+			window = windowOf(names.start(slot), t.Window)
 		}
-		if p.stateOf(slot) != spoiled && hider.Touches(series, window) {
+		if p.stateOf(slot) != spoiled && hider.Touches(points.Series(series), window) {
 			p.spoil(slot)
 			hidden++
 		}
@@ -423,10 +348,8 @@ func (t *Tally) hideIn(p *partition, hider *reading.Hider) (hidden uint32) {
 // Spoiled returns, in order, the slots whose totals are wrong.
 func (t *Tally) Spoiled() (slots []uint32) {
 	for p := range t.partitions() {
-		for i, s := range p.states {
-			if s == spoiled {
-				slots = append(slots, p.index.base+uint32(i))
-			}
+		for _, slot := range p.spoiled() {
+			slots = append(slots, p.base()+slot)
 		}
 	}
 	return slots

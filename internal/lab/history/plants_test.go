@@ -36,7 +36,7 @@ var plants = []plant{
 		{"internal/maintenance/fold.go", "f.current.Store(new(", "f.task.Budget.Files = int(f.Replica.View().Position().Term)\nf.current.Store(new("},
 	}},
 	{"a rollup keeps the first value that it is given", "for the first and last", []edit{
-		{"engine/internal/tally/ends.go", "first && c.Times[from] <= e.times[i]", "first && e.kinds[i] == 0"},
+		{"engine/internal/tally/ends.go", "c.Times[cell] <= first.time", "r.firstKind == 0"},
 	}},
 	{"a rollup keeps no first or last value", "shows no first and last", []edit{
 		{"engine/internal/host/host.go", "EndsLevel = 5", "EndsLevel = 6"},
