@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp/syntax"
+	"slices"
 	"strings"
 
 	"github.com/influxdata/influxql"
@@ -15,9 +16,11 @@ import (
 // filter is a level's condition for the sources in which its names have the same kinds.
 type filter struct {
 	// expr says of each name whether it is a tag or a field.
-	expr   influxql.Expr
-	fields []string
-	test   pointTest
+	expr influxql.Expr
+	// onVectors is set if the planner tests the fields, and gives only the rows that pass. Otherwise test looks at these fields in each row.
+	onVectors *vectorTest
+	fields    []string
+	test      pointTest
 }
 
 func (s *selection) addFilters(l *level) error {
@@ -62,11 +65,21 @@ func (l *level) filterFor(from *source, m matcher) *filter {
 		}
 	})
 	f.expr = withAbsentTagsUnequal(f.expr)
-	for _, ref := range fieldsIn(f.expr) {
-		f.fields = append(f.fields, ref.Val)
+	refs := fieldsIn(f.expr)
+	// What a name that is also a tag stands for depends on all of a series' points.
+	if len(refs) > 0 && from.inner == nil && !slices.ContainsFunc(refs, func(ref *influxql.VarRef) bool { return ref.Type == fieldOrTag }) {
+		f.onVectors = newVectorTest(f.expr)
+	} else {
+		f.fields, f.test = namesOfFields(f.expr), newPointTest(f.expr, m)
 	}
-	f.fields, f.test = union(f.fields), newPointTest(f.expr, m)
 	return f
+}
+
+func namesOfFields(expr influxql.Expr) (all []string) {
+	for _, ref := range fieldsIn(expr) {
+		all = append(all, ref.Val)
+	}
+	return union(all)
 }
 
 // resolve says whether a name is a tag or a field of a source. The other sources decide that only for a name which it lacks.

@@ -45,16 +45,23 @@ func (r *read) kindsRead() names.Schema {
 	read := names.Schema{}
 	for _, m := range r.members {
 		for field, some := range m.points {
-			kinds := read[field]
-			for i := range some {
-				if some[i].Kind != 0 {
-					kinds = kinds.With(some[i].Kind)
-				}
-			}
-			read[field] = kinds
+			read[field] |= kindsIn(some)
 		}
 	}
 	return read
+}
+
+func kindsIn(l *points.List) (kinds names.Kinds) {
+	each := l.Kinds
+	if len(each) == 0 {
+		each = []points.Kind{l.Kind}
+	}
+	for _, kind := range each {
+		if kind != 0 {
+			kinds = kinds.With(kind)
+		}
+	}
+	return kinds
 }
 
 // kindsUsedBy is given those of the raw points of the input's field. Only a field of several kinds needs a further pass over them.

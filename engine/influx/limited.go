@@ -65,17 +65,20 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 }
 
 // extend adds points that are all later than the member's, or else all earlier. It takes them over, since they were charged once.
-func (m *member) extend(fields map[string][]points.Point, later bool) {
+func (m *member) extend(fields points.Lists, later bool) {
 	if m.points == nil {
-		m.points = fields
-		return
+		m.points = points.Lists{}
 	}
 	defer clear(fields)
 	for field, some := range fields {
-		if later {
-			m.points[field] = slices.Concat(m.points[field], some)
-		} else {
-			m.points[field] = slices.Concat(some, m.points[field])
+		switch held := m.points[field]; {
+		case held == nil:
+			m.points[field] = some
+		case later:
+			held.Append(some)
+		default:
+			some.Append(held)
+			m.points[field] = some
 		}
 	}
 }

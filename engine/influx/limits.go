@@ -32,10 +32,9 @@ const (
 	nameBytes   = 96
 	inputBytes  = 1024
 	seriesBytes = 768
-	// These are that of a member while it is read, of a sample in a list that grows, of a point, and of a bare value.
+	// These are that of a member while it is read, of a sample in a list that grows, and of a bare value.
 	cursorBytes    = 256
 	heldPointBytes = 160
-	pointBytes     = 40
 	valueBytes     = 32
 	// rowBytes is that of one step's summary in a map.
 	rowBytes = 320

@@ -41,7 +41,7 @@ type member struct {
 	series points.Series
 	// tags include those of the read's scope. For a table's series they are set when the groups are made.
 	tags   eval.Tags
-	points map[string][]points.Point
+	points points.Lists
 	rows   query.Fields
 	// extremes holds when each minimum and maximum was first reached, if the answer shows that.
 	extremes map[extreme]int64
@@ -81,16 +81,14 @@ func (r *read) fields() []string {
 // listBytes returns the memory of its points, without their strings.
 func (m *member) listBytes() (bytes int) {
 	for _, some := range m.points {
-		bytes += nameBytes + cap(some)*pointBytes
+		bytes += some.Bytes()
 	}
 	return bytes
 }
 
 func (m *member) textBytes() (bytes int) {
 	for _, some := range m.points {
-		for i := range some {
-			bytes += len(some[i].Text)
-		}
+		bytes += some.TextBytes()
 	}
 	return bytes
 }
@@ -98,8 +96,8 @@ func (m *member) textBytes() (bytes int) {
 func (m *member) firstTime() int64 {
 	first := int64(math.MaxInt64)
 	for _, some := range m.points {
-		if len(some) > 0 {
-			first = min(first, some[0].Time)
+		if some.Len() > 0 {
+			first = min(first, some.Times[0])
 		}
 	}
 	for _, field := range m.rows {
@@ -136,6 +134,8 @@ func (s *selection) run(ctx context.Context, r *read) error {
 	switch in := r.inputs[0]; {
 	case err != nil || len(selector.Fields) == 0 || selector.Span.Min > selector.Span.Max:
 		return err
+	case in.aggregated && selector.Filter != nil:
+		return s.aggregatePassing(ctx, r, selector)
 	case in.aggregated:
 		return s.aggregate(ctx, r, selector)
 	case in.rowsWanted > 0:
@@ -144,7 +144,19 @@ func (s *selection) run(ctx context.Context, r *read) error {
 	return s.readPoints(ctx, r, selector)
 }
 
-// readPoints keeps only the memory that the points take in the end, which is about half of what reading them does.
+// aggregatePassing takes the points themselves where they make more rows than the planner may hold.
+func (s *selection) aggregatePassing(ctx context.Context, r *read, selector query.Selector) error {
+	if err := s.aggregate(ctx, r, selector); !query.IsTooLarge(err) {
+		return err
+	}
+	r.members = nil
+	for _, in := range r.inputs {
+		in.aggregated = false
+	}
+	return s.readPoints(ctx, r, selector)
+}
+
+// readPoints hands the points' memory to the meter, so that a subquery's rows can take it over.
 func (s *selection) readPoints(ctx context.Context, r *read, selector query.Selector) error {
 	found, err := func() ([]query.SeriesPoints, error) {
 		release := s.snapshot.Mark()
@@ -189,7 +201,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 }
 
 func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, error) {
-	selector := query.Selector{Table: r.table, Span: r.span, Fields: r.fields()}
+	selector := query.Selector{Table: r.table, Span: r.span, Fields: r.fields(), Filter: r.filter.onVectors.in(r.table)}
 	c := newCondition(r.table, r.filter.expr)
 	if c.onTags != nil {
 		selector.Tags, selector.Match, selector.MatchKey = pinnedTags(c.onTags), c.admits, c.onTags.String()

@@ -27,8 +27,10 @@ type column struct {
 	field bool
 	// tag, if it has a kind, stands in for the field in a row that lacks it.
 	tag points.Point
-	// left holds the points that the cursor has yet to reach, and cast is the type that the statement gives them, if any.
-	left []points.Point
+	// list has the field's points, and next is the position of the one that the cursor reaches next.
+	list *points.List
+	next int
+	// cast is the type that the statement gives them, if any.
 	cast influxql.DataType
 }
 
@@ -49,10 +51,15 @@ type pointTest struct {
 
 // newPointTest returns an empty test for a condition that only names tags, since the read has applied that.
 func newPointTest(condition influxql.Expr, m matcher) (t pointTest) {
-	if len(fieldsIn(condition)) == 0 {
-		return t
+	if len(fieldsIn(condition)) > 0 {
+		t = numberedTest(condition)
+		t.matcher = m
 	}
-	t.expr, t.matcher = withMatchesAsCalls(condition), m
+	return t
+}
+
+func numberedTest(condition influxql.Expr) pointTest {
+	t := pointTest{expr: withMatchesAsCalls(condition)}
 	influxql.WalkFunc(t.expr, func(n influxql.Node) {
 		if ref, ok := n.(*influxql.VarRef); ok {
 			t.refs = append(t.refs, *ref)
@@ -62,64 +69,77 @@ func newPointTest(condition influxql.Expr, m matcher) (t pointTest) {
 	return t
 }
 
-func newRowCursor(table string, series points.Series, fields map[string][]points.Point, in *input) *rowCursor {
-	c := &rowCursor{matcher: in.filter.test.matcher, ascending: in.ascending, in: in}
-	add := func(refs ...influxql.VarRef) {
-		for _, ref := range refs {
-			col := column{field: isField(&ref)}
-			if !col.field {
-				col.value = points.Point{Kind: points.Text, Text: seriesTags{table: table, series: series}.tag(ref.Val)}
-			} else if col.left = fields[ref.Val]; isCast(ref.Type) {
-				col.cast = ref.Type
-			} else if tag := series.Tag(ref.Val); ref.Type == fieldOrTag && (tag != "" || len(col.left) == 0) {
-				col.tag = points.Point{Kind: points.Text, Text: tag}
-			}
-			c.columns = append(c.columns, col)
-		}
-	}
+func newRowCursor(table string, series points.Series, fields points.Lists, in *input) *rowCursor {
+	c := &rowCursor{matcher: in.filter.test.matcher, ascending: in.ascending, in: in, columns: make([]column, 0, in.width())}
 	if in.field != nil {
-		add(*in.field)
+		c.addColumns(table, series, fields, *in.field)
 	}
-	add(in.aux...)
+	c.addColumns(table, series, fields, in.aux...)
 	c.selected = len(c.columns)
-	add(in.filter.test.refs...)
+	c.addColumns(table, series, fields, in.filter.test.refs...)
 	return c
+}
+
+func (c *rowCursor) addColumns(table string, series points.Series, fields points.Lists, refs ...influxql.VarRef) {
+	for _, ref := range refs {
+		col := column{field: isField(&ref)}
+		if !col.field {
+			col.value = points.Point{Kind: points.Text, Text: seriesTags{table: table, series: series}.tag(ref.Val)}
+		} else if col.list = fields[ref.Val]; isCast(ref.Type) {
+			col.cast = ref.Type
+		} else if ref.Type == fieldOrTag && (series.Tag(ref.Val) != "" || col.list.Len() == 0) {
+			col.tag = points.Point{Kind: points.Text, Text: series.Tag(ref.Val)}
+		}
+		if !c.ascending {
+			col.next = col.list.Len() - 1
+		}
+		c.columns = append(c.columns, col)
+	}
 }
 
 // advance moves to the next time at which any of the fields has a point.
 func (c *rowCursor) advance() (found bool) {
 	for i := range c.columns {
-		if p := c.head(i); p != nil && (!found || p.Time < c.time == c.ascending) {
-			c.time, found = p.Time, true
+		if at, more := c.columns[i].nextTime(); more && (!found || at < c.time == c.ascending) {
+			c.time, found = at, true
 		}
 	}
-	for i := range c.columns {
-		switch col, p := &c.columns[i], c.head(i); {
-		case !col.field:
-		case p == nil || p.Time != c.time:
-			col.value.Kind = 0
-		default:
-			if col.value = *p; col.cast != influxql.Unknown {
-				col.value = cast(*p, col.cast)
-			}
-			if c.ascending {
-				col.left = col.left[1:]
-			} else {
-				col.left = col.left[:len(col.left)-1]
-			}
-		}
-	}
+	c.moveTo(c.time)
 	return found
 }
 
-func (c *rowCursor) head(column int) *points.Point {
-	switch left := c.columns[column].left; {
-	case len(left) == 0:
-		return nil
-	case c.ascending:
-		return &left[0]
-	default:
-		return &left[len(left)-1]
+// moveTo goes to the next row, whose time must pass over no point. It reports whether any value differs from the one before.
+func (c *rowCursor) moveTo(row int64) (changed bool) {
+	for i := range c.columns {
+		col := &c.columns[i]
+		before := col.value
+		switch at, more := col.nextTime(); {
+		case !col.field:
+		case !more || at != row:
+			col.value.Kind = 0
+		case c.ascending:
+			col.take()
+			col.next++
+		default:
+			col.take()
+			col.next--
+		}
+		changed = changed || col.value.Kind != before.Kind || col.value.Bits != before.Bits || col.value.Text != before.Text
+	}
+	return changed
+}
+
+func (c *column) nextTime() (at int64, more bool) {
+	if c.next < 0 || c.next >= c.list.Len() {
+		return 0, false
+	}
+	return c.list.Times[c.next], true
+}
+
+// take makes the next point the value.
+func (c *column) take() {
+	if c.value = c.list.At(c.next); c.cast != influxql.Unknown {
+		c.value = cast(c.value, c.cast)
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *selection) readSubquery(ctx context.Context, r *read) error {
 	slices.Reverse(r.members)
 	for _, m := range r.members { // A table's points are in order of time.
 		for _, some := range m.points {
-			slices.Reverse(some)
+			some.Reverse()
 		}
 	}
 	return nil
@@ -53,7 +53,7 @@ type subquerySink struct {
 }
 
 func (s *subquerySink) beginSeries(table string, tags eval.Tags) {
-	s.member = &member{read: s.read, table: table, tags: tags, points: make(map[string][]points.Point, len(s.fields))}
+	s.member = &member{read: s.read, table: table, tags: tags, points: make(points.Lists, len(s.fields))}
 	s.read.members, s.full = append(s.read.members, s.member), false
 }
 
@@ -70,12 +70,14 @@ func (s *subquerySink) addRow(at int64, values []any) error {
 		p.Time = at
 		list := s.member.points[name]
 		if list == nil {
-			grown += nameBytes
+			list = &points.List{}
+			s.member.points[name] = list
+		} else {
+			grown -= list.Bytes()
 		}
-		room := cap(list)
-		list = append(list, p)
-		grown += (cap(list) - room) * pointBytes
-		s.member.points[name], s.full = list, len(list) >= longList && len(list) == cap(list)
+		list.Add(p)
+		grown += list.Bytes()
+		s.full = list.Len() >= longList && list.Len() == cap(list.Times)
 	}
 	return s.meter.hold(grown)
 }

@@ -241,17 +241,21 @@ func (a *aggregate) rowOf(l *line, at int64) (*Row, error) {
 // rowBytes is charged for each row of a slice, and again for each of the answer.
 const rowBytes = 640
 
+const fewerRows = "narrow the time range, raise every, or group by less"
+
+var errTooManyRows = model.Refuse(model.Invalid, "the answer has over %d rows: %s", maxQueryRows, fewerRows)
+
 // addRow counts a row of a line, before it is made.
 func (a *aggregate) addRow(l *line) error {
-	const tagsBytes, advice = 512, "narrow the time range, raise every, or group by less"
+	const tagsBytes = 512
 	if a.rows++; a.rows > maxQueryRows {
-		return model.Refuse(model.Invalid, "the answer has over %d rows: %s", maxQueryRows, advice)
+		return errTooManyRows
 	}
 	memory := rowBytes
 	if len(l.rows) == 0 {
 		memory += tagsBytes + l.tagBytes
 	}
-	return a.grow(memory, l.tagBytes, advice)
+	return a.grow(memory, l.tagBytes, fewerRows)
 }
 
 // all yields the rows in no order.

@@ -106,6 +106,9 @@ func (r *Row) Inexact(textsMatter bool) error {
 // Aggregate returns the groups in order of their tags. It reads each part of the range from the widest rollup
 // that can answer for it, and refuses the query unless that counts just its points.
 func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
+	if selector.Filter != nil {
+		return s.aggregateFiltered(ctx, selector, how)
+	}
 	tiers, err := s.tiers(ctx, selector.Table, selector.Span)
 	if err != nil {
 		return nil, err
@@ -178,19 +181,23 @@ func (s *Snapshot) readTexts(ctx context.Context, l listed, a *aggregate) error 
 	rowOf := func(series points.Series, field string, at int64) *Row {
 		return rows[end{points.Series(a.appendTags(nil, series)), field, at}]
 	}
-	found, err := collectPoints(ctx, l, s.Grow, func(series points.Series, field string, at int64) bool {
+	wants := func(series points.Series, field string, at int64) bool {
 		return times[at] && rowOf(series, field, at) != nil
-	})
-	for _, series := range found {
-		for field, candidates := range series.Fields {
-			for _, p := range candidates {
-				row := rowOf(series.Series, field, p.Time)
+	}
+	return s.eachSettled(ctx, l, wants, func(one SeriesPoints) error {
+		for field, candidates := range one.Fields {
+			for i := range candidates.Times {
+				p := candidates.At(i)
+				row := rowOf(one.Series, field, p.Time)
 				row.First.KeepFirst(p) // Any string is greater than the empty one that stood for it.
 				row.Last.KeepLast(p)
+				if err := s.Grow(int64(len(p.Text))); err != nil {
+					return err
+				}
 			}
 		}
-	}
-	return err
+		return nil
+	})
 }
 
 // aggregateOf returns model.ErrTooLarge only if the query can be given more memory.

@@ -201,15 +201,23 @@ func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate))
 		how.timelineBytes = e.timelineBytes()
 	}
 	return e.read(ctx, l, func(ctx context.Context, l listed) error {
-		rows, err := aggregateOf(ctx, l, how)
-		if err == nil {
-			err = e.readTexts(ctx, l, rows)
-		}
+		rows, err := e.rowsOf(ctx, l, how)
 		if err == nil {
 			keep(rows)
 		}
 		return err
 	})
+}
+
+func (e *execution) rowsOf(ctx context.Context, l listed, how shape) (*aggregate, error) {
+	if e.Filter != nil {
+		return e.scanFiltered(ctx, l, how)
+	}
+	rows, err := aggregateOf(ctx, l, how)
+	if err != nil {
+		return nil, err
+	}
+	return rows, e.readTexts(ctx, l, rows)
 }
 
 func (e *execution) selection(leg Leg) reading.Selection {

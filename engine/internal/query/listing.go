@@ -87,6 +87,8 @@ func listedBytes(file *model.File, lists *model.DeleteLists) int64 {
 	return int64(listedFileBytes + lists.Share(file)*pendingDeleteBytes + len(file.Expired)*expiredSpanBytes)
 }
 
+var errTooManyFiles = model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+
 // bearsOn reports whether a query that has so many files already must read another. It refuses one that it cannot.
 func bearsOn(file *model.File, selection *reading.Selection, already int) (bool, error) {
 	switch {
@@ -97,7 +99,7 @@ func bearsOn(file *model.File, selection *reading.Selection, already int) (bool,
 	case !selection.MayPick(file):
 		return false, nil
 	case already == maxQueryFiles:
-		return false, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		return false, errTooManyFiles
 	}
 	return true, nil
 }

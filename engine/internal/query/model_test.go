@@ -54,6 +54,7 @@ func TestAggregatesAgreeWithAMapOfPoints(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twin{fakeNode: newFakeNode(), points: map[pointKey]Point{}, undo: func() {}}
 		w.AtLevel = rapid.IntRange(4, 5).Draw(t, "level")
+		w.Queries.partPoints = rapid.SampledFrom([]int{1, 5, 1000}).Draw(t, "points in a part")
 		for range 3 {
 			w.panels = append(w.panels, drawPanel(t))
 		}
@@ -77,7 +78,20 @@ func drawPanel(t *rapid.T) (p panel) {
 	p.Step.Every = time.Second * rapid.SampledFrom([]time.Duration{0, 20, 4, 3}).Draw(t, "every")
 	p.Step.Offset = time.Second * rapid.SampledFrom([]time.Duration{0, 0, 2}).Draw(t, "offset")
 	p.Needs = rapid.SampledFrom([]Needs{Sums, Totals, Last, First, Sums | First | Last}).Draw(t, "needs")
+	p.Filter = rapid.SampledFrom([]*Filter{nil, nil, having("f", points.Float), having("g", points.Text), having("g", points.Integer)}).Draw(t, "filter")
 	return p
+}
+
+// having returns a filter of the rows in which a field has a kind. An overwrite often changes that.
+func having(field string, kind points.Kind) *Filter {
+	test := func(_ context.Context, one SeriesPoints, rows []int64, pass []bool) {
+		clear(pass)
+		for i := range one.Fields[field].Len() {
+			p := one.Fields[field].At(i)
+			pass[slices.Index(rows, p.Time)] = p.Kind == kind
+		}
+	}
+	return &Filter{Fields: []string{field}, Test: test, Key: fmt.Sprint(field, kind)}
 }
 
 // editPanel changes one thing, so that a cache whose key lacked it would answer for the old panel.
@@ -85,7 +99,7 @@ func (w *twin) editPanel(t *rapid.T) {
 	p, other := &w.panels[0], drawPanel(t)
 	rapid.SampledFrom([]func(){
 		func() { p.Span = other.Span }, func() { p.Fields = other.Fields }, func() { p.Tags = other.Tags },
-		func() { p.Match, p.MatchKey = other.Match, other.MatchKey },
+		func() { p.Match, p.MatchKey = other.Match, other.MatchKey }, func() { p.Filter = other.Filter },
 		func() { p.GroupBy = other.GroupBy }, func() { p.Step = other.Step }, func() { p.Needs = other.Needs },
 	}).Draw(t, "edit")()
 }
@@ -192,6 +206,7 @@ func (w *twin) hideExpired(table string) {
 
 func (w *twin) check(t *rapid.T) {
 	for _, p := range w.panels {
+		w.checkPoints(t, p.Selector)
 		got, err := ask(t, w.Queries, p)
 		uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
 		cuts := func(edge int64) bool {
@@ -199,7 +214,7 @@ func (w *twin) check(t *rapid.T) {
 			window.Span = points.Window(edge, 2*time.Second)
 			return edge < w.expired && edge != window.Span.Min && len(w.expect(window)) > 0
 		}
-		mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
+		mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Filter != nil || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
 		if model.ReasonOf(err) == Expired && mayRefuse {
 			continue
 		}
@@ -207,6 +222,50 @@ func (w *twin) check(t *rapid.T) {
 			t.Fatalf("the answer differs for %+v: %v\n     got %v\nuncached %v\n    want %v", p, err, got, uncached, want)
 		}
 	}
+}
+
+func (w *twin) checkPoints(t *rapid.T, selector Selector) {
+	snapshot, err := w.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	found, err := snapshot.Points(t.Context(), selector)
+	if model.ReasonOf(err) == Expired && selector.Span.Min < w.expired {
+		return
+	}
+	got, want := map[pointKey]Point{}, w.selected(selector)
+	for _, one := range found {
+		for field, list := range one.Fields {
+			for i, at := range list.Times {
+				if i > 0 && at <= list.Times[i-1] {
+					t.Fatalf("the times of %q do not rise: %v", one.Series, list.Times)
+				}
+				got[pointKey{one.Series.Tag("a"), one.Series.Tag("b"), field, at}] = list.At(i)
+			}
+		}
+	}
+	if err != nil || !maps.Equal(got, want) {
+		t.Fatalf("the answer differs for the points of %+v: %v\n got %v\nwant %v", selector, err, got, want)
+	}
+}
+
+func (w *twin) selected(s Selector) map[pointKey]Point {
+	all := map[pointKey]Point{}
+	for key, point := range w.points {
+		if !s.Span.Holds(key.time) || !slices.Contains(s.Fields, key.field) || key.b == s.MatchKey || s.Tags != nil && !slices.Contains(s.Tags["a"], key.a) {
+			continue
+		}
+		if s.Filter != nil {
+			tested := pointKey{key.a, key.b, s.Filter.Fields[0], key.time}
+			if fmt.Sprint(tested.field, w.points[tested].Kind) != s.Filter.Key {
+				continue
+			}
+		}
+		point.Time = key.time
+		all[key] = point
+	}
+	return all
 }
 
 // outcome is the parts of a row that a panel needs.
@@ -252,11 +311,8 @@ func ask(t *rapid.T, service *Service, p panel) (map[pointKey]outcome, error) {
 
 func (w *twin) expect(p panel) map[pointKey]outcome {
 	rows := map[pointKey]*Row{}
-	for key, point := range w.points {
-		if !p.Span.Holds(key.time) || !slices.Contains(p.Fields, key.field) || key.b == p.MatchKey || p.Tags != nil && !slices.Contains(p.Tags["a"], key.a) {
-			continue
-		}
-		point.Time, key.time = key.time, p.Step.Of(key.time).Min
+	for key, point := range w.selected(p.Selector) {
+		key.time = p.Step.Of(key.time).Min
 		if !slices.Contains(p.GroupBy, "a") {
 			key.a = ""
 		}

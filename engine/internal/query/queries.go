@@ -37,6 +37,8 @@ const (
 	roomyQueryBytes = 64 << 20
 	// A scan of a rollup keeps nothing for a series, so it needs only the start of its answer.
 	scanBytes = answerStep
+	// A point takes up to 48 bytes while it is gathered, so a part takes up to a sixteenth of the queries' memory.
+	memoryPerPartPoint = 768
 	// A small query is sure of leastAheadBytes for what it fetches ahead, and takes more as it goes, if there is room.
 	leastAheadBytes, queryAheadBytes = 1 << 20, 32 << 20
 )
@@ -65,6 +67,8 @@ type Service struct {
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 	habits       habits
+	// partPoints is the most points that one of some Parts may hold.
+	partPoints int
 }
 
 // New returns a service with an empty cache.
@@ -74,7 +78,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		admitted: semaphore.NewWeighted(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
-		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2),
+		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), partPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
 }
 

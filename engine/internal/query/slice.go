@@ -59,7 +59,7 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 			return []slice{{Leg: leg, files: files, kind: wholeSlice}}, nil
 		}
 		// A query of a few series reads little of each file, and has few viewers to share that with.
-		if leg.Grain > 1 || hasWindows(files) || len(files) == 0 || len(e.Tags) > 0 || !e.cacheable() {
+		if leg.Grain > 1 || hasWindows(files) || len(files) == 0 || len(e.Tags) > 0 || e.Filter != nil || !e.cacheable() {
 			return e.divide(leg, files), nil
 		}
 		return e.divideRaw(leg, files), nil
@@ -137,7 +137,7 @@ func (e *execution) divide(leg Leg, files []*model.File) (parts []slice) {
 
 // question spells all that a result depends on, but for its span and its files.
 func (e *execution) question(leg Leg, kind sliceKind) []byte {
-	return fmt.Appendf(nil, "%d %q %q %q %q %d %d %q %d %t %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.GroupBy,
+	return fmt.Appendf(nil, "%d %q %q %q %q %q %d %d %q %d %t %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.filterKey(), e.GroupBy,
 		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, e.SkipsTexts, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
 }
 

@@ -41,12 +41,14 @@ type Selector struct {
 	Match func(context.Context, points.Series) bool
 	// MatchKey stands for Match in the cache, so two functions with one key must agree. Without it no result is cached.
 	MatchKey string
+	// Filter, if set, must accept a point's row too. Fields must then be in order.
+	Filter *Filter
 	// rehearses is as in a reading.Selection.
 	rehearses bool
 }
 
 func (s *Selector) within(span model.Span) reading.Selection {
-	return reading.Selection{Span: span, Tags: s.Tags, Match: s.Match, Rehearses: s.rehearses, Projection: parquetfile.Projection{Fields: s.Fields}}
+	return reading.Selection{Span: span, Tags: s.Tags, Match: s.Match, Rehearses: s.rehearses, Projection: parquetfile.Projection{Fields: s.fieldsToRead()}}
 }
 
 // Snapshot admits a request, and holds a state that is as fresh as demanded. The caller must close it.

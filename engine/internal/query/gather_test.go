@@ -11,14 +11,21 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// listedWrite returns all of the one file that some lines make.
-func listedWrite(t *testing.T, lines string) listed {
+// gatheringAll returns a gatherer, and all of the one file that some lines make.
+func gatheringAll(t *testing.T, lines string) (*gatherer, listed) {
 	n := newFakeNode()
 	n.MustWrite(t, lines)
 	l := listed{files: []*model.File{&n.Files[0]}, reader: reading.NewReader(n.Budget, model.QueryWork, n, queryAheadBytes)}
 	l.selection.Span = model.AllTime()
-	return l
+	g := (&Snapshot{service: n.Queries}).newGatherer(false)
+	t.Cleanup(g.release)
+	return g, l
 }
+
+// full is a reservation that cannot grow.
+type full struct{ model.Reservation }
+
+func (full) Grow(int64) bool { return false }
 
 func TestPointsAreChargedBeforeAWholeRowGroupIsCopied(t *testing.T) {
 	t.Parallel()
@@ -26,12 +33,13 @@ func TestPointsAreChargedBeforeAWholeRowGroupIsCopied(t *testing.T) {
 	for i := range 5000 {
 		fmt.Fprintf(&lines, "m f=%q %d\n", strings.Repeat("x", 1000), i)
 	}
-	l := listedWrite(t, lines.String())
-	var copied int64
-	_, err := collectPoints(t.Context(), l, func(bytes int64) error {
-		copied += bytes
-		return errNoRoom
-	}, nil)
+	g, l := gatheringAll(t, lines.String())
+	g.memory.held = full{g.memory.held}
+	_, err := g.gather(t.Context(), l)
+	copied := 0
+	for _, c := range g.series[""] {
+		copied += c.TextBytes()
+	}
 	if !errors.Is(err, errNoRoom) || copied > 2*answerStep {
 		t.Errorf("with no room, it copied %d bytes: %v", copied, err)
 	}
@@ -47,11 +55,9 @@ func TestThePointsOfWideSeriesAreChargedForWhatTheyHold(t *testing.T) {
 		}
 		lines.WriteString(" 1\n")
 	}
-	var charged int64
-	found, err := collectPoints(t.Context(), listedWrite(t, lines.String()), func(bytes int64) error {
-		charged += bytes
-		return nil
-	}, nil)
+	g, l := gatheringAll(t, lines.String())
+	found, err := g.gather(t.Context(), l)
+	charged := min(g.memory.memory, bytesOfPoints(found))
 	alive := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC() // Two collections empty the pools.

@@ -1,0 +1,222 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+)
+
+// Filter is a condition on the fields of a row, which is the points of one series at one time. It is tested once
+// overwrites are settled, since a value that was replaced must neither pass nor hide its successor.
+type Filter struct {
+	// Fields are those that it looks at, in order.
+	Fields []string
+	// Test clears the marks of the rows that fail, given the rows' times. It is called from several goroutines
+	// at once, and may give any answer once its context has ended.
+	Test func(ctx context.Context, one SeriesPoints, rows []int64, pass []bool)
+	// Key stands for Test in the cache, so two functions with one key must agree.
+	Key string
+}
+
+// fieldsToRead returns the selected ones, and those that the filter looks at.
+func (s *Selector) fieldsToRead() []string {
+	if s.Filter == nil {
+		return s.Fields
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fields, s.Filter.Fields))))
+}
+
+func (s *Selector) filterKey() string {
+	if s.Filter == nil {
+		return ""
+	}
+	return s.Filter.Key
+}
+
+// sifter is the scratch for applying a filter.
+type sifter struct {
+	rows []int64
+	pass []bool
+}
+
+// sift leaves in a series' lists only the selected points that pass. The selector's fields must be in order.
+func (s *sifter) sift(ctx context.Context, selector *Selector, one SeriesPoints) {
+	s.rows = append(s.rows[:0], one.Fields.Rows()...)
+	s.pass = points.Resize(s.pass, len(s.rows))
+	for i := range s.pass {
+		s.pass[i] = true
+	}
+	selector.Filter.Test(ctx, one, s.rows, s.pass)
+	for field, list := range one.Fields {
+		if _, selected := slices.BinarySearch(selector.Fields, field); selected {
+			list.Keep(s.rows, s.pass)
+		} else {
+			list.Reset()
+		}
+	}
+}
+
+// aggregateFiltered reads only the raw table, since a window cannot be tested.
+func (s *Snapshot) aggregateFiltered(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
+	if err := s.checkUnexpired(ctx, selector); err != nil {
+		return nil, err
+	}
+	how.GroupBy = slices.Compact(slices.Sorted(slices.Values(how.GroupBy)))
+	how.Needs |= how.Optional
+	total, err := s.execute(ctx, selector, how, []Leg{{Table: selector.Table, Grain: 1, Span: selector.Span}})
+	if err != nil {
+		return nil, err
+	}
+	return total.result(), nil
+}
+
+// A run of rows is settled as it stands if it begins after all that came before it in its series, and no later run goes back to it.
+// That holds for nearly every series. So runs are tested and added as they are read, and memory does not grow with the points.
+// A series that proves otherwise is mingled. The files are then read again, and only such series are gathered.
+
+// filteredScan adds the points of a slice that pass a filter to an aggregate.
+type filteredScan struct {
+	*aggregate
+	selector *Selector
+	sifter
+	series  map[points.Series]*scannedSeries
+	memory  answerSize
+	mingled map[points.Series]bool
+
+	// The rest is scratch for the run in hand. Its lists are kept in spare.
+	fields, spare points.Lists
+	spelled       []byte
+	times         []int64
+}
+
+type scannedSeries struct {
+	series points.Series
+	// group is the spelling of its group, and last the latest time that was read.
+	group string
+	last  int64
+}
+
+func (e *execution) scanFiltered(ctx context.Context, l listed, how shape) (*aggregate, error) {
+	if hasWindows(l.files) {
+		return nil, refuseWindows(e.Table)
+	}
+	f := filteredScan{
+		selector: &e.Selector, memory: answerSize{held: e.service.memory.Empty()},
+		mingled: map[points.Series]bool{}, fields: points.Lists{}, spare: points.Lists{},
+	}
+	defer f.memory.held.Release()
+	if err := f.addRuns(ctx, l, how); err != nil || len(f.mingled) == 0 {
+		return f.aggregate, err
+	}
+	if err := f.addRuns(ctx, l.only(func(series points.Series) bool { return !f.mingled[series] }), how); err != nil {
+		return nil, err
+	}
+	mingled := l.only(func(series points.Series) bool { return f.mingled[series] })
+	return f.aggregate, e.eachSettled(ctx, mingled, nil, func(one SeriesPoints) error {
+		return f.addPassing(ctx, one, string(f.GroupOf(one.Series)))
+	})
+}
+
+// only narrows the listed points to those of some series.
+func (l listed) only(wanted func(points.Series) bool) listed {
+	wider := l.selection.Match
+	l.selection.Match = func(ctx context.Context, series points.Series) bool {
+		return wanted(series) && (wider == nil || wider(ctx, series))
+	}
+	return l
+}
+
+// addRuns begins the aggregate anew. That is right only if it finds no series mingled.
+func (f *filteredScan) addRuns(ctx context.Context, l listed, how shape) error {
+	f.aggregate, f.series, f.memory.memory = newAggregate(how, l.held), map[points.Series]*scannedSeries{}, 0
+	return l.inTurn(ctx, func(g *reading.Group) error {
+		for _, run := range g.Runs {
+			if err := f.addRun(ctx, g, run); err != nil {
+				return err
+			}
+		}
+		return context.Cause(ctx)
+	})
+}
+
+func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading.Run) error {
+	f.spelled = g.AppendSeries(f.spelled[:0], run.From)
+	s := f.series[points.Series(f.spelled)]
+	if s == nil {
+		s = &scannedSeries{series: points.Series(f.spelled)}
+		s.group, f.series[s.series] = string(f.GroupOf(s.series)), s
+		const entryBytes = 128
+		if f.memory.grow(entryBytes+len(s.series)+len(s.group), 0, "") != nil {
+			return errNoRoom
+		}
+	} else if g.Times[run.From] <= s.last {
+		f.mingled[s.series] = true
+	}
+	s.last = g.Times[run.To-1]
+	f.copyRun(g, run)
+	return f.addPassing(ctx, SeriesPoints{s.series, f.fields}, s.group)
+}
+
+// copyRun puts a run's cells in the fields.
+func (f *filteredScan) copyRun(g *reading.Group, run reading.Run) {
+	clear(f.fields)
+	for i := range g.Columns {
+		column := &g.Columns[i]
+		from, to := column.CellAt(run.From), column.CellAt(run.To)
+		if from == to {
+			continue
+		}
+		cells := cellsOf(g, column, from, to, &f.times)
+		if otherKind := f.fields[column.Field]; otherKind != nil {
+			otherKind.Append(&cells)
+			all := copies{List: *otherKind, versions: make([]uint64, otherKind.Len()), mingled: true}
+			f.fields[column.Field] = all.settled()
+			continue
+		}
+		list := f.spare[column.Field]
+		if list == nil {
+			list = &points.List{}
+			f.spare[column.Field] = list
+		}
+		list.Reset()
+		list.Append(&cells)
+		f.fields[column.Field] = list
+	}
+}
+
+func (f *filteredScan) addPassing(ctx context.Context, one SeriesPoints, group string) error {
+	f.sift(ctx, f.selector, one)
+	f.spelling = append(f.spelling[:0], group...)
+	for field, list := range one.Fields {
+		if err := f.addList(field, list); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addList takes points of the group in the spelling.
+func (a *aggregate) addList(field string, list *points.List) error {
+	if list.Len() > 0 && list.Kind != points.Text && len(list.Kinds) == 0 {
+		return a.addCells(a.spelledLine(field), list.Kind, list.Times, list.Bits)
+	}
+	for i := range list.Times {
+		p := list.At(i)
+		if p.Kind == points.Text && a.SkipsTexts {
+			continue
+		}
+		l := a.spelledLine(field)
+		if err := a.addCells(l, p.Kind, list.Times[i:i+1], list.Bits[i:i+1]); err != nil {
+			return err
+		}
+		if p.Kind == points.Text && a.Needs&(First|Last) != 0 {
+			p.Text = strings.Clone(p.Text)
+			l.rows[l.recent].First.KeepFirst(p) // Any string is greater than the empty one that stood for it.
+			l.rows[l.recent].Last.KeepLast(p)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// seriesBytes is the memory of a series, apart from its tags and its lists.
+	seriesBytes = 512
+	// copyBytes is that of a number with its time and its version.
+	copyBytes = 24
+)
+
+// wanting picks points before their overwrites are settled, and so cannot go by their values.
+type wanting func(series points.Series, field string, at int64) bool
+
+// gatherer copies the visible cells of files into a list for each field of each series, and then settles which write of a point counts.
+type gatherer struct {
+	service *Service
+	// divisible is set if it should give up once it has more than a part may hold.
+	divisible bool
+	wants     wanting
+
+	series map[points.Series]map[string]*copies
+	// weight counts the points, with their strings.
+	weight   int
+	memory   answerSize
+	spelling []byte
+	times    []int64
+}
+
+// copies holds the writes of one field of a series as they were read. Of those of one time, the highest version is the point.
+type copies struct {
+	points.List
+	versions []uint64
+	// mingled is set unless the times rise.
+	mingled bool
+}
+
+func (s *Snapshot) newGatherer(divisible bool) *gatherer {
+	return &gatherer{
+		service: s.service, divisible: divisible,
+		series: map[points.Series]map[string]*copies{}, memory: answerSize{held: s.service.memory.Empty()},
+	}
+}
+
+// release gives back the memory of the points.
+func (g *gatherer) release() { g.memory.held.Release() }
+
+func (g *gatherer) load() float64 { return float64(g.weight) / float64(g.service.partPoints) }
+
+func weightOf(l *points.List) int { return l.Len() + l.TextBytes()/copyBytes }
+
+// gather returns the points in order of series.
+func (g *gatherer) gather(ctx context.Context, l listed) ([]SeriesPoints, error) {
+	l.files = byStart(l.files) // Most lists then need no sorting.
+	err := l.inTurn(ctx, func(group *reading.Group) error { return g.add(group, l.files[group.File].Index) })
+	if err != nil {
+		return nil, err
+	}
+	return cores.Do(ctx, g.service.cores, func() ([]SeriesPoints, error) {
+		found := make([]SeriesPoints, 0, len(g.series))
+		for _, series := range slices.Sorted(maps.Keys(g.series)) {
+			fields := make(points.Lists, len(g.series[series]))
+			for field, c := range g.series[series] {
+				fields[field] = c.settled()
+			}
+			found = append(found, SeriesPoints{series, fields})
+			delete(g.series, series)
+		}
+		return found, context.Cause(ctx)
+	})
+}
+
+func byStart(files []*model.File) []*model.File {
+	return slices.SortedStableFunc(slices.Values(files), func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+}
+
+// add takes a row group, whose rows have the given version unless they carry their own.
+func (g *gatherer) add(group *reading.Group, version uint64) error {
+	for _, run := range group.Runs {
+		g.spelling = group.AppendSeries(g.spelling[:0], run.From)
+		for i := range group.Columns {
+			column := &group.Columns[i]
+			from, to := column.CellAt(run.From), column.CellAt(run.To)
+			if err := g.addWanted(group, column, from, to, version); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *gatherer) addWanted(group *reading.Group, column *points.Column, from, to int, version uint64) error {
+	if g.wants == nil {
+		return g.addCells(group, column, from, to, version)
+	}
+	series := points.Series(g.spelling)
+	for cell := from; cell < to; cell++ {
+		if !g.wants(series, column.Field, group.Times[column.Row(cell)]) {
+			continue
+		}
+		if err := g.addCells(group, column, cell, cell+1, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addCells takes cells of the series in the spelling.
+func (g *gatherer) addCells(group *reading.Group, column *points.Column, from, to int, version uint64) error {
+	if from == to {
+		return nil
+	}
+	cells := cellsOf(group, column, from, to, &g.times)
+	g.weight += weightOf(&cells)
+	if g.divisible && g.weight > g.service.partPoints {
+		return errPartTooLarge
+	}
+	if err := g.charge(cells.TextBytes()); err != nil { // The texts of a dictionary may come to a thousand times their row group.
+		return err
+	}
+	c, before := g.copiesOf(column.Field)
+	held := c.Len()
+	c.mingled = c.mingled || held > 0 && cells.Times[0] <= c.Times[held-1]
+	c.Append(&cells)
+	for i := held; i < len(c.Texts); i++ {
+		c.Texts[i] = strings.Clone(c.Texts[i]) // It would keep its whole page.
+	}
+	c.versions = points.Doubled(c.versions, to-from)
+	for cell := from; cell < to; cell++ {
+		if len(group.Versions) > 0 {
+			version = group.Versions[column.Row(cell)]
+		}
+		c.versions = append(c.versions, version)
+	}
+	return g.charge(c.bytes() - before)
+}
+
+// cellsOf returns some cells of one run. The list shares the group's memory, or else the scratch.
+func cellsOf(group *reading.Group, column *points.Column, from, to int, scratch *[]int64) points.List {
+	cells := points.List{Kind: column.Kind, Bits: column.Bits[from:to]}
+	if column.Kind == points.Text {
+		cells.Texts = column.Texts[from:to]
+	}
+	if first, last := column.Row(from), column.Row(to-1); int(last-first) == to-1-from {
+		cells.Times = group.Times[first : last+1]
+		return cells
+	}
+	cells.Times = (*scratch)[:0]
+	for _, row := range column.Rows[from:to] {
+		cells.Times = append(cells.Times, group.Times[row])
+	}
+	*scratch = cells.Times
+	return cells
+}
+
+// copiesOf returns those of a field of the series in the spelling, and how much of their memory has been charged. That is negative for a new series.
+func (g *gatherer) copiesOf(field string) (c *copies, charged int) {
+	fields := g.series[points.Series(g.spelling)]
+	if fields == nil {
+		fields, charged = map[string]*copies{}, -seriesBytes-len(g.spelling)
+		g.series[points.Series(g.spelling)] = fields
+	}
+	if c = fields[field]; c != nil {
+		return c, c.bytes()
+	}
+	c = &copies{}
+	fields[field] = c
+	return c, charged
+}
+
+func (g *gatherer) charge(bytes int) error {
+	if g.memory.grow(bytes, 0, "") != nil {
+		return errNoRoom
+	}
+	return nil
+}
+
+func (c *copies) bytes() int { return c.Bytes() + 8*cap(c.versions) }
+
+// settled returns the points in order of time.
+func (c *copies) settled() *points.List {
+	versions := c.versions
+	c.versions = nil
+	if !c.mingled {
+		return &c.List
+	}
+	order := make([]int32, c.Len())
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int {
+		if c.Times[a] != c.Times[b] {
+			return cmp.Compare(c.Times[a], c.Times[b])
+		}
+		return cmp.Or(cmp.Compare(versions[b], versions[a]), cmp.Compare(a, b))
+	})
+	latest := &points.List{Times: make([]int64, 0, len(order)), Bits: make([]uint64, 0, len(order))}
+	for i, at := range order {
+		if i == 0 || c.Times[at] != c.Times[order[i-1]] {
+			latest.Add(c.At(int(at)))
+		}
+	}
+	return latest
+}
