@@ -41,16 +41,9 @@ type InfluxSeries struct {
 
 // InfluxQL runs statements on the tables of every database, and returns a result for each. Times are in RFC 3339.
 func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Freshness) (results []InfluxResult, read model.Read, err error) {
-	form := url.Values{"q": {statements}}.Encode()
 	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/query", strings.NewReader(form))
-		if err != nil {
-			return err
-		}
-		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-		api.SetFreshnessHeaders(request.Header, fresh)
 		asked := time.Now()
-		response, err := c.routed.Do(request)
+		response, err := c.postQuery(ctx, statements, "application/json", fresh)
 		if err != nil {
 			return err
 		}
@@ -65,6 +58,18 @@ func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Fr
 		return nil, model.Read{}, err
 	}
 	return results, read, nil
+}
+
+func (c *Client) postQuery(ctx context.Context, statements, media string, fresh model.Freshness) (*http.Response, error) {
+	form := url.Values{"q": {statements}}.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/query", strings.NewReader(form))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	request.Header.Set("Accept", media)
+	api.SetFreshnessHeaders(request.Header, fresh)
+	return c.routed.Do(request)
 }
 
 func parseInfluxResponse(response *http.Response) ([]InfluxResult, error) {

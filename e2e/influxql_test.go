@@ -105,6 +105,14 @@ func TestTheQueryCommandTakesInfluxQL(t *testing.T) {
 	c.try("query", "DELETE FROM wind").expect(t, 1, "keelson delete")
 	c.try("query", "wind").expect(t, 2, "a table and a field")
 	c.try("query", "SELECT * FROM wind", "--every", "1m").expect(t, 2, "put them in the statement")
+	dir := t.TempDir()
+	c.try("query", "SELECT * FROM wind", "--out", dir+"/wind.CSV").expect(t, 0, "Wrote ", "wind.CSV (index")
+	if got, err := os.ReadFile(dir + "/wind.CSV"); string(got) != "time,power,turbine\n1970-01-01T00:00:01Z,9007199254740993,\"a\"\n" {
+		t.Errorf("the file has %q: %v", got, err)
+	}
+	c.try("query", "SELECT * FROM wind", "--out", dir+"/wind.xlsx").expect(t, 2, ".csv or .parquet")
+	c.try("query", "SELECT * FROM wind", "--out", dir+"/none/wind.csv").expect(t, 1, "no such file or directory")
+	c.try("query", "wind", "power", "--out", dir+"/wind.csv").expect(t, 2, "takes InfluxQL")
 }
 
 // The sample's raw points have partly expired, and one of its turbines is erased.

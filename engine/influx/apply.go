@@ -63,7 +63,7 @@ func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Spa
 	if join, differs := joinOf[name]; differs && inputs[e.group.members[0].read.position].aggregated {
 		name = join
 	}
-	values := e.reduce(from, span, func() reducer { return newReducer(name, c) })
+	values := e.reduce(from, span, func() reducer { return e.newReducer(name, c) })
 	if e.plan.picksOne && e.plan.step.Every == 0 {
 		return values
 	}
@@ -75,7 +75,7 @@ func (e *evaluation) list(c *influxql.Call, inputs []*input, span model.Span) st
 	if len(rankedBy(c)) > 0 {
 		from = e.extremesByTags(inputs, span)
 	}
-	values := e.reduce(from, span, func() reducer { return newReducer(c.Name, c) })
+	values := e.reduce(from, span, func() reducer { return e.newReducer(c.Name, c) })
 	if c.Name == "distinct" {
 		return e.timedByRow(values, span)
 	}
@@ -91,7 +91,7 @@ func (e *evaluation) extremesByTags(inputs []*input, span model.Span) stream {
 	}
 	var all []sample
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		extremes := e.reduce(e.merged(groups[id], inputs), span, func() reducer { return newReducer(inputs[0].function, nil) })
+		extremes := e.reduce(e.merged(groups[id], inputs), span, func() reducer { return e.newReducer(inputs[0].function, nil) })
 		all = append(all, e.collect(extremes, 0)...)
 	}
 	return slices.Values(e.inOrder(all))

@@ -1,6 +1,7 @@
 package influx_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/engine"
 	"github.com/tidewell-grid/keelson/engine/influx"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/internal/cli"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -180,6 +182,8 @@ type cluster struct {
 	newDir func() string
 	// stops holds a function for each node, which returns once that has stopped.
 	stops []func()
+	// partPoints, if set, makes the nodes that start from now on answer in parts of so few points.
+	partPoints int
 }
 
 // startCluster makes its test a long one, since a cluster takes seconds to start and stop.
@@ -228,20 +232,29 @@ func (c *cluster) start(t testing.TB, reader keelson.Config) {
 	s3 := c.s3
 	c.writer = c.startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
 	c.startNode(t, keelson.Config{Role: model.Compactor}, s3)
-	c.reader = c.startNode(t, reader, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, ".parquet") {
-			c.gets.Add(1)
-			if see := c.onGet.Load(); see != nil {
-				(*see)(r)
-			}
-		}
-		s3.ServeHTTP(w, r)
-	}))
+	c.reader = c.startNode(t, reader, http.HandlerFunc(c.serveReader))
 	c.server = server{t, c.reader.URL()}
 	var err error
 	c.Client, err = client.New(client.Config{URLs: []string{c.writer.URL()}})
 	check(t, err)
 	t.Cleanup(c.Close)
+}
+
+func (c *cluster) serveReader(w http.ResponseWriter, r *http.Request) {
+	if strings.HasSuffix(r.URL.Path, ".parquet") {
+		c.gets.Add(1)
+		if see := c.onGet.Load(); see != nil {
+			(*see)(r)
+		}
+	}
+	c.s3.ServeHTTP(w, r)
+}
+
+// addReader returns one that answers in parts of so few points.
+func (c *cluster) addReader(partPoints int) server {
+	c.partPoints = partPoints
+	node := c.startNode(c.t, keelson.Config{Name: fmt.Sprint("reader-", len(c.stops)), Role: model.Reader}, http.HandlerFunc(c.serveReader))
+	return server{c.t, node.URL()}
 }
 
 // goBack restores the cluster to an index, on new nodes.
@@ -264,11 +277,15 @@ func (c *cluster) startNode(t testing.TB, config keelson.Config, s3 http.Handler
 	t.Helper()
 	endpoint := httptest.NewServer(s3)
 	t.Cleanup(endpoint.Close)
-	config.Name, config.Listen, config.Dir = string(config.Role), "127.0.0.1:0", c.newDir()
+	config.Name, config.Listen, config.Dir = cmp.Or(config.Name, string(config.Role)), "127.0.0.1:0", c.newDir()
 	config.Bucket, config.S3Endpoint = testBucket, endpoint.URL
 	node, err := keelson.Open(t.Context(), config)
 	check(t, err)
-	executor, stopped := engine.Attach(node, influx.On(node)), make(chan error)
+	front := func(planner *query.Service) {
+		planner.PartPoints = cmp.Or(c.partPoints, planner.PartPoints)
+		influx.On(node)(planner)
+	}
+	executor, stopped := engine.Attach(node, front), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
 	go func() { stopped <- node.Run(ctx, executor) }()
 	stopOnce := sync.OnceFunc(func() {

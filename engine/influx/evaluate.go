@@ -2,8 +2,8 @@ package influx
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -17,7 +17,7 @@ import (
 // sink takes a level's rows. Each series has at least one.
 type sink interface {
 	beginSeries(table string, tags eval.Tags)
-	addRow(at int64, values []any) error
+	addRow(at int64, values []points.Point) error
 }
 
 // group is the members that make one series of a level's rows.
@@ -50,12 +50,16 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 		return never, err
 	}
 	sure := steps
-	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs)), digits: map[string]json.Number{}}
-	e := evaluation{selection: s, plan: p, out: out, row: row, types: p.operandTypes(), shown: make([]any, len(p.computed))}
+	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs)), digits: map[string]string{}}
+	e := evaluation{selection: s, plan: p, out: out, row: row, types: p.operandTypes(), copied: p.copiedRefs(), shown: make([]points.Point, len(p.computed))}
+	e.random = rand.New(rand.NewPCG(s.seed, uint64(p.own.span.Min)))
 	for _, g := range groups {
 		e.group, e.passed, e.begun, e.sure = g, 0, false, steps
+		e.column = certainty{sure: steps}
 		clear(row.values)
 		switch {
+		case e.copied != nil:
+			e.giveCopiedRows()
 		case len(p.calls) == 0:
 			e.giveRawRows()
 		case len(p.calls) == 1 && steps == model.AllTime(): // Otherwise only the whole column tells which rows are sure.
@@ -65,7 +69,9 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 		}
 		sure = overlap(sure, e.sure)
 		e.free(e.scratch)
-		s.meter.free(g.dropPoints())
+		if p.depth > 0 {
+			s.meter.free(g.dropPoints())
+		}
 		if err := s.meter.work(len(p.calls) * len(g.members)); err != nil {
 			return never, err
 		}
@@ -128,9 +134,11 @@ type evaluation struct {
 	out  sink
 	// row has the values that the columns are computed from, and shown has the columns.
 	row   *rowValues
-	shown []any
+	shown []points.Point
 	// types has those of the row's values.
-	types []operandType
+	types  []operandType
+	copied []int
+	random *rand.Rand
 
 	group group
 	// passed counts the group's rows so far, and scratch the memory that is held only for it.
@@ -146,7 +154,7 @@ type rowValues struct {
 	eval.MathValuer
 	values []any
 	// digits holds, by position, those of the values that are floats only for being too long.
-	digits map[string]json.Number
+	digits map[string]string
 }
 
 func (r *rowValues) set(position int, p points.Point) {
@@ -247,11 +255,11 @@ func (e *evaluation) collect(from stream, most int) (all []sample) {
 }
 
 // setRefs takes the fields and tags that came with a point. A filled step has none.
-func (e *evaluation) setRefs(aux []any) {
+func (e *evaluation) setRefs(aux []points.Point) {
 	for i, ref := range e.plan.refs {
 		position := len(e.plan.calls) + i
-		if aux != nil && aux[i] != nil {
-			e.row.values[position] = aux[i]
+		if aux != nil && aux[i].Kind != 0 {
+			e.row.values[position] = native(aux[i])
 		} else {
 			e.setMissing(position, widest(e.plan.names[ref.Val]))
 		}
@@ -271,6 +279,10 @@ func (e *evaluation) setMissing(position int, t influxql.DataType) {
 // give computes the row in hand if it is on the level's page, and reports whether more are wanted.
 func (e *evaluation) give(at int64) bool {
 	defer clear(e.row.digits)
+	return e.giveComputed(at, e.computeColumns)
+}
+
+func (e *evaluation) giveComputed(at int64, compute func()) bool {
 	e.passed++
 	if e.passed <= e.plan.rows.offset || !e.sure.Holds(at) {
 		return e.meter.work(len(e.row.values)) == nil && e.passed != e.plan.rows.end()
@@ -279,14 +291,15 @@ func (e *evaluation) give(at int64) bool {
 		e.begun = true
 		e.out.beginSeries(e.group.table, e.group.tags)
 	}
+	compute()
+	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.plan.rows.end()
+}
+
+func (e *evaluation) computeColumns() {
 	for i, column := range e.plan.computed {
-		e.shown[i] = arithmetic{values: e.row, types: e.types}.compute(column).value
-		if number, ok := e.shown[i].(float64); ok && math.IsNaN(number) {
-			e.shown[i] = nil
-		}
+		e.shown[i] = withoutNaN(pointOf(arithmetic{values: e.row, types: e.types}.compute(column).value))
 		if alone, ok := column.(*influxql.VarRef); ok && e.plan.depth == 0 && e.row.digits[alone.Val] != "" {
-			e.shown[i] = e.row.digits[alone.Val]
+			e.shown[i].Text = e.row.digits[alone.Val]
 		}
 	}
-	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.plan.rows.end()
 }

@@ -15,16 +15,19 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		return from
 	}
 	return func(yield func(sample) bool) {
+		span, fillsAnyway := e.presence.filledPart(e.group, c, span)
 		f := filler{evaluation: e, span: span, result: e.resultType(c, inputs), constant: e.constantFill(c, inputs), yield: yield}
 		hasStart := span.Min > math.MinInt64
-		cut, hasValue := e.column.sure != model.AllTime(), false
+		cut, hasValue := e.column.sure != model.AllTime(), fillsAnyway
 		defer func() {
 			if cut && !hasValue && (f.last.Kind != 0 || f.open || e.column.hidden) { // It may have no value, and so nothing to fill.
 				e.column.sure = never
 			}
 		}()
 		for s := range from {
-			hasValue = hasValue || e.column.sure.Holds(s.Time)
+			if !hasValue && e.column.sure.Holds(s.Time) {
+				hasValue = e.meter.fail(e.presence.note(e, c, s.Time)) == nil
+			}
 			switch {
 			case f.last.Kind != 0:
 			case !e.ascending:
@@ -39,7 +42,10 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 			}
 			f.last = s
 		}
-		if f.last.Kind != 0 && (e.ascending || hasStart) {
+		if f.last.Kind == 0 && fillsAnyway {
+			f.moveTo(span.Min)
+		}
+		if f.open && (e.ascending || hasStart) {
 			f.fillUntil(sample{})
 		}
 	}

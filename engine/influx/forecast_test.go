@@ -74,7 +74,7 @@ func TestASlowPatternStopsWithItsClient(t *testing.T) {
 	c.write(lines...)
 	c.answers("SELECT count(s) FROM m", "m [0 10000]")
 	slow := strings.Repeat("(?:.?){1000}", 100) + "x" // It would take hours.
-	for name, function := range map[string]string{"k": "keepMatches", "s": "samplesOf"} {
+	for name, function := range map[string]string{"k": "keepMatches", "s": "rowByRow"} {
 		c.abandon("SELECT s FROM m WHERE "+name+" =~ /"+slow+"/", function, func() {})
 		awaitEndOf(t, function)
 	}

@@ -8,10 +8,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/influxdata/influxql"
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine"
@@ -37,9 +38,15 @@ func On(node Node) engine.FrontEnd {
 			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		}
 		// Telegraf sends CREATE DATABASE with a token that cannot read, so the statements decide the right.
-		node.Handle("GET /query", model.AnyRight, h)
-		node.Handle("POST /query", model.AnyRight, h)
+		node.Handle("GET /query", model.AnyRight, compressing(h))
+		node.Handle("POST /query", model.AnyRight, compressing(h))
 	}
+}
+
+// compressing uses gzip for a client that accepts it. Parquet's pages are compressed already.
+func compressing(h http.Handler) http.Handler {
+	wrap, _ := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false), gzhttp.ExceptContentTypes([]string{api.Parquet})) // Only a wrong option fails.
+	return wrap(h)
 }
 
 type handler struct {
@@ -51,8 +58,6 @@ type handler struct {
 	created createdDatabases
 }
 
-// ServeHTTP sends nothing until the whole answer is made, even if it is chunked. So the status and the label are true
-// of all of it, and a slow client holds neither a core nor the points that were read.
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ingest.SetVersion(w.Header())
 	held := h.memory.Empty()
@@ -62,22 +67,19 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	out := newResponse(req.format, held)
-	err = h.answer(r, req, out, w.Header())
-	if model.ReasonOf(err) == query.ObjectGone || errors.Is(err, model.ErrNoObject) { // A newer listing may name the file's successor.
+	out := newResponse(req.format, w, held)
+	err = h.answer(r, req, out)
+	gone := model.ReasonOf(err) == query.ObjectGone || errors.Is(err, model.ErrNoObject)
+	if gone && !out.body.begun { // A newer listing may name the file's successor.
 		out.restart()
-		err = h.answer(r, req, out, w.Header())
+		err = h.answer(r, req, out)
 	}
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	out.send(w)
+	out.end(err)
 }
 
 // answer runs the statements on one snapshot. Like InfluxDB, it reports a statement's own fault in its result, and
-// runs none after that. It returns the errors for which the client should try again, or ask another node.
-func (h *handler) answer(r *http.Request, req request, out *response, header http.Header) error {
+// runs none after that. It returns the errors for which the client should try again or ask another node, and any that a table has no place for.
+func (h *handler) answer(r *http.Request, req request, out *response) error {
 	s := &session{handler: h, database: req.database, retentionPolicy: req.retentionPolicy, now: time.Now(), out: out}
 	if req.reads() {
 		if err := h.demandRead(r); err != nil {
@@ -89,6 +91,7 @@ func (h *handler) answer(r *http.Request, req request, out *response, header htt
 		}
 		defer snapshot.Close()
 		s.snapshot, s.now = snapshot, presentOf(s.now, h.planner.Now(), snapshot.State().Read().Staleness)
+		out.read = snapshot.Label
 	}
 	var failure error
 	for id, statement := range req.statements {
@@ -98,36 +101,11 @@ func (h *handler) answer(r *http.Request, req request, out *response, header htt
 		} else if failure = s.execute(r.Context(), statement); failure != nil && statusOf(failure) != http.StatusBadRequest {
 			return failure
 		}
-		out.endStatement(failure)
-	}
-	if s.snapshot == nil {
-		return nil
-	}
-	label, err := s.snapshot.Label()
-	api.SetReadHeaders(header, label)
-	tellGrafana(header, out.warned)
-	return err
-}
-
-// tellGrafana repeats the label and the warnings in the only headers that Grafana keeps. It reads no messages in the body.
-func tellGrafana(header http.Header, warnings []string) {
-	const prefix, mostWarned = "X-Grafana-Meta-Add-", 1000 // A proxy may have only 4 KiB for all headers.
-	header.Set(prefix+"Staleness", header.Get(api.StalenessHeader))
-	header.Set(prefix+"Index", header.Get(api.IndexHeader))
-	if len(warnings) > 0 {
-		header.Set(prefix+"Warning", printable(strings.Join(warnings, "; "), mostWarned))
-	}
-}
-
-// printable returns the start of a text in the characters that any header may have.
-func printable(text string, most int) string {
-	text = strings.Map(func(c rune) rune {
-		if c < ' ' || c > '~' {
-			return '?'
+		if err := out.endResult(failure); err != nil {
+			return err
 		}
-		return c
-	}, text)
-	return text[:min(len(text), most)]
+	}
+	return nil
 }
 
 var errNotExecuted = errors.New("not executed")

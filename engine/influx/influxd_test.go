@@ -296,6 +296,7 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 			t.Parallel()
 			influxDB, c, d := startInfluxDB(t), startClusterInMemory(t), newDraws(seed)
 			playHistory(d, c, influxDB)
+			inParts := c.addReader(2000)
 			const queries = 400
 			answered := 0
 			for i := range queries {
@@ -306,6 +307,9 @@ func TestRandomQueriesAgreeWithInfluxDB(t *testing.T) {
 					slices.SortFunc(want.Series, func(a, b client.InfluxSeries) int { return cmp.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
 				}
 				if wrong := difference(got, want); wrong != "" {
+					t.Errorf("%s\n%s", statement, wrong)
+				}
+				if wrong := inParts.differenceAs(everyMedia[i%len(everyMedia)], statement, want); wrong != "" {
 					t.Errorf("%s\n%s", statement, wrong)
 				}
 				answered += min(1, len(want.Series))

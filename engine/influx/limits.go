@@ -147,6 +147,15 @@ func (m *meter) work(values int) error {
 // rest gives up the core, as before a read.
 func (m *meter) rest() { m.turn.End() }
 
+// aside gives up the core for a wait.
+func (m *meter) aside(wait func() error) error {
+	m.rest()
+	if err := wait(); err != nil {
+		return err
+	}
+	return m.resume()
+}
+
 func (m *meter) resume() error {
 	if err := m.fail(context.Cause(m.ctx)); err != nil {
 		return err

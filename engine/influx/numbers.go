@@ -2,7 +2,6 @@ package influx
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
 	"math/big"
 	"math/bits"
@@ -74,11 +73,11 @@ func longInteger(n *big.Int, kind points.Kind) points.Point {
 }
 
 // digitsOf is empty unless a point is a longInteger that has become a float.
-func digitsOf(p points.Point) json.Number {
+func digitsOf(p points.Point) string {
 	if p.Kind != points.Float {
 		return ""
 	}
-	return json.Number(p.Text)
+	return p.Text
 }
 
 func subtract(a, b points.Point) points.Point {

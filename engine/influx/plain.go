@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/influxdata/influxql"
 
@@ -15,7 +14,7 @@ import (
 // and passing each value through its streams would be most of the cost of a refreshed panel.
 
 func (p *plan) isPlain() bool {
-	if len(p.reads) != 1 || len(p.refs) > 0 || p.fill > influxql.NoFill || p.rows != (page{}) || p.fillsNulls() && p.own.span.Min < 0 {
+	if len(p.reads) != 1 || p.step.Location != nil || len(p.refs) > 0 || p.fill > influxql.NoFill || p.rows != (page{}) || p.fillsNulls() && p.own.span.Min < 0 {
 		return false
 	}
 	in := p.inputs[0][0]
@@ -31,6 +30,8 @@ func (p *plan) fillsNulls() bool { return p.step.Every > 0 && p.fill == influxql
 type plainWriter struct {
 	*selection
 	plan    *plan
+	out     rowSink
+	row     []points.Point
 	head    seriesHead
 	columns []plainColumn
 	// picks is set if a row has the time of its point. Otherwise it has that of its step.
@@ -42,18 +43,18 @@ type plainColumn struct {
 	aggregates
 	at int64
 	// filler is shown in a row for which it has no value.
-	filler string
+	filler points.Point
 }
 
 // noRow is the time of a column that has no more values.
 const noRow = math.MaxInt64
 
-func (s *selection) writePlain(p *plan, names []string) error {
+func (s *selection) writePlain(p *plan, out rowSink) error {
 	r := p.reads[0]
 	if err := s.checkSteps(p, len(r.members)); err != nil {
 		return err
 	}
-	w := plainWriter{selection: s, plan: p, head: seriesHead{name: r.table, columns: names}, picks: p.picksOne && p.step.Every == 0}
+	w := plainWriter{selection: s, plan: p, out: out, head: seriesHead{name: r.table}, picks: p.picksOne && p.step.Every == 0}
 	for _, name := range r.tags {
 		w.head.tags = append(w.head.tags, [2]string{name})
 	}
@@ -61,6 +62,7 @@ func (s *selection) writePlain(p *plan, names []string) error {
 		position, _ := strconv.Atoi(column.(*influxql.VarRef).Val)
 		w.columns = append(w.columns, plainColumn{aggregates: aggregatesOf(p.inputs[position][0])})
 	}
+	w.row = make([]points.Point, len(w.columns))
 	for _, m := range r.members {
 		if err := w.writeSeries(m); err != nil {
 			return err
@@ -73,9 +75,9 @@ func (w *plainWriter) writeSeries(m *member) error {
 	for i := range w.columns {
 		c := &w.columns[i]
 		c.begin(m)
-		c.at, c.filler = noRow, "null"
+		c.at, c.filler = noRow, points.Point{}
 		if w.advance(c); c.function == "count" && c.at != noRow && w.plan.fill == influxql.NullFill {
-			c.filler = "0"
+			c.filler.Kind = points.Integer
 		}
 	}
 	if w.earliest() == noRow {
@@ -122,42 +124,36 @@ func (w *plainWriter) earliest() int64 {
 }
 
 func (w *plainWriter) writeRow(at int64) error {
-	w.out.beginRow()
-	w.out.writeTime(time.Unix(0, at).UTC())
 	for i := range w.columns {
 		c := &w.columns[i]
-		if w.out.write(","); c.at != at {
-			w.out.write(c.filler)
+		if c.at != at {
+			w.row[i] = c.filler
 			continue
 		}
-		if err := w.writeTyped(c.value, c.typeOfValue()); err != nil {
-			return err
-		}
+		w.row[i] = typed(c.value, c.typeOfValue())
 		w.advance(c)
 	}
-	if err := w.out.endRow(); err != nil {
+	if err := w.out.addRow(at, w.row); err != nil {
 		return err
 	}
 	return w.meter.work(len(w.columns))
 }
 
-// writeTyped writes a point's value in a column of a type.
-func (w *plainWriter) writeTyped(p points.Point, t influxql.DataType) error {
+// typed returns a point's value in a column of a type.
+func typed(p points.Point, t influxql.DataType) points.Point {
 	switch t {
-	case influxql.Integer:
-		return w.out.writeValue(asNumber[int64](p))
-	case influxql.Unsigned:
-		return w.out.writeValue(asNumber[uint64](p))
+	case influxql.Integer, influxql.Unsigned, influxql.String:
+		return convert(p, t)
 	case influxql.Boolean:
-		return w.out.writeValue(p.Bits != 0)
-	case influxql.String:
-		return w.out.writeValue(native(p))
+		return pointOf(p.Bits != 0)
 	}
-	if digits := digitsOf(p); digits != "" {
-		return w.out.writeValue(digits)
+	return withoutNaN(convert(p, influxql.Float))
+}
+
+// withoutNaN takes what is no number for null.
+func withoutNaN(p points.Point) points.Point {
+	if p.Kind == points.Float && math.IsNaN(math.Float64frombits(p.Bits)) {
+		return points.Point{}
 	}
-	if value := asNumber[float64](p); !math.IsNaN(value) {
-		return w.out.writeFloat(value)
-	}
-	return w.out.writeValue(nil)
+	return p
 }

@@ -160,6 +160,7 @@ func (q *question) result(table string, meaning [][]fact) (result client.InfluxR
 func TestAnswersMeanWhatTheManualSays(t *testing.T) {
 	t.Parallel()
 	c := startQuickCluster(t)
+	inParts := c.addReader(12)
 	for seed := range need.Seeds(modelSeeds) {
 		d, name := newDraws(seed), fmt.Sprint("wind", seed)
 		table, lines := d.facts(), []string{}
@@ -169,12 +170,15 @@ func TestAnswersMeanWhatTheManualSays(t *testing.T) {
 		c.write(lines...)
 		const questions = 1000
 		answered := 0
-		for range questions {
+		for i := range questions {
 			order := d.maybe(4, " ORDER BY time DESC")
 			around := frame{from: modelStart, to: modelEnd, descending: order != ""}
 			q := d.question(d.IntN(3), around)
 			statement, want := q.text(name, order), q.result(name, q.meaning(table, around))
 			if wrong := difference(c.ask(statement), want); wrong != "" {
+				t.Errorf("%s\n%s", statement, wrong)
+			}
+			if wrong := inParts.differenceAs(everyMedia[i%len(everyMedia)], statement, want); wrong != "" {
 				t.Errorf("%s\n%s", statement, wrong)
 			}
 			answered += min(1, len(want.Series))

@@ -146,7 +146,7 @@ func (s *selection) run(ctx context.Context, r *read) error {
 
 // aggregatePassing takes the points themselves where they make more rows than the planner may hold.
 func (s *selection) aggregatePassing(ctx context.Context, r *read, selector query.Selector) error {
-	if err := s.aggregate(ctx, r, selector); !query.IsTooLarge(err) {
+	if err := s.aggregate(ctx, r, selector); s.divisible || !query.IsTooLarge(err) {
 		return err
 	}
 	r.members = nil
@@ -161,7 +161,9 @@ func (s *selection) readPoints(ctx context.Context, r *read, selector query.Sele
 	found, err := func() ([]query.SeriesPoints, error) {
 		release := s.snapshot.Mark()
 		defer release()
-		return s.snapshot.Points(ctx, selector)
+		found, load, err := s.snapshot.PointsOfPart(ctx, selector, s.divisible)
+		s.load = max(s.load, load)
+		return found, err
 	}()
 	if err != nil {
 		return err
@@ -188,6 +190,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 		aggregation.Optional |= tellingKinds(in)
 	}
 	groups, err := s.aggregateAcrossCuts(ctx, r, &selector, aggregation)
+	s.load = max(s.load, query.LoadOf(groups))
 	members := make([]member, len(groups))
 	r.members = slices.Grow(r.members, len(groups))
 	for i, g := range groups {

@@ -19,7 +19,7 @@ type reducer interface {
 }
 
 // newReducer takes the function's other arguments from the call.
-func newReducer(name string, c *influxql.Call) reducer {
+func (e *evaluation) newReducer(name string, c *influxql.Call) reducer {
 	switch name {
 	case "count", "sum", "mean", "spread":
 		return &totals{function: name}
@@ -30,7 +30,7 @@ func newReducer(name string, c *influxql.Call) reducer {
 	case "top", "bottom":
 		return &ranker{order: orders[extremeOf[name]], count: countOf(c)}
 	case "sample":
-		return &sampler{count: countOf(c)}
+		return &sampler{random: e.random, count: countOf(c)}
 	case "distinct":
 		return &distinct{seen: map[points.Point]bool{}}
 	case "percentile":
@@ -151,6 +151,7 @@ func (r *ranker) values() []sample {
 
 // sampler keeps each sample with the same chance.
 type sampler struct {
+	random      *rand.Rand
 	count, seen int
 	kept        []sample
 }
@@ -159,7 +160,7 @@ func (r *sampler) add(s sample) int {
 	r.seen++
 	if len(r.kept) < r.count {
 		r.kept = append(r.kept, s)
-	} else if place := rand.IntN(r.seen); place < r.count {
+	} else if place := r.random.IntN(r.seen); place < r.count {
 		r.kept[place] = s
 	}
 	return len(r.kept)

@@ -1,13 +1,11 @@
 package influx
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // tz() must work in an image that has no zone files.
@@ -25,19 +23,12 @@ const (
 	memoryPerRequestByte = 64
 	bodyTimeout          = 30 * time.Second
 	startPatience        = 5 * time.Second
-	// defaultChunkRows is InfluxDB's.
-	defaultChunkRows = 10_000
 )
 
 var (
 	errLongRequest = model.Refuse(model.Invalid, "the request is over %d bytes", maxRequestBytes)
 	errNoMemory    = model.Refuse(model.Overloaded, "this node has too little memory free for the query: ask for fewer rows, or give it more")
 )
-
-var epochUnits = map[string]time.Duration{
-	"": 0, "rfc3339": 0, "n": time.Nanosecond, "ns": time.Nanosecond, "u": time.Microsecond, "us": time.Microsecond,
-	"µ": time.Microsecond, "µs": time.Microsecond, "ms": time.Millisecond, "s": time.Second, "m": time.Minute, "h": time.Hour,
-}
 
 type request struct {
 	statements                influxql.Statements
@@ -71,6 +62,9 @@ func parseRequest(w http.ResponseWriter, r *http.Request, a allowance) (req requ
 	}
 	defer release()
 	req.statements, err = parseStatements(strings.TrimPrefix(r.FormValue("q"), "\uFEFF"), r.FormValue("params"), a)
+	if err == nil && req.format.isTyped() && len(req.statements) > 1 {
+		return req, model.Refuse(model.Invalid, "a table holds the rows of one statement, and the request has %d: send one for each", len(req.statements))
+	}
 	return req, err
 }
 
@@ -112,22 +106,6 @@ func (b chargedBody) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return n, err
-}
-
-func parseFormat(r *http.Request) (f format, err error) {
-	unit, known := epochUnits[strings.ToLower(r.FormValue("epoch"))]
-	if !known {
-		return f, model.Refuse(model.Invalid, "epoch is %.40q, and should be ns, u, ms, s, m or h", r.FormValue("epoch"))
-	}
-	f.epoch, f.pretty = unit, strings.EqualFold(r.FormValue("pretty"), "true")
-	if strings.EqualFold(r.FormValue("chunked"), "true") {
-		rows, err := strconv.ParseUint(cmp.Or(r.FormValue("chunk_size"), "0"), 10, 31)
-		if err != nil {
-			return f, model.Refuse(model.Invalid, "chunk_size is %.40q, and should be a number of rows", r.FormValue("chunk_size"))
-		}
-		f.chunkRows = cmp.Or(int(rows), defaultChunkRows)
-	}
-	return f, nil
 }
 
 // parseStatements binds the parameters, which are a JSON object or empty.

@@ -1,296 +1,173 @@
 package influx
 
 import (
-	"bytes"
-	"encoding/json"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-const (
-	maxResponseBytes = 128 << 20
-	// A client must take each piece of an answer in time, since the answer holds memory until it has.
-	pieceBytes   = 256 << 10
-	pieceTimeout = 10 * time.Second
-)
-
-// format says how a client wants its answer.
-type format struct {
-	// epoch is the unit of times, or zero for RFC 3339.
-	epoch time.Duration
-	// chunkRows is zero for one JSON document. Otherwise each line is a document with up to that many rows of one series.
-	chunkRows int
-	pretty    bool
-}
 
 // seriesHead is all of a series but its rows.
 type seriesHead struct {
 	name string
 	// tags are names and values, in order of name.
-	tags    [][2]string
-	columns []string
+	tags [][2]string
 }
 
-// response encodes InfluxDB's JSON a row at a time, so that only the text is held.
+// layout is what all series of a statement have in common.
+type layout struct {
+	// timeColumn is empty if the rows have no time. Otherwise it is shown in the zone.
+	timeColumn string
+	zone       *time.Location
+	// columns are the others. A table also needs the kind of each.
+	columns []string
+	kinds   []points.Kind
+	tags    []string
+	// namesTables is set if the series may be of several tables.
+	namesTables bool
+}
+
+// rowSink takes the rows of an answer. Each series has at least one. A null value has no kind.
+type rowSink interface {
+	beginSeries(seriesHead)
+	addRow(at int64, values []points.Point) error
+}
+
+// encoder writes the results of statements in one format.
+type encoder interface {
+	beginStatement(id int)
+	// describe comes before a statement's first series.
+	describe(layout) error
+	rowSink
+	// endStatement returns the failure if the format has no place for it.
+	endStatement(failure error, warnings []string) error
+	finish() error
+}
+
+// response is the answer to one request.
 type response struct {
 	format
-	held    model.Reservation
-	charged int
-	body    []byte
-	// warned has the warnings of all results so far.
-	warned []string
-
-	// The statement in hand has this id, and its result begins at this offset in the body.
-	id, start int
-	warnings  []string
-	// head is of the series in hand. If inSeries is set, the body ends in its list of values, after so many rows.
-	head     seriesHead
-	inSeries bool
-	rows     int
+	encoder
+	body body
+	// warnings are of the statement in hand, and warned has those of the results before it.
+	warnings, warned []string
+	// read returns the label, if any statement reads.
+	read func() (model.Read, error)
 }
 
-func newResponse(f format, held model.Reservation) *response { return &response{format: f, held: held} }
-
-// restart takes back all results.
-func (r *response) restart() { r.body, r.warned = r.body[:0], nil }
-
-func (r *response) write(text string) { r.body = append(r.body, text...) }
-
-// writeString leaves to package json only the strings that may need an escape, since few do.
-func (r *response) writeString(text string) {
-	for _, c := range []byte(text) {
-		if c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
-			quoted, _ := json.Marshal(text) // No string fails.
-			r.body = append(r.body, quoted...)
-			return
-		}
-	}
-	r.body = append(append(append(r.body, '"'), text...), '"')
+func newResponse(f format, w http.ResponseWriter, held model.Reservation) *response {
+	r := &response{format: f}
+	r.body = body{to: w, held: held, copies: 1, label: r.label}
+	r.restart()
+	return r
 }
 
-// endList replaces the comma behind the last item of a list.
-func (r *response) endList(end string) { r.body = append(r.body[:len(r.body)-1], end...) }
-
-func (r *response) writeHead(head *seriesHead) {
-	if r.write(`{`); head.name != "" {
-		r.write(`"name":`)
-		r.writeString(head.name)
-		r.write(`,`)
+// restart takes back all results, none of which has been sent.
+func (r *response) restart() {
+	r.body.truncate(0)
+	r.warnings, r.warned = nil, nil
+	switch r.media {
+	case api.CSV:
+		r.encoder = newCSV(&r.body, r.format)
+	case influxCSV:
+		r.encoder = newInfluxCSV(&r.body, r.format)
+	case api.Parquet:
+		r.encoder = newParquet(&r.body, r.format)
+	default:
+		r.encoder = newJSON(&r.body, r.format)
 	}
-	if len(head.tags) > 0 {
-		r.write(`"tags":{`)
-		for _, tag := range head.tags {
-			r.writeString(tag[0])
-			r.write(`:`)
-			r.writeString(tag[1])
-			r.write(`,`)
-		}
-		r.endList(`},`)
-	}
-	r.write(`"columns":[`)
-	for _, name := range head.columns {
-		r.writeString(name)
-		r.write(`,`)
-	}
-	r.endList(`],"values":[`)
 }
 
-func (r *response) beginStatement(id int) {
-	r.id, r.start, r.inSeries, r.warnings = id, len(r.body), false, nil
-}
-
-// warn adds a message to the result of the statement in hand.
+// warn adds a message to the result of the statement in hand. It must come before the rows, or a stream's headers would lack it.
 func (r *response) warn(text string) {
 	if !slices.Contains(r.warnings, text) {
 		r.warnings = append(r.warnings, text)
 	}
 }
 
-func (r *response) writeWarnings() {
-	r.write(`,"messages":[`)
-	for _, text := range r.warnings {
-		r.write(`{"level":"warning","text":`)
-		r.writeString(text)
-		r.write(`},`)
-	}
-	r.endList(`]`)
-}
-
-// endStatement takes back the rows of a statement that has failed.
-func (r *response) endStatement(failure error) {
-	switch {
-	case failure != nil:
-		r.body = r.body[:r.start]
-		r.openResult()
-		r.write(`,"error":`)
-		r.writeString(failure.Error())
-	case !r.inSeries:
-		r.openResult()
-	default:
-		r.write(`]}]`)
-	}
-	if failure == nil && len(r.warnings) > 0 {
-		r.writeWarnings()
+// endResult returns a failure that cannot be told as the statement's result.
+func (r *response) endResult(failure error) error {
+	if failure == nil {
 		r.warned = append(r.warned, r.warnings...)
 	}
-	if r.write(`}`); r.chunkRows > 0 {
-		r.write("]}\n")
-	}
+	err := r.endStatement(failure, r.warnings)
+	r.warnings = nil
+	return err
 }
 
-func (r *response) openResult() {
-	if r.chunkRows > 0 || r.id == 0 {
-		r.write(`{"results":[`)
-	} else {
-		r.write(`,`)
-	}
-	r.write(`{"statement_id":` + strconv.Itoa(r.id))
-}
-
-// beginSeries must be followed by at least one row.
-func (r *response) beginSeries(head seriesHead) {
-	if r.inSeries {
-		r.write(`]}`)
-	}
-	r.head = head
-	r.openSeries()
-}
-
-// openSeries is called once the series before it is closed.
-func (r *response) openSeries() {
-	if r.inSeries && r.chunkRows == 0 {
-		r.write(`,`)
-	} else {
-		if r.inSeries {
-			r.write(`],"partial":true}]}` + "\n")
-		}
-		r.openResult()
-		r.write(`,"series":[`)
-	}
-	r.writeHead(&r.head)
-	r.inSeries, r.rows = true, 0
-}
-
-func (r *response) addRow(values ...any) error {
-	r.beginRow()
-	for i, value := range values {
-		if i > 0 {
-			r.write(`,`)
-		}
-		if err := r.writeValue(value); err != nil {
+// label sets the headers of an answer that begins now.
+func (r *response) label() error {
+	header := r.body.to.Header()
+	if r.read != nil {
+		label, err := r.read()
+		api.SetReadHeaders(header, label)
+		if err != nil {
 			return err
 		}
+		tellWarnings(header, slices.Concat(r.warned, r.warnings))
 	}
-	return r.endRow()
+	header.Set("Content-Type", r.media)
+	if r.media == api.CSV {
+		header.Set("Content-Type", api.CSV+"; charset=utf-8")
+	}
+	return nil
 }
 
-func (r *response) beginRow() {
-	if r.chunkRows > 0 && r.rows == r.chunkRows {
-		r.write(`],"partial":true}`)
-		r.openSeries()
+// tellWarnings also repeats them and the label in the only headers that Grafana keeps. It reads no messages in the body.
+func tellWarnings(header http.Header, warnings []string) {
+	const prefix, mostWarned = "X-Grafana-Meta-Add-", 1000 // A proxy may have only 4 KiB for all headers.
+	header.Set(prefix+"Staleness", header.Get(api.StalenessHeader))
+	header.Set(prefix+"Index", header.Get(api.IndexHeader))
+	if len(warnings) > 0 {
+		text := printable(strings.Join(warnings, "; "), mostWarned)
+		header.Set(api.WarningHeader, text)
+		header.Set(prefix+"Warning", text)
 	}
-	if r.rows++; r.rows > 1 {
-		r.write(`,`)
-	}
-	r.write(`[`)
 }
 
-func (r *response) endRow() error {
-	// By itself, append would grow a body by quarters, and so copy a usual answer four times over.
-	const rowBytes, usualBytes = 256, 4 << 20
-	if r.write(`]`); cap(r.body)-len(r.body) < rowBytes && len(r.body) < usualBytes {
-		r.body = slices.Grow(r.body, len(r.body)+rowBytes)
-	}
-	return r.charge()
+// printable returns the start of a text in the characters that any header may have.
+func printable(text string, most int) string {
+	text = strings.Map(func(c rune) rune {
+		if c < ' ' || c > '~' {
+			return '?'
+		}
+		return c
+	}, text)
+	return text[:min(len(text), most)]
 }
 
-// charge counts the body twice, for the copy that growing it makes.
-func (r *response) charge() error {
-	const copies, prettyCopies = 2, 16
-	need := copies * cap(r.body)
-	if r.pretty {
-		need = prettyCopies * cap(r.body)
+// end sends the rest of the answer, or says that it has failed.
+func (r *response) end(failure error) {
+	if failure == nil {
+		failure = r.finish()
+	}
+	if failure == nil && !r.body.begun {
+		r.body.to.Header().Set("Content-Length", strconv.Itoa(r.body.size()))
+	}
+	if failure == nil {
+		failure = r.body.send(pieceTimeout)
 	}
 	switch {
-	case len(r.body) > maxResponseBytes:
-		return model.Refuse(model.Invalid, "the answer is over %d MiB: narrow the time range, widen the step, or add a LIMIT", maxResponseBytes>>20)
-	case need > r.charged && !r.held.Grow(int64(need-r.charged)):
-		return errNoMemory
-	}
-	r.charged = need
-	return nil
-}
-
-func (r *response) writeValue(value any) error {
-	switch v := value.(type) {
-	case float64:
-		return r.writeFloat(v)
-	case int64:
-		r.body = strconv.AppendInt(r.body, v, 10)
-	case uint64:
-		r.body = strconv.AppendUint(r.body, v, 10)
-	case json.Number:
-		r.write(string(v))
-	case bool:
-		r.body = strconv.AppendBool(r.body, v)
-	case string:
-		r.writeString(v)
-		return r.charge() // One row can repeat a long string in thousands of columns.
-	case time.Time:
-		r.writeTime(v)
+	case failure == nil:
+	case !r.body.begun:
+		r.body.to.Header().Del("Content-Length")
+		writeError(r.body.to, failure)
 	default:
-		r.write("null")
-	}
-	return nil
-}
-
-func (r *response) writeTime(at time.Time) {
-	if r.epoch > 0 {
-		r.body = strconv.AppendInt(r.body, at.UnixNano()/int64(r.epoch), 10)
-	} else {
-		r.body = append(at.AppendFormat(append(r.body, '"'), time.RFC3339Nano), '"')
+		r.breakOff(failure)
 	}
 }
 
-func (r *response) writeFloat(v float64) error {
-	if math.IsInf(v, 0) {
-		return model.Refuse(model.Invalid, "a value of the answer is infinite, which JSON cannot hold")
-	}
-	r.body = appendFloat(r.body, v)
-	return nil
-}
-
-// appendFloat uses an exponent where package json does.
-func appendFloat(text []byte, v float64) []byte {
-	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
-		return strconv.AppendFloat(text, v, 'e', -1, 64)
-	}
-	return strconv.AppendFloat(text, v, 'f', -1, 64)
-}
-
-func (r *response) send(w http.ResponseWriter) {
-	if r.chunkRows == 0 {
-		r.write("]}\n")
-	}
-	if r.pretty {
-		var indented bytes.Buffer
-		for document := range bytes.Lines(r.body) {
-			_ = json.Indent(&indented, document, "", "    ") // Each line is valid JSON.
-		}
-		r.body = indented.Bytes()
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
-	control := http.NewResponseController(w)
-	for piece := range slices.Chunk(r.body, pieceBytes) {
-		_ = control.SetWriteDeadline(time.Now().Add(pieceTimeout)) // It fails only on a closed connection.
-		if _, err := w.Write(piece); err != nil {
-			return
-		}
-	}
+// breakOff ends a stream so that no client can take it for whole: it gets no last chunk, a Parquet file has no footer, and
+// no text ends as it should. The reason stands in the last bytes.
+func (r *response) breakOff(failure error) {
+	r.body.truncate(0)
+	r.body.write(api.BrokenOff + strings.ReplaceAll(printable(failure.Error(), api.MostReasonBytes), `"`, "'"))
+	_ = r.body.send(pieceTimeout) // The client may be what has failed.
+	_ = http.NewResponseController(r.body.to).Flush()
+	panic(http.ErrAbortHandler)
 }

@@ -1,7 +1,6 @@
 package influx
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/influxdata/influxql"
@@ -18,6 +17,7 @@ type rowCursor struct {
 	columns  []column
 	selected int
 	in       *input
+	aux      []points.Point
 }
 
 // column is a field or a tag of a rowCursor.
@@ -149,7 +149,9 @@ func (c *rowCursor) passes() bool {
 	if c.in.field != nil {
 		present = c.columns[0].field && convertible(c.columns[0].value, c.in.valueType)
 	} else {
-		present = slices.ContainsFunc(c.columns[:c.selected], func(col column) bool { return col.field && col.value.Kind != 0 })
+		for i := 0; i < c.selected && !present; i++ {
+			present = c.columns[i].field && c.columns[i].value.Kind != 0
+		}
 	}
 	return present && holds(c.in.filter.test.expr, c)
 }
@@ -168,14 +170,18 @@ func (c *rowCursor) Value(position string) (any, bool) {
 
 // sample returns the row in hand. A tag that the series lacks is null.
 func (c *rowCursor) sample() sample {
-	s := sample{aux: make([]any, len(c.in.aux))}
+	if c.in.field != nil || c.aux == nil { // A function may keep its samples.
+		c.aux = make([]points.Point, len(c.in.aux))
+	}
+	s := sample{aux: c.aux}
 	if c.in.field != nil {
 		s = c.in.sampleOf(c.columns[0].value, s.aux, c.in.valueType)
 	}
 	s.Time = c.time
-	for i, col := range c.columns[c.selected-len(s.aux) : c.selected] {
-		if p := col.shown(); col.field && col.value.Kind != 0 || p.Text != "" {
-			s.aux[i] = native(p)
+	for i := range s.aux {
+		col := &c.columns[c.selected-len(s.aux)+i]
+		if s.aux[i] = col.shown(); s.aux[i].Text == "" && (!col.field || col.value.Kind == 0) {
+			s.aux[i] = points.Point{}
 		}
 	}
 	return s

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	eval "github.com/influxdata/influxdb/query"
@@ -22,6 +25,12 @@ type selection struct {
 	demand    demand
 	// cut is set once a read has taken a window that its range cuts.
 	cut *query.Cut
+	// divisible is set if a read should give up once it has more than one part may hold. load is the most of that which one has had.
+	divisible bool
+	load      float64
+	presence  *presence
+	// seed lets sample pick the same points in each pass.
+	seed uint64
 }
 
 // selectRows runs a SELECT in four phases, all on the request's goroutine:
@@ -32,35 +41,73 @@ type selection struct {
 //  4. The rows are computed one series after another, and encoded.
 //
 // So no core is held while the bucket is slow, and each field gets the type of the values that were really found.
+// A large statement goes through the last three phases once for each part of its time.
 func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStatement) error {
 	sel := &selection{
 		session: s, ascending: statement.TimeAscending(),
 		meter:  meter{ctx: ctx, turn: cores.Turn{Cores: s.cores}, memory: s.snapshot},
-		demand: demand{steps: map[*plan]steps{}},
+		demand: demand{steps: map[*plan]steps{}}, seed: rand.Uint64(),
 	}
 	defer sel.meter.rest()
 	release := s.snapshot.Mark()
 	defer release()
+	s.out.body.aside = sel.meter.aside
+	defer func() { s.out.body.aside = nil }()
 	p, err := sel.prepare(ctx, statement)
 	if err != nil {
 		return err
 	}
-	if err := sel.readAll(ctx, p, showsTimes); err != nil {
+	return sel.answer(ctx, p, layout{
+		timeColumn: p.timeColumn, zone: cmp.Or(statement.Location, time.UTC),
+		columns: p.columnNames, tags: p.tags, namesTables: mayNameSeveral(statement.Sources),
+	})
+}
+
+// mayNameSeveral goes by the statement alone, so that a table's columns do not change with what a pattern matches.
+func mayNameSeveral(sources influxql.Sources) bool {
+	tables := sources.Measurements()
+	return len(tables) > 1 || slices.ContainsFunc(tables, func(m *influxql.Measurement) bool { return m.Regex != nil })
+}
+
+// answer reads a plan at once if it can, and otherwise in parts.
+func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
+	s.divisible = p.isDivisible(s.ascending, s.out.takesTurns())
+	release := sync.OnceFunc(s.scratch())
+	defer release()
+	err := s.readAll(ctx, p, showsTimes)
+	if s.divisible && query.IsTooLarge(err) {
+		for _, r := range p.reads {
+			r.members = nil
+		}
+		release()
+		return s.answerInParts(ctx, p, l)
+	}
+	if err != nil {
 		return err
 	}
-	out := answerSink{out: s.out, columns: append([]string{p.timeColumn}, p.columnNames...), zone: cmp.Or(statement.Location, time.UTC)}
-	mixed := p.mixedColumns()
-	if statement.Location == nil && sel.cut == nil && len(mixed) == 0 && p.isPlain() {
-		return sel.writePlain(p, out.columns)
+	return s.giveUniformly(p, l, p.foundNames(), func(out rowSink) error { return s.giveRows(p, out) })
+}
+
+// scratch returns a function that gives back all memory that is held from now on.
+func (s *selection) scratch() (release func()) {
+	held, charged, unmark := s.meter.held, s.meter.charged, s.snapshot.Mark()
+	return func() {
+		unmark()
+		s.meter.held, s.meter.charged = held, charged
+		if query.IsTooLarge(s.meter.err) {
+			s.meter.err = nil
+		}
 	}
-	if err := sel.evaluateUniformly(p, mixed, &out); err != nil || sel.cut == nil {
-		return err
+}
+
+// giveRows computes those of the outermost plan, which has been read. It gives the same each time.
+func (s *selection) giveRows(p *plan, out rowSink) error {
+	s.snapshot.EndTurn() // A stream may wait for its client.
+	if s.cut == nil && s.presence == nil && p.isPlain() {
+		return s.writePlain(p, out)
 	}
-	if out.row == nil {
-		return sel.cut
-	}
-	s.out.warn("rows at an end of the range are left out, because " + sel.cut.Error())
-	return nil
+	_, err := s.evaluate(p, headingSink{out})
+	return err
 }
 
 // prepare refuses a statement that is too large before anything is read, if it can tell by then.
@@ -83,25 +130,30 @@ func (s *selection) prepare(ctx context.Context, statement *influxql.SelectState
 	return p, s.demand.check()
 }
 
-// answerSink encodes the rows of the outermost statement.
-type answerSink struct {
-	out     *response
-	columns []string
-	zone    *time.Location
-	row     []any
-}
+// headingSink gives the rows of the outermost level to the answer.
+type headingSink struct{ rowSink }
 
-func (a *answerSink) beginSeries(table string, tags eval.Tags) {
-	head := seriesHead{name: table, columns: a.columns}
+func (h headingSink) beginSeries(table string, tags eval.Tags) {
+	head := seriesHead{name: table}
 	for _, name := range tags.Keys() {
 		head.tags = append(head.tags, [2]string{name, tags.Value(name)})
 	}
-	a.out.beginSeries(head)
+	h.rowSink.beginSeries(head)
 }
 
-func (a *answerSink) addRow(at int64, values []any) error {
-	a.row = append(append(a.row[:0], time.Unix(0, at).In(a.zone)), values...)
-	return a.out.addRow(a.row...)
+// answerSink lets a series go on that one part ends with and the next begins with.
+type answerSink struct {
+	rowSink
+	hasRows bool
+	last    seriesHead
+}
+
+func (a *answerSink) beginSeries(head seriesHead) {
+	if a.hasRows && head.name == a.last.name && slices.Equal(head.tags, a.last.tags) {
+		return
+	}
+	a.hasRows, a.last = true, seriesHead{head.name, append(a.last.tags[:0], head.tags...)}
+	a.rowSink.beginSeries(head)
 }
 
 // invalid blames an error of InfluxDB's code on the statement.

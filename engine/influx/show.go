@@ -25,14 +25,29 @@ func paged[T any](all []T, p page) []T {
 // nameRows is a set of rows of one or two strings.
 type nameRows map[[2]string]bool
 
+// describeNames announces rows of strings.
+func (s *session) describeNames(namesTables bool, columns ...string) error {
+	return s.out.describe(layout{columns: columns, kinds: slices.Repeat([]points.Kind{points.Text}, len(columns)), namesTables: namesTables})
+}
+
+// showOne gives an answer that is one series of one column.
+func (s *session) showOne(name, column string, rows nameRows, p page) error {
+	if err := s.describeNames(false, column); err != nil {
+		return err
+	}
+	return s.show(name, 1, rows, p)
+}
+
 // show adds a page of rows as a series, in order, unless it is empty.
-func (s *session) show(name string, columns []string, rows nameRows, p page) error {
+func (s *session) show(name string, columns int, rows nameRows, p page) error {
 	sorted := slices.SortedFunc(maps.Keys(rows), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	values := []points.Point{{Kind: points.Text}, {Kind: points.Text}}
 	for i, row := range paged(sorted, p) {
 		if i == 0 {
-			s.out.beginSeries(seriesHead{name: name, columns: columns})
+			s.out.beginSeries(seriesHead{name: name})
 		}
-		if err := s.out.addRow([]any{row[0], row[1]}[:len(columns)]...); err != nil {
+		values[0].Text, values[1].Text = row[0], row[1]
+		if err := s.out.addRow(0, values[:columns]); err != nil {
 			return err
 		}
 	}
@@ -55,7 +70,7 @@ func (s *session) showDatabases(ctx context.Context) error {
 	for _, name := range s.created.all() {
 		rows[[2]string{name}] = true
 	}
-	return s.show("databases", []string{"name"}, rows, page{})
+	return s.showOne("databases", "name", rows, page{})
 }
 
 // showRetentionPolicies gives each an endless duration, since here a retention belongs to a table.
@@ -70,9 +85,17 @@ func (s *session) showRetentionPolicies(ctx context.Context, statement *influxql
 		others[s.placeOf(table, database).retentionPolicy] = true
 	}
 	delete(others, defaultRetentionPolicy)
-	s.out.beginSeries(seriesHead{columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"}})
+	err = s.out.describe(layout{
+		columns: []string{"name", "duration", "shardGroupDuration", "replicaN", "default"},
+		kinds:   []points.Kind{points.Text, points.Text, points.Text, points.Integer, points.Boolean},
+	})
+	if err != nil {
+		return err
+	}
+	s.out.beginSeries(seriesHead{})
 	for _, name := range append([]string{defaultRetentionPolicy}, slices.Sorted(maps.Keys(others))...) {
-		if err := s.out.addRow(name, "0s", "168h0m0s", int64(1), name == defaultRetentionPolicy); err != nil {
+		row := []points.Point{pointOf(name), pointOf("0s"), pointOf("168h0m0s"), pointOf(int64(1)), pointOf(name == defaultRetentionPolicy)}
+		if err := s.out.addRow(0, row); err != nil {
 			return err
 		}
 	}
@@ -102,7 +125,7 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 			return err
 		}
 	}
-	return s.show("measurements", []string{"name"}, rows, page{statement.Limit, statement.Offset})
+	return s.showOne("measurements", "name", rows, page{statement.Limit, statement.Offset})
 }
 
 // showEach adds a series for each table of a statement.
@@ -111,12 +134,15 @@ func (s *session) showEach(ctx context.Context, sources influxql.Sources, databa
 	if err != nil {
 		return err
 	}
+	if err := s.describeNames(true, columns...); err != nil {
+		return err
+	}
 	for _, table := range tables {
 		rows := nameRows{}
 		if err := fill(table, rows); err != nil {
 			return err
 		}
-		if err := s.show(table, columns, rows, p); err != nil {
+		if err := s.show(table, len(columns), rows, p); err != nil {
 			return err
 		}
 	}
@@ -176,7 +202,7 @@ func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeries
 			return err
 		}
 	}
-	return s.show("", []string{"key"}, rows, page{statement.Limit, statement.Offset})
+	return s.showOne("", "key", rows, page{statement.Limit, statement.Offset})
 }
 
 // keyFilter returns the test of a WITH KEY clause, which may be absent.

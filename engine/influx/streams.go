@@ -12,7 +12,8 @@ import (
 // sample is a point of any type, with the values of its input's aux. A null one has no kind.
 type sample struct {
 	points.Point
-	aux []any
+	// The aux of a raw row are valid only until its stream goes on.
+	aux []points.Point
 	// column is the type of its input's values.
 	column influxql.DataType
 }
@@ -26,7 +27,7 @@ func (s sample) converted() sample {
 }
 
 // sampleOf leaves it to first and last to convert a point, since its own type may break a tie.
-func (in *input) sampleOf(p points.Point, aux []any, column influxql.DataType) sample {
+func (in *input) sampleOf(p points.Point, aux []points.Point, column influxql.DataType) sample {
 	s := sample{p, aux, column}
 	if in.function == "first" || in.function == "last" {
 		return s
@@ -62,10 +63,10 @@ func (e *evaluation) merged(members []*member, inputs []*input) stream {
 		}
 		heap.Init(&open)
 		for len(open.all) > 0 && e.meter.work(1) == nil && yield(open.all[0].sample) {
-			if open.all[0].advance() {
-				heap.Fix(&open, 0)
-			} else {
+			if !open.all[0].advance() {
 				heap.Pop(&open)
+			} else if len(open.all) > 1 {
+				heap.Fix(&open, 0)
 			}
 		}
 	}
@@ -90,7 +91,7 @@ func (e *evaluation) samplesOf(m *member, in *input) samples {
 }
 
 func aggregateSamples(m *member, in *input) samples {
-	var aux []any
+	var aux []points.Point
 	if len(in.aux) > 0 {
 		aux = newRowCursor("", m.series, nil, in).sample().aux
 	}

@@ -57,7 +57,7 @@ func (s *subquerySink) beginSeries(table string, tags eval.Tags) {
 	s.read.members, s.full = append(s.read.members, s.member), false
 }
 
-func (s *subquerySink) addRow(at int64, values []any) error {
+func (s *subquerySink) addRow(at int64, values []points.Point) error {
 	if s.full {
 		s.beginSeries(s.member.table, s.member.tags)
 	}
@@ -65,7 +65,7 @@ func (s *subquerySink) addRow(at int64, values []any) error {
 	for _, name := range s.fields {
 		p := points.Point{Kind: points.Text, Text: s.member.tags.Value(name)}
 		if i, isColumn := s.positions[name]; isColumn {
-			p = pointOf(values[i])
+			p = values[i]
 		}
 		p.Time = at
 		list := s.member.points[name]

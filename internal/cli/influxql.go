@@ -22,9 +22,13 @@ func (c *queryCommand) runInfluxQL(ctx context.Context, s *session, hasTags bool
 	case hasTags || c.Every != nil || len(c.GroupBy) > 0 || c.Rounded || c.From != nil || c.To != nil:
 		return usageError("InfluxQL takes no flags for its tags, times or groups: put them in the statement")
 	}
+	fresh := model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness}
+	if c.Out != "" {
+		return c.export(ctx, s, fresh)
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	results, read, err := s.InfluxQL(ctx, c.Table, model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness})
+	results, read, err := s.InfluxQL(ctx, c.Table, fresh)
 	if err != nil {
 		return explain(err)
 	}

@@ -17,6 +17,7 @@ type queryCommand struct {
 	Every   *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
 	GroupBy []string       `placeholder:"TAG" help:"Rows of their own for each value of these tags."`
 	Rounded bool           `help:"Take a rollup's old windows though they may have rounded integers of 2^53 or more, or count strings as numbers."`
+	Out     string         `type:"path" placeholder:"FILE" help:"Write the rows of one statement of InfluxQL to a .csv or .parquet file, however many they are."`
 	tagFlags
 	readFlags
 	remote
@@ -29,6 +30,9 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 	}
 	if c.Field == "" {
 		return c.runInfluxQL(ctx, s, len(tags) > 0)
+	}
+	if c.Out != "" {
+		return usageError(`--out takes InfluxQL in quotes, as in: keelson query --out wind.parquet 'SELECT * FROM wind'`)
 	}
 	c.GroupBy = tagNames(c.GroupBy)
 	request := &api.QueryRequest{

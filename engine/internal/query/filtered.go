@@ -1,12 +1,16 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Filter is a condition on the fields of a row, which is the points of one series at one time. It is tested once
@@ -73,18 +77,21 @@ func (s *Snapshot) aggregateFiltered(ctx context.Context, selector Selector, how
 	return total.result(), nil
 }
 
-// A run of rows is settled as it stands if it begins after all that came before it in its series, and no later run goes back to it.
+// A run of rows is settled as it stands if no other run of its series has one of its times.
 // That holds for nearly every series. So runs are tested and added as they are read, and memory does not grow with the points.
-// A series that proves otherwise is mingled. The files are then read again, and only such series are gathered.
+// A series that proves otherwise is mingled. The files are then read again, and only such series are gathered, for the time in doubt.
 
 // filteredScan adds the points of a slice that pass a filter to an aggregate.
 type filteredScan struct {
 	*aggregate
 	selector *Selector
 	sifter
-	series  map[points.Series]*scannedSeries
-	memory  answerSize
+	series map[points.Series]*scannedSeries
+	memory answerSize
+	// mingled has the series whose runs overlap, and doubted the times at which they do. Once those are known, their rows there are passed over.
 	mingled map[points.Series]bool
+	doubted model.Span
+	known   bool
 
 	// The rest is scratch for the run in hand. Its lists are kept in spare.
 	fields, spare points.Lists
@@ -94,9 +101,9 @@ type filteredScan struct {
 
 type scannedSeries struct {
 	series points.Series
-	// group is the spelling of its group, and last the latest time that was read.
+	// group is the spelling of its group.
 	group string
-	last  int64
+	seen  sightings
 }
 
 func (e *execution) scanFiltered(ctx context.Context, l listed, how shape) (*aggregate, error) {
@@ -105,16 +112,19 @@ func (e *execution) scanFiltered(ctx context.Context, l listed, how shape) (*agg
 	}
 	f := filteredScan{
 		selector: &e.Selector, memory: answerSize{held: e.service.memory.Empty()},
-		mingled: map[points.Series]bool{}, fields: points.Lists{}, spare: points.Lists{},
+		mingled: map[points.Series]bool{}, doubted: noTime,
+		fields: points.Lists{}, spare: points.Lists{},
 	}
 	defer f.memory.held.Release()
 	if err := f.addRuns(ctx, l, how); err != nil || len(f.mingled) == 0 {
 		return f.aggregate, err
 	}
-	if err := f.addRuns(ctx, l.only(func(series points.Series) bool { return !f.mingled[series] }), how); err != nil {
+	f.known = true
+	if err := f.addRuns(ctx, l, how); err != nil {
 		return nil, err
 	}
 	mingled := l.only(func(series points.Series) bool { return f.mingled[series] })
+	mingled.selection.Span = f.doubted
 	return f.aggregate, e.eachSettled(ctx, mingled, nil, func(one SeriesPoints) error {
 		return f.addPassing(ctx, one, string(f.GroupOf(one.Series)))
 	})
@@ -129,7 +139,7 @@ func (l listed) only(wanted func(points.Series) bool) listed {
 	return l
 }
 
-// addRuns begins the aggregate anew. That is right only if it finds no series mingled.
+// addRuns begins the aggregate anew. It leaves that unfinished once it finds a series mingled.
 func (f *filteredScan) addRuns(ctx context.Context, l listed, how shape) error {
 	f.aggregate, f.series, f.memory.memory = newAggregate(how, l.held), map[points.Series]*scannedSeries{}, 0
 	return l.inTurn(ctx, func(g *reading.Group) error {
@@ -144,18 +154,34 @@ func (f *filteredScan) addRuns(ctx context.Context, l listed, how shape) error {
 
 func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading.Run) error {
 	f.spelled = g.AppendSeries(f.spelled[:0], run.From)
-	s := f.series[points.Series(f.spelled)]
+	s, times := f.series[points.Series(f.spelled)], g.Times[run.From:run.To]
 	if s == nil {
 		s = &scannedSeries{series: points.Series(f.spelled)}
 		s.group, f.series[s.series] = string(f.GroupOf(s.series)), s
-		const entryBytes = 128
+		const entryBytes = 128 + 16*mostSightings
 		if f.memory.grow(entryBytes+len(s.series)+len(s.group), 0, "") != nil {
 			return errNoRoom
 		}
-	} else if g.Times[run.From] <= s.last {
-		f.mingled[s.series] = true
 	}
-	s.last = g.Times[run.To-1]
+	if !f.known {
+		if again := s.seen.add(times); again.Min <= again.Max {
+			f.mingled[s.series], f.doubted = true, planner.With(f.doubted, again)
+		}
+	}
+	switch {
+	case len(f.mingled) == 0, f.known && !f.mingled[s.series]:
+		return f.addSettled(ctx, g, run, s)
+	case !f.known:
+		return nil
+	}
+	before := sort.Search(len(times), func(i int) bool { return times[i] >= f.doubted.Min })
+	after := sort.Search(len(times), func(i int) bool { return times[i] > f.doubted.Max })
+	return cmp.Or(
+		f.addSettled(ctx, g, reading.Run{From: run.From, To: run.From + uint32(before)}, s),
+		f.addSettled(ctx, g, reading.Run{From: run.From + uint32(after), To: run.To}, s))
+}
+
+func (f *filteredScan) addSettled(ctx context.Context, g *reading.Group, run reading.Run, s *scannedSeries) error {
 	f.copyRun(g, run)
 	return f.addPassing(ctx, SeriesPoints{s.series, f.fields}, s.group)
 }
@@ -172,7 +198,7 @@ func (f *filteredScan) copyRun(g *reading.Group, run reading.Run) {
 		cells := cellsOf(g, column, from, to, &f.times)
 		if otherKind := f.fields[column.Field]; otherKind != nil {
 			otherKind.Append(&cells)
-			all := copies{List: *otherKind, versions: make([]uint64, otherKind.Len()), mingled: true}
+			all := copies{List: *otherKind, versions: []versionFrom{{}}, mingled: true}
 			f.fields[column.Field] = all.settled()
 			continue
 		}

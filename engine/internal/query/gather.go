@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
@@ -32,18 +33,24 @@ type gatherer struct {
 
 	series map[points.Series]map[string]*copies
 	// weight counts the points, with their strings.
-	weight   int
-	memory   answerSize
-	spelling []byte
-	times    []int64
+	weight, lists int
+	memory        answerSize
+	spelling      []byte
+	times         []int64
 }
 
 // copies holds the writes of one field of a series as they were read. Of those of one time, the highest version is the point.
 type copies struct {
 	points.List
-	versions []uint64
+	// versions has the position of each write whose version is not that of the one before it.
+	versions []versionFrom
 	// mingled is set unless the times rise.
 	mingled bool
+}
+
+type versionFrom struct {
+	position int
+	version  uint64
 }
 
 func (s *Snapshot) newGatherer(divisible bool) *gatherer {
@@ -56,7 +63,12 @@ func (s *Snapshot) newGatherer(divisible bool) *gatherer {
 // release gives back the memory of the points.
 func (g *gatherer) release() { g.memory.held.Release() }
 
-func (g *gatherer) load() float64 { return float64(g.weight) / float64(g.service.partPoints) }
+// load is 1 for the most that a part may hold. Each part decodes the row groups that reach into it, and the rows of those are in order
+// of series. So a part of many series takes all the room that it has, where one of a few stays small.
+func (g *gatherer) load() float64 {
+	const fewPoints, pointsPerList = 1 << 20, 1024
+	return float64(g.weight) / float64(min(fewPoints+pointsPerList*g.lists, g.service.PartPoints))
+}
 
 func weightOf(l *points.List) int { return l.Len() + l.TextBytes()/copyBytes }
 
@@ -123,7 +135,7 @@ func (g *gatherer) addCells(group *reading.Group, column *points.Column, from, t
 	}
 	cells := cellsOf(group, column, from, to, &g.times)
 	g.weight += weightOf(&cells)
-	if g.divisible && g.weight > g.service.partPoints {
+	if g.divisible && g.load() > 1 {
 		return errPartTooLarge
 	}
 	if err := g.charge(cells.TextBytes()); err != nil { // The texts of a dictionary may come to a thousand times their row group.
@@ -136,12 +148,11 @@ func (g *gatherer) addCells(group *reading.Group, column *points.Column, from, t
 	for i := held; i < len(c.Texts); i++ {
 		c.Texts[i] = strings.Clone(c.Texts[i]) // It would keep its whole page.
 	}
-	c.versions = points.Doubled(c.versions, to-from)
-	for cell := from; cell < to; cell++ {
-		if len(group.Versions) > 0 {
-			version = group.Versions[column.Row(cell)]
-		}
-		c.versions = append(c.versions, version)
+	if len(group.Versions) == 0 {
+		c.noteVersion(held, version)
+	}
+	for cell := from; cell < to && len(group.Versions) > 0; cell++ {
+		c.noteVersion(held+cell-from, group.Versions[column.Row(cell)])
 	}
 	return g.charge(c.bytes() - before)
 }
@@ -176,6 +187,7 @@ func (g *gatherer) copiesOf(field string) (c *copies, charged int) {
 	}
 	c = &copies{}
 	fields[field] = c
+	g.lists++
 	return c, charged
 }
 
@@ -186,14 +198,24 @@ func (g *gatherer) charge(bytes int) error {
 	return nil
 }
 
-func (c *copies) bytes() int { return c.Bytes() + 8*cap(c.versions) }
+func (c *copies) noteVersion(position int, version uint64) {
+	if last := len(c.versions) - 1; last < 0 || c.versions[last].version != version {
+		c.versions = append(c.versions, versionFrom{position, version})
+	}
+}
+
+func (c *copies) bytes() int { return c.Bytes() + 16*cap(c.versions) }
 
 // settled returns the points in order of time.
 func (c *copies) settled() *points.List {
-	versions := c.versions
+	changes := c.versions
 	c.versions = nil
 	if !c.mingled {
 		return &c.List
+	}
+	versionOf := func(position int32) uint64 {
+		next := sort.Search(len(changes), func(i int) bool { return changes[i].position > int(position) })
+		return changes[next-1].version
 	}
 	order := make([]int32, c.Len())
 	for i := range order {
@@ -203,7 +225,7 @@ func (c *copies) settled() *points.List {
 		if c.Times[a] != c.Times[b] {
 			return cmp.Compare(c.Times[a], c.Times[b])
 		}
-		return cmp.Or(cmp.Compare(versions[b], versions[a]), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(versionOf(b), versionOf(a)), cmp.Compare(a, b))
 	})
 	latest := &points.List{Times: make([]int64, 0, len(order)), Bits: make([]uint64, 0, len(order))}
 	for i, at := range order {

@@ -54,7 +54,7 @@ func TestAggregatesAgreeWithAMapOfPoints(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twin{fakeNode: newFakeNode(), points: map[pointKey]Point{}, undo: func() {}}
 		w.AtLevel = rapid.IntRange(4, 5).Draw(t, "level")
-		w.Queries.partPoints = rapid.SampledFrom([]int{1, 5, 1000}).Draw(t, "points in a part")
+		w.Queries.PartPoints = rapid.SampledFrom([]int{1, 5, 1000}).Draw(t, "points in a part")
 		for range 3 {
 			w.panels = append(w.panels, drawPanel(t))
 		}

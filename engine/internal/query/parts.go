@@ -33,8 +33,13 @@ const aimedLoad, mostChange = 0.6, 4
 // because it IsTooLarge, it must have had no effect, since it is repeated in smaller parts as long as it is divisible.
 func (p Parts) Each(read func(part model.Span, divisible bool) (load float64, _ error)) error {
 	if _, err := read(p.Span, true); !IsTooLarge(err) {
-		return err
+		return withoutFinal(err)
 	}
+	return p.Divide(read)
+}
+
+// Divide is Each for a range that is known to be too large.
+func (p Parts) Divide(read func(part model.Span, divisible bool) (load float64, _ error)) error {
 	rest := p.Span
 	extent, err := p.Extent(rest)
 	width := widthOf(extent) / mostChange
@@ -60,7 +65,36 @@ func (p Parts) Each(read func(part model.Span, divisible bool) (load float64, _ 
 			extent, err = p.Extent(rest)
 		}
 	}
+	return withoutFinal(err)
+}
+
+// final hides an error from IsTooLarge.
+type final struct{ error }
+
+// Final marks an error of a read that has had an effect, so that it is not repeated.
+func Final(err error) error {
+	if err == nil {
+		return nil
+	}
+	return final{err}
+}
+
+func withoutFinal(err error) error {
+	if marked, ok := errors.AsType[final](err); ok {
+		return marked.error
+	}
 	return err
+}
+
+// LoadOf returns the load of a part whose aggregate has some groups.
+func LoadOf(groups []Group) float64 {
+	rows := 0
+	for _, g := range groups {
+		for _, field := range g.Fields {
+			rows += len(field.Rows)
+		}
+	}
+	return float64(rows) / maxQueryRows
 }
 
 // next returns the first part of the rest, and the times in it that may have points.
@@ -103,7 +137,7 @@ func widthOf(span model.Span) float64 {
 
 // extentOf returns the part of a span in which some files lie.
 func extentOf(files []*model.File, span model.Span) model.Span {
-	extent := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	extent := noTime
 	for _, file := range files {
 		extent = model.Span{Min: min(extent.Min, file.Span.Min), Max: max(extent.Max, file.Span.Max)}
 	}

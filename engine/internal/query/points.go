@@ -97,7 +97,7 @@ func (s *Snapshot) gatherPassing(ctx context.Context, l listed, selector *Select
 			}
 			list.Append(passing)
 			bytes += list.Bytes() + passing.TextBytes()
-			load += float64(weightOf(passing)) / float64(s.service.partPoints)
+			load += float64(weightOf(passing)) / float64(s.service.PartPoints)
 		}
 		if divisible && load > 1 {
 			return errPartTooLarge
@@ -113,8 +113,7 @@ func (s *Snapshot) gatherPassing(ctx context.Context, l listed, selector *Select
 // eachSettled visits the listed points that are wanted, on a core. It holds one part of their time at once, so a series may come several times.
 func (s *Snapshot) eachSettled(ctx context.Context, l listed, wants wanting, visit func(SeriesPoints) error) error {
 	parts := Parts{Span: l.selection.Span, Extent: func(span model.Span) (model.Span, error) { return extentOf(overlapping(l.files, span), span), nil }}
-	var failure error // That of a visit is no reason to read a smaller part.
-	err := parts.Each(func(span model.Span, divisible bool) (float64, error) {
+	return parts.Each(func(span model.Span, divisible bool) (float64, error) {
 		part := l
 		part.files, part.selection.Span = overlapping(l.files, span), span
 		g := s.newGatherer(divisible)
@@ -124,21 +123,15 @@ func (s *Snapshot) eachSettled(ctx context.Context, l listed, wants wanting, vis
 		if err != nil {
 			return 0, err
 		}
-		turn := cores.Turn{Cores: s.service.cores}
-		defer turn.End()
-		failure = turn.Begin(ctx)
-		for i := 0; i < len(found) && failure == nil; i++ {
-			failure = visit(found[i])
-		}
-		if failure != nil {
-			return 0, context.Canceled
-		}
-		return g.load(), context.Cause(ctx)
+		return cores.Do(ctx, s.service.cores, func() (float64, error) {
+			for _, one := range found {
+				if err := visit(one); err != nil {
+					return 0, Final(err)
+				}
+			}
+			return g.load(), context.Cause(ctx)
+		})
 	})
-	if failure != nil {
-		return failure
-	}
-	return err
 }
 
 func bytesOfPoints(all []SeriesPoints) (bytes int64) {

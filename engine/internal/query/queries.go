@@ -67,8 +67,8 @@ type Service struct {
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 	habits       habits
-	// partPoints is the most points that one of some Parts may hold.
-	partPoints int
+	// PartPoints is the most points that one of some Parts may hold.
+	PartPoints int
 }
 
 // New returns a service with an empty cache.
@@ -78,7 +78,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		admitted: semaphore.NewWeighted(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
-		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), partPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
+		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
 }
 

@@ -72,11 +72,17 @@ func (s *Service) Now() time.Time { return s.catalog.Now() }
 
 // Close gives back the request's place and memory.
 func (s *Snapshot) Close() {
+	s.EndTurn()
+	s.kept.held.Release()
+	s.service.admitted.Release(1)
+}
+
+// EndTurn lets other large queries have the connections until it reads again. Nothing else may use the snapshot meanwhile.
+func (s *Snapshot) EndTurn() {
 	if s.endTurn != nil {
 		s.endTurn()
 	}
-	s.kept.held.Release()
-	s.service.admitted.Release(1)
+	s.endTurn = nil
 }
 
 // Mark returns a function that gives back all memory that is counted from now on. It is for results that are soon

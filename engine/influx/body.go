@@ -1,0 +1,129 @@
+package influx
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// A client must take each piece of an answer in time, since the answer holds memory until it has.
+	pieceBytes   = 256 << 10
+	pieceTimeout = 10 * time.Second
+	// streamTimeout takes its place for a stream, whose client may well do slow work between pieces.
+	streamTimeout = 2 * time.Minute
+	// A stream is held back up to heldBytes. So any usual answer is made whole before it is sent: its status and its label
+	// are true of all of it, and a slow client holds none of the points that were read.
+	heldBytes = 16 << 20
+)
+
+// body holds the bytes of an answer until they are sent. It keeps them in pieces, so that growing copies none.
+type body struct {
+	to   http.ResponseWriter
+	held model.Reservation
+	// copies is how often its bytes count against that.
+	copies, charged int
+	// pieces are full, and have so many bytes. text is the one in hand.
+	pieces [][]byte
+	bytes  int
+	text   []byte
+
+	// label sets the headers, or refuses the answer. begun is set once they are sent.
+	label func() error
+	begun bool
+	sent  int
+	// aside, if set, runs a wait for the client, which must hold no core.
+	aside func(wait func() error) error
+}
+
+func (b *body) write(text string) { b.text = append(b.text, text...) }
+
+// Write implements io.Writer for a stream.
+func (b *body) Write(p []byte) (int, error) {
+	for piece := range slices.Chunk(p, pieceBytes) {
+		b.text = append(b.text, piece...)
+		if err := b.stream(); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func (b *body) size() int { return b.sent + b.bytes + len(b.text) }
+
+// truncate takes back all but so many bytes, or all that have not been sent.
+func (b *body) truncate(size int) {
+	size = max(size-b.sent, 0)
+	for size < b.bytes {
+		last := len(b.pieces) - 1
+		b.text, b.pieces = b.pieces[last], b.pieces[:last]
+		b.bytes -= len(b.text)
+	}
+	b.text = b.text[:size-b.bytes]
+}
+
+func (b *body) isFull() bool { return len(b.text) >= pieceBytes }
+
+// hold charges what has been written, and makes room for a usual row.
+func (b *body) hold() error {
+	const rowBytes = 256
+	switch {
+	case b.isFull():
+		b.pieces, b.bytes = append(b.pieces, b.text), b.bytes+len(b.text)
+		b.text = make([]byte, 0, pieceBytes+16*rowBytes)
+	case cap(b.text)-len(b.text) < rowBytes: // By itself, append would grow it by quarters, and so copy it four times over.
+		b.text = slices.Grow(b.text, min(len(b.text), pieceBytes-len(b.text))+rowBytes)
+	}
+	need := b.copies * (b.bytes + cap(b.text))
+	if need <= b.charged {
+		return nil
+	}
+	return b.take(need - b.charged)
+}
+
+func (b *body) take(bytes int) error {
+	b.charged += bytes
+	if !b.held.Grow(int64(bytes)) {
+		return errNoMemory
+	}
+	return nil
+}
+
+// stream is hold for an answer that may be sent before it is whole.
+func (b *body) stream() error {
+	if !b.isFull() || !b.begun && b.size() < heldBytes {
+		return b.hold()
+	}
+	if b.aside == nil {
+		return b.send(streamTimeout)
+	}
+	return b.aside(func() error { return b.send(streamTimeout) })
+}
+
+// send gives the client all that it holds.
+func (b *body) send(patience time.Duration) error {
+	if !b.begun {
+		if err := b.label(); err != nil {
+			return err
+		}
+		b.begun = true
+	}
+	control := http.NewResponseController(b.to)
+	for _, whole := range append(b.pieces, b.text) {
+		for piece := range slices.Chunk(whole, 2*pieceBytes) {
+			_ = control.SetWriteDeadline(time.Now().Add(patience)) // It fails only on a closed connection.
+			if _, err := b.to.Write(piece); err != nil {
+				return err
+			}
+		}
+	}
+	b.sent = b.size()
+	b.pieces, b.bytes, b.text = nil, 0, b.text[:0]
+	if patience == streamTimeout {
+		_ = control.Flush()                       // The next write fails too.
+		_ = control.SetWriteDeadline(time.Time{}) // Over HTTP/2 it would end the stream while the next part is read.
+	}
+	return nil
+}
