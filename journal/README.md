@@ -121,6 +121,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [A field of several types](mixed-types.md): Which type does a column get, and why did that depend on how it was read?
 - [Evaluating InfluxQL](influxql-levels.md): Why did InfluxDB's builder have to go, and what is left of its evaluator?
 - [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?
+- [Raw points in vectors, and tables of any size](tables.md): How is a condition tested without gathering points, and how does an export stay within memory?
 - [Finding the series of years of files](series-digest.md): How is `SHOW TAG VALUES` answered without reading every file?
 
 ## Checking

@@ -229,7 +229,7 @@ The copy of a rollup that the last release made has the same bytes whether its w
 
 At level 5, a delete that keeps a window changes nothing but the list of the last orders and erasures. Once those have moved on, the state is that of a history with no such delete. To search those lists in each query would refuse for a while, and then answer wrongly again. That was not built: the raise to level 6 searches them once, and that to level 7 [doubts what they may have forgotten](bugs/upgrade-misses-a-write-under-a-cleared-rollup.md).
 
-DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. So from level 6 a file [repeats the last digits in a column](bugs/points-sql-merges-points-of-one-microsecond.md). For older files the script uses what the listing knows, and fails where that does not decide.
+DuckDB reads a timestamp that is marked as UTC in microseconds, before a script sees it. Dropping that mark would help only new files, and would change how other programs read them. So from level 6 a file [repeats the last digits in a column](bugs/points-sql-merges-points-of-one-microsecond.md). Older files lack them. [An export](tables.md) has every nanosecond, and has replaced the script.
 
 ## A store that is only rarely unfit
 

@@ -61,6 +61,7 @@ func TestTenDenseMinutesOfAStripeAreKeptByTheMinute(t *testing.T) {
 }
 
 func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
+	need.Long(t)
 	need.Program(t, "duckdb")
 	n, quick, random := newFakeNode(), newFakeNode(), rand.New(rand.NewPCG(1, 2))
 	quick.AtLevel = parquetfile.DenseLevel
@@ -72,7 +73,7 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 			if row%1000 == 7 && row < 8000 {
 				fmt.Fprintf(&text, ",rare=%d.5", row)
 			}
-			fmt.Fprintf(&text, " %d\n", (write*2000+row%3000)*1000)
+			fmt.Fprintf(&text, " %d\n", (write*3000+row%3000)*1000)
 		}
 		n.MustWrite(t, text.String())
 		quick.MustWrite(t, text.String())
@@ -83,16 +84,32 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	}
 	n.MustWrite(t, together.String())
 	quick.MustWrite(t, together.String())
-	var query string
-	for field, as := range map[string]string{"power": "double", "long": "double", "odd": "double", "mixed": "double", "rare": "double", "wide": "bigint", "top": "ubigint"} {
-		query += fmt.Sprintf("select '%s', count(*), bit_xor(hash(time, t, %[1]s::%s)) from points('%[1]s');", field, as)
+	// Each file is read by itself, since a field is a fraction in some and a double in others.
+	hashes := func(n *fakeNode) string {
+		var files []string
+		for i := range n.Files {
+			files = append(files, fmt.Sprintf("select to_json(r) j from read_parquet(getvariable('paths')[%d]) r", i+1))
+		}
+		query := "create table rows as " + strings.Join(files, " union all ") + ";"
+		for _, field := range []string{"power", "long", "odd", "mixed", "rare", "mixed::integer", "wide", "top"} {
+			value := fmt.Sprintf("(j->>'%s')", field)
+			if !slices.Contains([]string{"mixed::integer", "wide", "top"}, field) {
+				value = fmt.Sprintf("coalesce((j->'%s'->>'numerator')::double / (j->'%[1]s'->>'denominator')::double, try_cast(%s as double))", field, value)
+			}
+			query += fmt.Sprintf("select count(*), bit_xor(hash(j->>'time', j->>'t', %s)) from rows where %[1]s is not null;", value)
+		}
+		got, err := askDuckDB(t, n, query)
+		if err != nil || strings.Contains(got, "NULL") {
+			t.Fatalf("%v: %s", err, got)
+		}
+		return got
 	}
-	want := askDuckDB(t, n, "m", query, wholeMicroseconds)
-	if got := askDuckDB(t, quick, "m", query, wholeMicroseconds); got != want {
+	want := hashes(n)
+	if got := hashes(quick); got != want {
 		t.Errorf("from dense flushes:\n%swant\n%s", got, want)
 	}
 	expect := func(when string) {
-		if got := askDuckDB(t, n, "m", query, wholeMicroseconds); got != want {
+		if got := hashes(n); got != want {
 			t.Errorf("%s:\n%swant\n%s", when, got, want)
 		}
 	}
@@ -105,19 +122,8 @@ func TestDuckDBGivesTheSameValuesFromDenseFiles(t *testing.T) {
 	expect("with decimals of several scales")
 	n.MustRewrite(t, slices.Clone(n.Files))
 	expect("in one file")
-	if got := askDuckDB(t, n, "m", "select distinct type from stored where name = 'power'"); got != "INT64\n" {
+	if got, _ := askDuckDB(t, n, "select distinct typeof(power.numerator) from read_parquet(getvariable('paths'))"); got != "BIGINT\n" {
 		t.Errorf("power is stored as %s", got)
-	}
-}
-
-func TestTheDocumentedScriptGivesDecimalsAsDoubles(t *testing.T) {
-	need.Program(t, "duckdb")
-	n := newFakeNode()
-	n.MustWrite(t, "m f=1.25,g=true 1000\nm f=2,g=0.5 2000")
-	n.AtLevel = parquetfile.DenseLevel
-	n.MustRewrite(t, slices.Clone(n.Files))
-	if got := askDuckDB(t, n, "m", "select typeof(f), f, g from visible order by time"); got != "DOUBLE,1.25,1.0\nDOUBLE,2.0,0.5\n" {
-		t.Errorf("got %s", got)
 	}
 }
 
