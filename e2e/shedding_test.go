@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"os"
+	"slices"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A test may send maxRepeats writes again, repeatPause apart. That outlasts a few hiccups of a busy machine.
@@ -13,8 +18,8 @@ const (
 	repeatPause = 100 * time.Millisecond
 )
 
-// outwaiting sends a write again if it is shed, as the 429 asks of a client. A writer sheds whenever it is short
-// of CPU, which the other tests on this machine can cause. One that sheds often fails the test.
+// outwaiting sends a write again if it is shed, as the 429 asks of a client. A writer of this build that sheds often fails
+// the test. One of a release sheds for as long as its host pauses it, which the other tests on this machine can cause.
 type outwaiting struct {
 	*http.Client
 	cluster cluster
@@ -42,6 +47,9 @@ func (o outwaiting) Do(request *http.Request) (*http.Response, error) {
 		if response.Body = io.NopCloser(bytes.NewReader(answer)); err != nil || !bytes.Contains(answer, []byte("this writer is overloaded")) {
 			return response, err
 		}
+		if o.cluster.hasReleasedWriter() {
+			continue // The request's context ends this.
+		}
 		repeats := o.cluster.shed.Add(1)
 		if repeats > maxRepeats {
 			o.cluster.t.Errorf("the writers have shed %d writes, and %d are allowed", repeats, maxRepeats)
@@ -49,4 +57,9 @@ func (o outwaiting) Do(request *http.Request) (*http.Response, error) {
 		}
 		o.cluster.t.Logf("write %d of this test was shed, and is sent again", repeats)
 	}
+}
+
+func (c cluster) hasReleasedWriter() bool {
+	current, _ := os.Executable() // The cluster was started by that name.
+	return slices.ContainsFunc(c.Nodes(model.Writer), func(n *local.Node) bool { return n.Binary != current })
 }
