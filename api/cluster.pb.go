@@ -459,6 +459,120 @@ func (x *Archive) GetFailure() string {
 	return ""
 }
 
+// Standby is a second bucket, and what its mirror has last reported.
+type Standby struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Location string                 `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Added    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=added,proto3" json:"added,omitempty"`
+	// The index up to which a promotion would have all. It is zero until the first copy is whole.
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// It has all that was confirmed this long ago. Until the first copy is whole, this is the time since it was added.
+	Lag *durationpb.Duration `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	// What the mirror is busy with, or what holds it up.
+	Note string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	// It holds no rows of the deletes that had finished by this index.
+	ErasedThrough uint64 `protobuf:"varint,7,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
+	// The endpoints by which the mirror reaches the standby and the cluster's bucket. Each is empty for Amazon S3.
+	Endpoint        string `protobuf:"bytes,8,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	PrimaryEndpoint string `protobuf:"bytes,9,opt,name=primary_endpoint,json=primaryEndpoint,proto3" json:"primary_endpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Standby) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Standby) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Standby) GetAdded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *Standby) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Standby) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+func (x *Standby) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Standby) GetErasedThrough() uint64 {
+	if x != nil {
+		return x.ErasedThrough
+	}
+	return 0
+}
+
+func (x *Standby) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *Standby) GetPrimaryEndpoint() string {
+	if x != nil {
+		return x.PrimaryEndpoint
+	}
+	return ""
+}
+
 // Build is the program that a member runs.
 type Build struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +585,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +597,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +610,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Build) GetVersion() string {
@@ -528,7 +642,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +654,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +667,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Health) GetCpu() float64 {
@@ -603,7 +717,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +729,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +742,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetKind() string {
@@ -662,7 +776,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +788,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +801,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Term) GetTerm() uint64 {
@@ -742,7 +856,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +868,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +881,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gap) GetSince() *timestamppb.Timestamp {
@@ -792,7 +906,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +918,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +931,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type GetStatusResponse struct {
@@ -864,7 +978,8 @@ type GetStatusResponse struct {
 	// The cluster's: of each, the longest that a voter was started with.
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	// A reader or compactor passes on a writer's.
-	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive  *Archive   `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	Standbys []*Standby `protobuf:"bytes,60,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	// The time that most voters' clocks had reached at applied_index.
 	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The store's last error, while it fails every read or every write that the answering node makes of one kind of object.
@@ -883,7 +998,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1010,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1023,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStatusResponse) GetName() string {
@@ -1086,6 +1201,13 @@ func (x *GetStatusResponse) GetArchive() *Archive {
 	return nil
 }
 
+func (x *GetStatusResponse) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetClusterTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ClusterTime
@@ -1139,7 +1261,7 @@ type LostMember struct {
 
 func (x *LostMember) Reset() {
 	*x = LostMember{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1273,7 @@ func (x *LostMember) String() string {
 func (*LostMember) ProtoMessage() {}
 
 func (x *LostMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1286,7 @@ func (x *LostMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostMember.ProtoReflect.Descriptor instead.
 func (*LostMember) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostMember) GetName() string {
@@ -1197,7 +1319,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1331,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1344,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -1242,7 +1364,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1376,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1389,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1297,7 +1419,7 @@ type SetPriorityRequest struct {
 
 func (x *SetPriorityRequest) Reset() {
 	*x = SetPriorityRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1431,7 @@ func (x *SetPriorityRequest) String() string {
 func (*SetPriorityRequest) ProtoMessage() {}
 
 func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1444,7 @@ func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPriorityRequest.ProtoReflect.Descriptor instead.
 func (*SetPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetPriorityRequest) GetId() string {
@@ -1355,7 +1477,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1489,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1502,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1399,7 +1521,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1533,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1546,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -1442,7 +1564,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1576,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1589,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type FinishUpgradeResponse struct {
@@ -1483,7 +1605,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1617,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1630,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1544,7 +1666,7 @@ type DoubtedSpan struct {
 
 func (x *DoubtedSpan) Reset() {
 	*x = DoubtedSpan{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1678,7 @@ func (x *DoubtedSpan) String() string {
 func (*DoubtedSpan) ProtoMessage() {}
 
 func (x *DoubtedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[19]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1691,7 @@ func (x *DoubtedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubtedSpan.ProtoReflect.Descriptor instead.
 func (*DoubtedSpan) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DoubtedSpan) GetTable() string {
@@ -1604,7 +1726,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1738,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[20]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1751,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1693,7 +1815,17 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\aArchive\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x03lag\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"D\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"\xb0\x02\n" +
+	"\aStandby\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x120\n" +
+	"\x05added\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05added\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12+\n" +
+	"\x03lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x12\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x12%\n" +
+	"\x0eerased_through\x18\a \x01(\x04R\rerasedThrough\x12\x1a\n" +
+	"\bendpoint\x18\b \x01(\tR\bendpoint\x12)\n" +
+	"\x10primary_endpoint\x18\t \x01(\tR\x0fprimaryEndpoint\"D\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\"n\n" +
@@ -1716,7 +1848,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\xca\t\n" +
+	"\x10GetStatusRequest\"\xfb\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1743,7 +1875,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12!\n" +
 	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevel\x120\n" +
 	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12-\n" +
-	"\aarchive\x18( \x01(\v2\x13.keelson.v1.ArchiveR\aarchive\x12=\n" +
+	"\aarchive\x18( \x01(\v2\x13.keelson.v1.ArchiveR\aarchive\x12/\n" +
+	"\bstandbys\x18< \x03(\v2\x13.keelson.v1.StandbyR\bstandbys\x12=\n" +
 	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTime\x12!\n" +
 	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12)\n" +
 	"\x10bucket_throttles\x18- \x01(\tR\x0fbucketThrottles\x12!\n" +
@@ -1800,84 +1933,88 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
 	(*Settings)(nil),                   // 2: keelson.v1.Settings
 	(*Archive)(nil),                    // 3: keelson.v1.Archive
-	(*Build)(nil),                      // 4: keelson.v1.Build
-	(*Health)(nil),                     // 5: keelson.v1.Health
-	(*Problem)(nil),                    // 6: keelson.v1.Problem
-	(*Term)(nil),                       // 7: keelson.v1.Term
-	(*Gap)(nil),                        // 8: keelson.v1.Gap
-	(*GetStatusRequest)(nil),           // 9: keelson.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 10: keelson.v1.GetStatusResponse
-	(*LostMember)(nil),                 // 11: keelson.v1.LostMember
-	(*TransferLeadershipRequest)(nil),  // 12: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 13: keelson.v1.TransferLeadershipResponse
-	(*SetPriorityRequest)(nil),         // 14: keelson.v1.SetPriorityRequest
-	(*RemoveMemberRequest)(nil),        // 15: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 16: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 17: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 18: keelson.v1.FinishUpgradeResponse
-	(*DoubtedSpan)(nil),                // 19: keelson.v1.DoubtedSpan
-	(*Upgrade)(nil),                    // 20: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 21: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 22: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 23: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 24: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 25: keelson.v1.Run
-	(*OrderResponse)(nil),              // 26: keelson.v1.OrderResponse
+	(*Standby)(nil),                    // 4: keelson.v1.Standby
+	(*Build)(nil),                      // 5: keelson.v1.Build
+	(*Health)(nil),                     // 6: keelson.v1.Health
+	(*Problem)(nil),                    // 7: keelson.v1.Problem
+	(*Term)(nil),                       // 8: keelson.v1.Term
+	(*Gap)(nil),                        // 9: keelson.v1.Gap
+	(*GetStatusRequest)(nil),           // 10: keelson.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 11: keelson.v1.GetStatusResponse
+	(*LostMember)(nil),                 // 12: keelson.v1.LostMember
+	(*TransferLeadershipRequest)(nil),  // 13: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 14: keelson.v1.TransferLeadershipResponse
+	(*SetPriorityRequest)(nil),         // 15: keelson.v1.SetPriorityRequest
+	(*RemoveMemberRequest)(nil),        // 16: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 17: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 18: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 19: keelson.v1.FinishUpgradeResponse
+	(*DoubtedSpan)(nil),                // 20: keelson.v1.DoubtedSpan
+	(*Upgrade)(nil),                    // 21: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 22: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 23: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 24: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 25: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 26: keelson.v1.Run
+	(*OrderResponse)(nil),              // 27: keelson.v1.OrderResponse
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	21, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	21, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
-	5,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
-	4,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
+	22, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	22, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	6,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
+	5,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	21, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	21, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	21, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
-	22, // 9: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	22, // 10: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
-	8,  // 11: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
-	22, // 12: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	22, // 13: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0,  // 14: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	7,  // 15: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	21, // 16: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	6,  // 17: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	23, // 18: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	24, // 19: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	25, // 20: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	22, // 21: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 22: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	3,  // 23: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
-	22, // 24: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	11, // 25: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	22, // 26: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	22, // 27: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	19, // 28: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
-	22, // 29: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
-	22, // 30: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
-	0,  // 31: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	9,  // 32: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	12, // 33: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	15, // 34: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	14, // 35: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	17, // 36: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	10, // 37: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	13, // 38: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	16, // 39: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	26, // 40: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	18, // 41: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	22, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	22, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
+	23, // 9: keelson.v1.Standby.added:type_name -> google.protobuf.Timestamp
+	22, // 10: keelson.v1.Standby.lag:type_name -> google.protobuf.Duration
+	23, // 11: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	23, // 12: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	9,  // 13: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
+	23, // 14: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	23, // 15: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 16: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	8,  // 17: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	22, // 18: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	7,  // 19: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	24, // 20: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	25, // 21: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	26, // 22: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	23, // 23: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 24: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	3,  // 25: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
+	4,  // 26: keelson.v1.GetStatusResponse.standbys:type_name -> keelson.v1.Standby
+	23, // 27: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	12, // 28: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	23, // 29: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	23, // 30: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	20, // 31: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
+	23, // 32: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
+	23, // 33: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
+	0,  // 34: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	10, // 35: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	13, // 36: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	16, // 37: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	15, // 38: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	18, // 39: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	11, // 40: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	14, // 41: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	17, // 42: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	27, // 43: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	19, // 44: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	40, // [40:45] is the sub-list for method output_type
+	35, // [35:40] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1887,14 +2024,14 @@ func file_keelson_v1_cluster_proto_init() {
 	}
 	file_keelson_v1_maintenance_proto_init()
 	file_keelson_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{}
-	file_keelson_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_keelson_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,15 @@ const (
 	// RecoveryServiceCopyFilesProcedure is the fully-qualified name of the RecoveryService's CopyFiles
 	// RPC.
 	RecoveryServiceCopyFilesProcedure = "/keelson.v1.RecoveryService/CopyFiles"
+	// RecoveryServiceAddStandbyProcedure is the fully-qualified name of the RecoveryService's
+	// AddStandby RPC.
+	RecoveryServiceAddStandbyProcedure = "/keelson.v1.RecoveryService/AddStandby"
+	// RecoveryServiceRemoveStandbyProcedure is the fully-qualified name of the RecoveryService's
+	// RemoveStandby RPC.
+	RecoveryServiceRemoveStandbyProcedure = "/keelson.v1.RecoveryService/RemoveStandby"
+	// RecoveryServiceListStandbysProcedure is the fully-qualified name of the RecoveryService's
+	// ListStandbys RPC.
+	RecoveryServiceListStandbysProcedure = "/keelson.v1.RecoveryService/ListStandbys"
 	// RecoveryServiceGetUntakenProcedure is the fully-qualified name of the RecoveryService's
 	// GetUntaken RPC.
 	RecoveryServiceGetUntakenProcedure = "/keelson.v1.RecoveryService/GetUntaken"
@@ -76,6 +85,12 @@ type RecoveryServiceClient interface {
 	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
 	// CopyFiles adds to a table the rows that some files of a backup show, in one change.
 	CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error)
+	// AddStandby lists a second bucket, which a mirror is to keep up with the cluster. No delete is erased before it is there too.
+	AddStandby(context.Context, *connect.Request[AddStandbyRequest]) (*connect.Response[OrderResponse], error)
+	// RemoveStandby stops that. The standby's objects stay.
+	RemoveStandby(context.Context, *connect.Request[RemoveStandbyRequest]) (*connect.Response[OrderResponse], error)
+	// ListStandbys says how far each has come, by its mirror's last report.
+	ListStandbys(context.Context, *connect.Request[ListStandbysRequest]) (*connect.Response[ListStandbysResponse], error)
 	// GetUntaken says whether to release the sweep would let rows go that the last restore gave up.
 	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
@@ -129,6 +144,24 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("CopyFiles")),
 			connect.WithClientOptions(opts...),
 		),
+		addStandby: connect.NewClient[AddStandbyRequest, OrderResponse](
+			httpClient,
+			baseURL+RecoveryServiceAddStandbyProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("AddStandby")),
+			connect.WithClientOptions(opts...),
+		),
+		removeStandby: connect.NewClient[RemoveStandbyRequest, OrderResponse](
+			httpClient,
+			baseURL+RecoveryServiceRemoveStandbyProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("RemoveStandby")),
+			connect.WithClientOptions(opts...),
+		),
+		listStandbys: connect.NewClient[ListStandbysRequest, ListStandbysResponse](
+			httpClient,
+			baseURL+RecoveryServiceListStandbysProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("ListStandbys")),
+			connect.WithClientOptions(opts...),
+		),
 		getUntaken: connect.NewClient[GetUntakenRequest, GetUntakenResponse](
 			httpClient,
 			baseURL+RecoveryServiceGetUntakenProcedure,
@@ -169,6 +202,9 @@ type recoveryServiceClient struct {
 	listBackups    *connect.Client[ListBackupsRequest, ListBackupsResponse]
 	releaseBackup  *connect.Client[ReleaseBackupRequest, OrderResponse]
 	copyFiles      *connect.Client[CopyFilesRequest, CopyFilesResponse]
+	addStandby     *connect.Client[AddStandbyRequest, OrderResponse]
+	removeStandby  *connect.Client[RemoveStandbyRequest, OrderResponse]
+	listStandbys   *connect.Client[ListStandbysRequest, ListStandbysResponse]
 	getUntaken     *connect.Client[GetUntakenRequest, GetUntakenResponse]
 	setSweptPrefix *connect.Client[SetSweptPrefixRequest, OrderResponse]
 	markState      *connect.Client[MarkStateRequest, MarkStateResponse]
@@ -199,6 +235,21 @@ func (c *recoveryServiceClient) ReleaseBackup(ctx context.Context, req *connect.
 // CopyFiles calls keelson.v1.RecoveryService.CopyFiles.
 func (c *recoveryServiceClient) CopyFiles(ctx context.Context, req *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error) {
 	return c.copyFiles.CallUnary(ctx, req)
+}
+
+// AddStandby calls keelson.v1.RecoveryService.AddStandby.
+func (c *recoveryServiceClient) AddStandby(ctx context.Context, req *connect.Request[AddStandbyRequest]) (*connect.Response[OrderResponse], error) {
+	return c.addStandby.CallUnary(ctx, req)
+}
+
+// RemoveStandby calls keelson.v1.RecoveryService.RemoveStandby.
+func (c *recoveryServiceClient) RemoveStandby(ctx context.Context, req *connect.Request[RemoveStandbyRequest]) (*connect.Response[OrderResponse], error) {
+	return c.removeStandby.CallUnary(ctx, req)
+}
+
+// ListStandbys calls keelson.v1.RecoveryService.ListStandbys.
+func (c *recoveryServiceClient) ListStandbys(ctx context.Context, req *connect.Request[ListStandbysRequest]) (*connect.Response[ListStandbysResponse], error) {
+	return c.listStandbys.CallUnary(ctx, req)
 }
 
 // GetUntaken calls keelson.v1.RecoveryService.GetUntaken.
@@ -239,6 +290,12 @@ type RecoveryServiceHandler interface {
 	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
 	// CopyFiles adds to a table the rows that some files of a backup show, in one change.
 	CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error)
+	// AddStandby lists a second bucket, which a mirror is to keep up with the cluster. No delete is erased before it is there too.
+	AddStandby(context.Context, *connect.Request[AddStandbyRequest]) (*connect.Response[OrderResponse], error)
+	// RemoveStandby stops that. The standby's objects stay.
+	RemoveStandby(context.Context, *connect.Request[RemoveStandbyRequest]) (*connect.Response[OrderResponse], error)
+	// ListStandbys says how far each has come, by its mirror's last report.
+	ListStandbys(context.Context, *connect.Request[ListStandbysRequest]) (*connect.Response[ListStandbysResponse], error)
 	// GetUntaken says whether to release the sweep would let rows go that the last restore gave up.
 	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
@@ -288,6 +345,24 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("CopyFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceAddStandbyHandler := connect.NewUnaryHandler(
+		RecoveryServiceAddStandbyProcedure,
+		svc.AddStandby,
+		connect.WithSchema(recoveryServiceMethods.ByName("AddStandby")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceRemoveStandbyHandler := connect.NewUnaryHandler(
+		RecoveryServiceRemoveStandbyProcedure,
+		svc.RemoveStandby,
+		connect.WithSchema(recoveryServiceMethods.ByName("RemoveStandby")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceListStandbysHandler := connect.NewUnaryHandler(
+		RecoveryServiceListStandbysProcedure,
+		svc.ListStandbys,
+		connect.WithSchema(recoveryServiceMethods.ByName("ListStandbys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	recoveryServiceGetUntakenHandler := connect.NewUnaryHandler(
 		RecoveryServiceGetUntakenProcedure,
 		svc.GetUntaken,
@@ -330,6 +405,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceReleaseBackupHandler.ServeHTTP(w, r)
 		case RecoveryServiceCopyFilesProcedure:
 			recoveryServiceCopyFilesHandler.ServeHTTP(w, r)
+		case RecoveryServiceAddStandbyProcedure:
+			recoveryServiceAddStandbyHandler.ServeHTTP(w, r)
+		case RecoveryServiceRemoveStandbyProcedure:
+			recoveryServiceRemoveStandbyHandler.ServeHTTP(w, r)
+		case RecoveryServiceListStandbysProcedure:
+			recoveryServiceListStandbysHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetUntakenProcedure:
 			recoveryServiceGetUntakenHandler.ServeHTTP(w, r)
 		case RecoveryServiceSetSweptPrefixProcedure:
@@ -367,6 +448,18 @@ func (UnimplementedRecoveryServiceHandler) ReleaseBackup(context.Context, *conne
 
 func (UnimplementedRecoveryServiceHandler) CopyFiles(context.Context, *connect.Request[CopyFilesRequest]) (*connect.Response[CopyFilesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.CopyFiles is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) AddStandby(context.Context, *connect.Request[AddStandbyRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.AddStandby is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) RemoveStandby(context.Context, *connect.Request[RemoveStandbyRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.RemoveStandby is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) ListStandbys(context.Context, *connect.Request[ListStandbysRequest]) (*connect.Response[ListStandbysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.ListStandbys is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error) {

@@ -739,6 +739,216 @@ func (x *CopyFilesResponse) GetLaterDeletes() []*PendingDelete {
 	return nil
 }
 
+type AddStandbyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// s3://BUCKET/PREFIX
+	Location      string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddStandbyRequest) Reset() {
+	*x = AddStandbyRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddStandbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddStandbyRequest) ProtoMessage() {}
+
+func (x *AddStandbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddStandbyRequest.ProtoReflect.Descriptor instead.
+func (*AddStandbyRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AddStandbyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AddStandbyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddStandbyRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+type RemoveStandbyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStandbyRequest) Reset() {
+	*x = RemoveStandbyRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveStandbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveStandbyRequest) ProtoMessage() {}
+
+func (x *RemoveStandbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveStandbyRequest.ProtoReflect.Descriptor instead.
+func (*RemoveStandbyRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RemoveStandbyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RemoveStandbyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListStandbysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStandbysRequest) Reset() {
+	*x = ListStandbysRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStandbysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStandbysRequest) ProtoMessage() {}
+
+func (x *ListStandbysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStandbysRequest.ProtoReflect.Descriptor instead.
+func (*ListStandbysRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
+}
+
+type ListStandbysResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Standbys []*Standby             `protobuf:"bytes,1,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// The location of the cluster's own bucket.
+	Primary       string `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	Read          *Read  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStandbysResponse) Reset() {
+	*x = ListStandbysResponse{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStandbysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStandbysResponse) ProtoMessage() {}
+
+func (x *ListStandbysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStandbysResponse.ProtoReflect.Descriptor instead.
+func (*ListStandbysResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListStandbysResponse) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+func (x *ListStandbysResponse) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *ListStandbysResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
 type GetUntakenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -747,7 +957,7 @@ type GetUntakenRequest struct {
 
 func (x *GetUntakenRequest) Reset() {
 	*x = GetUntakenRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +969,7 @@ func (x *GetUntakenRequest) String() string {
 func (*GetUntakenRequest) ProtoMessage() {}
 
 func (x *GetUntakenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +982,7 @@ func (x *GetUntakenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUntakenRequest.ProtoReflect.Descriptor instead.
 func (*GetUntakenRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 type GetUntakenResponse struct {
@@ -785,7 +995,7 @@ type GetUntakenResponse struct {
 
 func (x *GetUntakenResponse) Reset() {
 	*x = GetUntakenResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1007,7 @@ func (x *GetUntakenResponse) String() string {
 func (*GetUntakenResponse) ProtoMessage() {}
 
 func (x *GetUntakenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1020,7 @@ func (x *GetUntakenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUntakenResponse.ProtoReflect.Descriptor instead.
 func (*GetUntakenResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetUntakenResponse) GetObjects() uint64 {
@@ -832,7 +1042,7 @@ type SetSweptPrefixRequest struct {
 
 func (x *SetSweptPrefixRequest) Reset() {
 	*x = SetSweptPrefixRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1054,7 @@ func (x *SetSweptPrefixRequest) String() string {
 func (*SetSweptPrefixRequest) ProtoMessage() {}
 
 func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1067,7 @@ func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweptPrefixRequest.ProtoReflect.Descriptor instead.
 func (*SetSweptPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetSweptPrefixRequest) GetId() string {
@@ -890,7 +1100,7 @@ type MarkStateRequest struct {
 
 func (x *MarkStateRequest) Reset() {
 	*x = MarkStateRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1112,7 @@ func (x *MarkStateRequest) String() string {
 func (*MarkStateRequest) ProtoMessage() {}
 
 func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1125,7 @@ func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateRequest.ProtoReflect.Descriptor instead.
 func (*MarkStateRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkStateRequest) GetId() string {
@@ -934,7 +1144,7 @@ type MarkStateResponse struct {
 
 func (x *MarkStateResponse) Reset() {
 	*x = MarkStateResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1156,7 @@ func (x *MarkStateResponse) String() string {
 func (*MarkStateResponse) ProtoMessage() {}
 
 func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1169,7 @@ func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateResponse.ProtoReflect.Descriptor instead.
 func (*MarkStateResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkStateResponse) GetIndex() uint64 {
@@ -978,7 +1188,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1200,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1213,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStateHashRequest) GetIndex() uint64 {
@@ -1026,7 +1236,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1248,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1261,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStateHashResponse) GetName() string {
@@ -1083,7 +1293,7 @@ type AuditBucketRequest struct {
 
 func (x *AuditBucketRequest) Reset() {
 	*x = AuditBucketRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1305,7 @@ func (x *AuditBucketRequest) String() string {
 func (*AuditBucketRequest) ProtoMessage() {}
 
 func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1318,7 @@ func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketRequest.ProtoReflect.Descriptor instead.
 func (*AuditBucketRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{21}
 }
 
 // Each list holds at most the first 1,000 of its kind.
@@ -1151,7 +1361,7 @@ type AuditBucketResponse struct {
 
 func (x *AuditBucketResponse) Reset() {
 	*x = AuditBucketResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1373,7 @@ func (x *AuditBucketResponse) String() string {
 func (*AuditBucketResponse) ProtoMessage() {}
 
 func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1386,7 @@ func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketResponse.ProtoReflect.Descriptor instead.
 func (*AuditBucketResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditBucketResponse) GetIndex() uint64 {
@@ -1339,7 +1549,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1561,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1574,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Audit) GetBucket() *AuditBucketResponse {
@@ -1402,7 +1612,7 @@ type Audit_Replica struct {
 
 func (x *Audit_Replica) Reset() {
 	*x = Audit_Replica{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1624,7 @@ func (x *Audit_Replica) String() string {
 func (*Audit_Replica) ProtoMessage() {}
 
 func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1637,7 @@ func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit_Replica.ProtoReflect.Descriptor instead.
 func (*Audit_Replica) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{19, 0}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Audit_Replica) GetName() string {
@@ -1463,7 +1673,7 @@ var File_keelson_v1_recovery_proto protoreflect.FileDescriptor
 const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/recovery.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\x1a\x1ckeelson/v1/maintenance.proto\"h\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\x1a\x18keelson/v1/cluster.proto\x1a\x1ckeelson/v1/maintenance.proto\"h\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -1513,7 +1723,19 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12(\n" +
 	"\x0fdeletes_through\x18\xc0\x02 \x01(\x04R\x0edeletesThrough\x12*\n" +
 	"\x10repeated_deletes\x18\xc1\x02 \x03(\x04R\x0frepeatedDeletes\x12?\n" +
-	"\rlater_deletes\x18\xc2\x02 \x03(\v2\x19.keelson.v1.PendingDeleteR\flaterDeletes\"\x13\n" +
+	"\rlater_deletes\x18\xc2\x02 \x03(\v2\x19.keelson.v1.PendingDeleteR\flaterDeletes\"S\n" +
+	"\x11AddStandbyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\":\n" +
+	"\x14RemoveStandbyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x15\n" +
+	"\x13ListStandbysRequest\"\x87\x01\n" +
+	"\x14ListStandbysResponse\x12/\n" +
+	"\bstandbys\x18\x01 \x03(\v2\x13.keelson.v1.StandbyR\bstandbys\x12\x18\n" +
+	"\aprimary\x18\x02 \x01(\tR\aprimary\x12$\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x13\n" +
 	"\x11GetUntakenRequest\".\n" +
 	"\x12GetUntakenResponse\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\"U\n" +
@@ -1569,14 +1791,18 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12!\n" +
-	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\x8b\x06\n" +
+	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\xf4\a\n" +
 	"\x0fRecoveryService\x12A\n" +
 	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12C\n" +
 	"\n" +
 	"HoldBackup\x12\x1d.keelson.v1.HoldBackupRequest\x1a\x16.keelson.v1.BackupHold\x12N\n" +
 	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12L\n" +
 	"\rReleaseBackup\x12 .keelson.v1.ReleaseBackupRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
-	"\tCopyFiles\x12\x1c.keelson.v1.CopyFilesRequest\x1a\x1d.keelson.v1.CopyFilesResponse\x12K\n" +
+	"\tCopyFiles\x12\x1c.keelson.v1.CopyFilesRequest\x1a\x1d.keelson.v1.CopyFilesResponse\x12F\n" +
+	"\n" +
+	"AddStandby\x12\x1d.keelson.v1.AddStandbyRequest\x1a\x19.keelson.v1.OrderResponse\x12L\n" +
+	"\rRemoveStandby\x12 .keelson.v1.RemoveStandbyRequest\x1a\x19.keelson.v1.OrderResponse\x12Q\n" +
+	"\fListStandbys\x12\x1f.keelson.v1.ListStandbysRequest\x1a .keelson.v1.ListStandbysResponse\x12K\n" +
 	"\n" +
 	"GetUntaken\x12\x1d.keelson.v1.GetUntakenRequest\x1a\x1e.keelson.v1.GetUntakenResponse\x12N\n" +
 	"\x0eSetSweptPrefix\x12!.keelson.v1.SetSweptPrefixRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
@@ -1596,7 +1822,7 @@ func file_keelson_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_recovery_proto_rawDescData
 }
 
-var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 0: keelson.v1.BackupRequest
 	(*BackupResponse)(nil),        // 1: keelson.v1.BackupResponse
@@ -1608,67 +1834,80 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*CopyFilesRequest)(nil),      // 7: keelson.v1.CopyFilesRequest
 	(*CopySource)(nil),            // 8: keelson.v1.CopySource
 	(*CopyFilesResponse)(nil),     // 9: keelson.v1.CopyFilesResponse
-	(*GetUntakenRequest)(nil),     // 10: keelson.v1.GetUntakenRequest
-	(*GetUntakenResponse)(nil),    // 11: keelson.v1.GetUntakenResponse
-	(*SetSweptPrefixRequest)(nil), // 12: keelson.v1.SetSweptPrefixRequest
-	(*MarkStateRequest)(nil),      // 13: keelson.v1.MarkStateRequest
-	(*MarkStateResponse)(nil),     // 14: keelson.v1.MarkStateResponse
-	(*GetStateHashRequest)(nil),   // 15: keelson.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),  // 16: keelson.v1.GetStateHashResponse
-	(*AuditBucketRequest)(nil),    // 17: keelson.v1.AuditBucketRequest
-	(*AuditBucketResponse)(nil),   // 18: keelson.v1.AuditBucketResponse
-	(*Audit)(nil),                 // 19: keelson.v1.Audit
-	(*Audit_Replica)(nil),         // 20: keelson.v1.Audit.Replica
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*Read)(nil),                  // 23: keelson.v1.Read
-	(*File)(nil),                  // 24: keelson.v1.File
-	(*PendingDelete)(nil),         // 25: keelson.v1.PendingDelete
-	(*OrderResponse)(nil),         // 26: keelson.v1.OrderResponse
+	(*AddStandbyRequest)(nil),     // 10: keelson.v1.AddStandbyRequest
+	(*RemoveStandbyRequest)(nil),  // 11: keelson.v1.RemoveStandbyRequest
+	(*ListStandbysRequest)(nil),   // 12: keelson.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),  // 13: keelson.v1.ListStandbysResponse
+	(*GetUntakenRequest)(nil),     // 14: keelson.v1.GetUntakenRequest
+	(*GetUntakenResponse)(nil),    // 15: keelson.v1.GetUntakenResponse
+	(*SetSweptPrefixRequest)(nil), // 16: keelson.v1.SetSweptPrefixRequest
+	(*MarkStateRequest)(nil),      // 17: keelson.v1.MarkStateRequest
+	(*MarkStateResponse)(nil),     // 18: keelson.v1.MarkStateResponse
+	(*GetStateHashRequest)(nil),   // 19: keelson.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),  // 20: keelson.v1.GetStateHashResponse
+	(*AuditBucketRequest)(nil),    // 21: keelson.v1.AuditBucketRequest
+	(*AuditBucketResponse)(nil),   // 22: keelson.v1.AuditBucketResponse
+	(*Audit)(nil),                 // 23: keelson.v1.Audit
+	(*Audit_Replica)(nil),         // 24: keelson.v1.Audit.Replica
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Read)(nil),                  // 27: keelson.v1.Read
+	(*File)(nil),                  // 28: keelson.v1.File
+	(*PendingDelete)(nil),         // 29: keelson.v1.PendingDelete
+	(*Standby)(nil),               // 30: keelson.v1.Standby
+	(*OrderResponse)(nil),         // 31: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
-	21, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
+	25, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.BackupResponse.held:type_name -> keelson.v1.BackupHold
 	3,  // 2: keelson.v1.BackupResponse.hold_with:type_name -> keelson.v1.HoldBackupRequest
-	22, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
-	22, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
+	26, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
+	26, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
 	2,  // 5: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.BackupHold
-	23, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
-	24, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
-	22, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	22, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	21, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
+	27, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
+	28, // 7: keelson.v1.CopyFilesRequest.files:type_name -> keelson.v1.File
+	26, // 8: keelson.v1.CopyFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	26, // 9: keelson.v1.CopyFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	25, // 10: keelson.v1.CopyFilesRequest.window:type_name -> google.protobuf.Duration
 	8,  // 11: keelson.v1.CopyFilesRequest.source:type_name -> keelson.v1.CopySource
-	25, // 12: keelson.v1.CopyFilesResponse.later_deletes:type_name -> keelson.v1.PendingDelete
-	24, // 13: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	24, // 14: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	18, // 15: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	20, // 16: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 17: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 18: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 19: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 20: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 21: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
-	10, // 22: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	12, // 23: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	13, // 24: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	15, // 25: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	17, // 26: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 27: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 28: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 29: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	26, // 30: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	9,  // 31: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
-	11, // 32: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	26, // 33: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	14, // 34: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	16, // 35: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	18, // 36: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	29, // 12: keelson.v1.CopyFilesResponse.later_deletes:type_name -> keelson.v1.PendingDelete
+	30, // 13: keelson.v1.ListStandbysResponse.standbys:type_name -> keelson.v1.Standby
+	27, // 14: keelson.v1.ListStandbysResponse.read:type_name -> keelson.v1.Read
+	28, // 15: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	28, // 16: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	22, // 17: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	24, // 18: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 19: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 20: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 21: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 22: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 23: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	10, // 24: keelson.v1.RecoveryService.AddStandby:input_type -> keelson.v1.AddStandbyRequest
+	11, // 25: keelson.v1.RecoveryService.RemoveStandby:input_type -> keelson.v1.RemoveStandbyRequest
+	12, // 26: keelson.v1.RecoveryService.ListStandbys:input_type -> keelson.v1.ListStandbysRequest
+	14, // 27: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	16, // 28: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	17, // 29: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	19, // 30: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	21, // 31: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 32: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 33: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 34: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	31, // 35: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	9,  // 36: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	31, // 37: keelson.v1.RecoveryService.AddStandby:output_type -> keelson.v1.OrderResponse
+	31, // 38: keelson.v1.RecoveryService.RemoveStandby:output_type -> keelson.v1.OrderResponse
+	13, // 39: keelson.v1.RecoveryService.ListStandbys:output_type -> keelson.v1.ListStandbysResponse
+	15, // 40: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	31, // 41: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	18, // 42: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	20, // 43: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	22, // 44: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }
@@ -1677,6 +1916,7 @@ func file_keelson_v1_recovery_proto_init() {
 		return
 	}
 	file_keelson_v1_catalog_proto_init()
+	file_keelson_v1_cluster_proto_init()
 	file_keelson_v1_maintenance_proto_init()
 	file_keelson_v1_recovery_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupResponse_Held)(nil),
@@ -1688,7 +1928,7 @@ func file_keelson_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_recovery_proto_rawDesc), len(file_keelson_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,8 +35,13 @@ func readFiles(t *testing.T, patterns ...string) map[string]string {
 }
 
 func TestDeploymentsSetOnlyVariablesThatANodeReads(t *testing.T) {
-	help := run(t, nil, os.Args[0], "serve", "--help").expect(t, 0).out
+	helpOf := func(command string) string { return run(t, nil, os.Args[0], command, "--help").expect(t, 0).out }
+	ofNode, ofMirror := helpOf("serve"), helpOf("mirror")
 	for path, text := range readFiles(t, "deploy/Dockerfile", "deploy/systemd/*", "deploy/kubernetes/*") {
+		help := ofNode
+		if strings.Contains(filepath.Base(path), "mirror") {
+			help = ofMirror
+		}
 		for _, variable := range regexp.MustCompile(`KEELSON_[A-Z0-9_]+`).FindAllString(text, -1) {
 			if !strings.Contains(help, "($"+variable+")") {
 				t.Errorf("%s sets %s", path, variable)
@@ -58,17 +63,18 @@ func TestANodeRunsOnVariablesAlone(t *testing.T) {
 }
 
 func TestTheSystemdUnitIsValid(t *testing.T) {
-	analyze, unit := need.Program(t, "systemd-analyze"), filepath.Join(t.TempDir(), "keelson.service")
-	for _, text := range readFiles(t, "deploy/systemd/keelson.service") {
+	analyze := need.Program(t, "systemd-analyze")
+	for path, text := range readFiles(t, "deploy/systemd/*.service") {
 		if !strings.Contains(text, "\nRestart=always\n") {
-			t.Error("the unit would leave a node down after SIGHUP or SIGPIPE")
+			t.Errorf("%s would leave its program down after SIGHUP or SIGPIPE", path)
 		}
+		unit := filepath.Join(t.TempDir(), filepath.Base(path))
 		if err := os.WriteFile(unit, []byte(strings.Replace(text, "/usr/local/bin/keelson", analyze, 1)), 0o644); err != nil {
 			t.Fatal(err)
 		}
-	}
-	// A directive that is not understood is only a warning, which names the unit.
-	if o := run(t, nil, analyze, "verify", unit).expect(t, 0); strings.Contains(o.err, "keelson.service") {
-		t.Error(o.err)
+		// A directive that is not understood is only a warning, which names the unit.
+		if o := run(t, nil, analyze, "verify", unit).expect(t, 0); strings.Contains(o.err, filepath.Base(path)) {
+			t.Error(o.err)
+		}
 	}
 }

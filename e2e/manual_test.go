@@ -28,7 +28,7 @@ import (
 var planningPages = []string{"operating/deploy.md", "operating/sizing.md", "operating/writers.md"}
 
 // onlyLooks matches the commands that may be repeated until the cluster has got as far as the page says.
-var onlyLooks = regexp.MustCompile(`^keelson (query|status|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics)\b`)
+var onlyLooks = regexp.MustCompile(`^keelson (query|status|standby$|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics)\b`)
 
 // newYear is the table wind that many of the pages begin with.
 var newYear = []point{
@@ -48,6 +48,8 @@ var scenes = map[string]func(*stage){
 	"operating/backups.md":               (*stage).openWithData,
 	"operating/move-the-bucket.md":       (*stage).openWithData,
 	"operating/undo.md":                  (*stage).openWithData,
+	"operating/standby.md":               (*stage).openBesideASecondBucket,
+	"operating/lost-region.md":           (*stage).openWithStandby,
 	"operating/monitoring.md":            (*stage).openUnderTLS,
 	"operating/rehearse.md":              (*stage).openForRehearsal,
 	"operating/replace-the-authority.md": func(s *stage) { s.layOut(local.Config{Writers: 1}) },
@@ -129,6 +131,8 @@ var scenes = map[string]func(*stage){
 var cues = map[string]func(*stage){
 	"Start the nodes that are down.":         (*stage).startStopped,
 	"Start two more writers.":                (*stage).startStopped,
+	"The first region is lost.":              (*stage).loseTheRegion,
+	"Start three writers on the standby.":    (*stage).startOnTheStandby,
 	"Start writer-4.":                        func(s *stage) { s.addWriters("") },
 	"Start writer-6 and writer-7 in zone d.": func(s *stage) { s.addWriters("d", "d") },
 	"Stop the writers.":                      func(s *stage) { s.kill("writer-1", "writer-2", "writer-3") },
@@ -180,11 +184,7 @@ func TestTheTranscriptsOfTheManualAreTrue(t *testing.T) {
 		case known:
 			t.Run(entry.Name(), func(t *testing.T) {
 				t.Parallel()
-				s := &stage{cluster: cluster{t: t}, page: string(page)}
-				scene(s)
-				for _, e := range exchanges {
-					s.play(e)
-				}
+				(&stage{cluster: cluster{t: t}, page: string(page)}).perform(scene)
 			})
 		case path.Dir(name) == "operating" && !slices.Contains(planningPages, name):
 			t.Errorf("the runbook %s has no transcript", name)
@@ -201,8 +201,18 @@ type stage struct {
 	cluster
 	page  string
 	shell *shell
+	// store is nil for a bucket process. second is the place that stands for the bucket in a second region.
+	store  *local.Store
+	second local.Store
 	// actual has pairs of a text in the page's commands, and what takes its place on this cluster.
 	actual []string
+}
+
+func (s *stage) perform(scene func(*stage)) {
+	scene(s)
+	for _, e := range exchangesOf(s.page) {
+		s.play(e)
+	}
 }
 
 // layOut points a shell at a cluster that has yet to start.
@@ -258,10 +268,10 @@ func (s *stage) kill(names ...string) {
 	}
 }
 
-func (s *stage) startStopped() {
-	for _, n := range s.Nodes() {
+func (c cluster) startStopped() {
+	for _, n := range c.Nodes() {
 		if !n.Running() {
-			s.check(n.Start())
+			c.check(n.Start())
 		}
 	}
 }
@@ -286,6 +296,9 @@ func (s *stage) play(e exchange) {
 	var last outcome
 	attempt := func(context.Context) error {
 		last = s.run(e.command)
+		if s.second.Name != "" {
+			last.out = strings.ReplaceAll(last.out, s.second.Location(), secondBucket)
+		}
 		return e.check(last)
 	}
 	switch act, known := cues[e.cue]; {

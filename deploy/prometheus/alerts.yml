@@ -53,6 +53,14 @@ groups:
           summary: No writer can archive the log. No point is confirmed, and recent commits are only on the writers' disks.
           runbook: docs/operating/bucket-down.md
 
+      - alert: KeelsonStandbyBehind
+        expr: min by (job, standby) (keelson_standby_lag_seconds and on (job, instance) instance:keelson_witness) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby {{ $labels.standby }} is over a minute behind. The loss of the bucket would lose that much."
+          runbook: docs/operating/standby.md
+
       - alert: KeelsonUploadsFail
         expr: (keelson_uploads_fail == 1) and (keelson_ready == 1) unless on (job) (keelson_problems{kind="bucket_down"} > 0)
         for: 1m

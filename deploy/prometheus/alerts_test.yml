@@ -141,3 +141,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: k, severity: ticket}
             exp_annotations: {summary: "Every voter has run a newer build for a day. Finish the upgrade, or roll it back.", runbook: docs/operating/upgrade.md}
+
+  - name: a dead mirror raises the alarm, and one node that cannot read a report does not
+    interval: 1m
+    input_series:
+      - {series: 'keelson_staleness_seconds{job="k", instance="w1"}', values: 0.01x10}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w2"}', values: 0.01x10}
+      - {series: 'keelson_standby_lag_seconds{job="k", instance="w1", standby="north"}', values: 0+60x10}
+      - {series: 'keelson_standby_lag_seconds{job="k", instance="w2", standby="north"}', values: 0+60x10}
+      - {series: 'keelson_standby_lag_seconds{job="k", instance="w1", standby="west"}', values: 1x10}
+      - {series: 'keelson_standby_lag_seconds{job="k", instance="w2", standby="west"}', values: 0+60x10}
+    promql_expr_test:
+      - expr: count by (standby) (ALERTS{alertname="KeelsonStandbyBehind", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{standby="north"}', value: 1}]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,23 +22,44 @@ import (
 // auditWidth is the members that are asked at once.
 const auditWidth = 64
 
-type auditCommand struct{ remote }
+type auditCommand struct {
+	mending
+	remote
+}
 
 func (c *auditCommand) Run(ctx context.Context, s *session) error {
 	audit, err := s.compareReplicas(ctx)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(s.Err, "Listing the bucket, which takes one request for each thousand objects.")
-	listed, err := s.Recovery.AuditBucket(ctx, connect.NewRequest(&api.AuditBucketRequest{}))
+	audit.Bucket, err = c.auditBucket(ctx, s)
 	if err != nil {
-		return explain(err)
+		return err
 	}
-	audit.Bucket = listed.Msg
 	if err := s.show(audit, func() { printAudit(s.Out, audit) }); err != nil {
 		return err
 	}
 	return verdictOf(audit)
+}
+
+// auditBucket lists the bucket again after each mending, so that its findings are what is left.
+func (c *auditCommand) auditBucket(ctx context.Context, s *session) (*api.AuditBucketResponse, error) {
+	for lacked := uint64(math.MaxUint64); ; {
+		fmt.Fprintln(s.Err, "Listing the bucket, which takes one request for each thousand objects.")
+		listed, err := s.Recovery.AuditBucket(ctx, connect.NewRequest(&api.AuditBucketRequest{}))
+		if err != nil {
+			return nil, explain(err)
+		}
+		found := listed.Msg
+		lacks := found.MissingCount + found.WrongSizeCount + found.MissingHeldCount
+		if !c.Mend || lacks >= lacked {
+			return found, nil
+		}
+		lacked = lacks
+		if mended, err := c.mend(ctx, s, found); !mended || err != nil {
+			return found, err
+		}
+	}
 }
 
 func (s *session) compareReplicas(ctx context.Context) (*api.Audit, error) {

@@ -23,6 +23,7 @@ import (
 type commands struct {
 	Dev    devCommand    `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
 	Serve  serveCommand  `cmd:"" group:"Run" help:"Run one node."`
+	Mirror mirrorCommand `cmd:"" group:"Run" help:"Keep a standby bucket up with a cluster, or make one copy with all the data."`
 	Bucket bucketCommand `cmd:"" group:"Run" help:"Run the local S3 server."`
 
 	Init  initCommand  `cmd:"" group:"Secure" help:"Make a cluster's authority, and a credential for each role."`
@@ -48,6 +49,8 @@ type commands struct {
 	Backup   backupCommand   `cmd:"" group:"Recover" help:"Save the catalog and the policies to a file, and hold its objects."`
 	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held, or copy a table out of one."`
 	Restore  restoreCommand  `cmd:"" group:"Recover" help:"Bring the cluster back from its bucket, after losing the majority or to go back in time."`
+	Standby  standbyCommand  `cmd:"" group:"Recover" help:"Add, list and remove the second buckets that outlast the loss of the cluster's own."`
+	Promote  promoteCommand  `cmd:"" group:"Recover" help:"Make a standby the cluster's bucket, after a loss or for a move."`
 	DropFile dropFileCommand `cmd:"" group:"Recover" help:"Take a file whose object is lost out of the catalog."`
 	Audit    auditCommand    `cmd:"" group:"Recover" help:"Compare the catalog with the bucket, and the replicas with each other."`
 

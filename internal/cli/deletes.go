@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -11,6 +12,8 @@ import (
 )
 
 const deletePollInterval = 200 * time.Millisecond
+
+const ownCopies = "Erasure covers every standby. A copy from `keelson mirror --once`, a removed standby and a bucket that a promotion has left are yours to erase."
 
 type jobDeletes struct {
 	Index uint64 `arg:"" optional:"" help:"Only the delete that was saved at this index."`
@@ -32,6 +35,9 @@ func (c *jobDeletes) Run(ctx context.Context, s *session) error {
 			rows.row(d.Index, d.Table, d.State, d.Tables[0].Rows, d.Selects, d.WaitsFor)
 		}
 		rows.flush()
+		if slices.ContainsFunc(listed.Deletes, func(d *api.Deletion) bool { return d.State == "erased" }) {
+			fmt.Fprintln(s.Out, ownCopies)
+		}
 	})
 }
 
@@ -63,6 +69,7 @@ func printDeletion(out io.Writer, d *api.Deletion) {
 	}
 	if d.WaitsFor == "" {
 		fmt.Fprintln(out, "No object in the bucket holds its rows.")
+		fmt.Fprintln(out, ownCopies)
 	} else {
 		fmt.Fprintf(out, "Objects in the bucket may still hold its rows: it waits for %s.\n", printable(d.WaitsFor))
 	}

@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/sample"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
@@ -27,6 +29,7 @@ type devCommand struct {
 	Dir      string    `default:"keelson-dev" type:"path" env:"KEELSON_DIR" help:"Where the data and logs go. An existing cluster there is resumed."`
 	NoSample bool      `help:"Do not feed sample turbine data and policies."`
 	Convert  bool      `help:"Convert a cluster there that is too old to serve, for good."`
+	Standby  bool      `help:"Also run a second bucket as a standby, on the port after the nodes', and its mirror."`
 	lifetimes
 }
 
@@ -45,6 +48,11 @@ func (d *devCommand) Run(ctx context.Context, console *Console) error {
 		return fmt.Errorf("%w; choose other ports with --port", err)
 	}
 	defer cluster.Close()
+	if d.Standby {
+		if _, err := cluster.NewStandby(); err != nil {
+			return fmt.Errorf("%w; choose other ports with --port", err)
+		}
+	}
 
 	outcome, err := d.start(ctx, cluster)
 	if err != nil && ctx.Err() == nil {
@@ -73,6 +81,11 @@ func (d *devCommand) start(ctx context.Context, cluster *local.Cluster) (outcome
 	defer cancel()
 	if err := cluster.Start(ctx); err != nil {
 		return nil, err
+	}
+	if d.Standby {
+		if err := cluster.StartStandby(ctx); err != nil {
+			return nil, fmt.Errorf("start the standby: %w", err)
+		}
 	}
 	if !d.NoSample {
 		if outcome, err = seed(ctx, cluster); err != nil {
@@ -111,6 +124,10 @@ func (d *devCommand) greet(console *Console, cluster *local.Cluster, outcome *sa
 	for _, n := range cluster.Nodes() {
 		processes.row(n.Name, n.URL(), n.PID())
 	}
+	if s := cluster.Standby; s != nil {
+		processes.row(s.Bucket.Name, s.Bucket.URL(), s.Bucket.PID())
+		processes.row(s.Mirror.Name, "", s.Mirror.PID())
+	}
 	processes.flush()
 	if outcome != nil {
 		showSample(console, outcome)
@@ -126,6 +143,23 @@ func (d *devCommand) greet(console *Console, cluster *local.Cluster, outcome *sa
 	if !d.NoSample {
 		fmt.Fprintf(console.Out, "  keelson query %s %s --every 1m\n", turbines.Table(0), turbines.Fields[0])
 	}
+	if cluster.Standby != nil {
+		d.showPromotion(console, cluster)
+	}
+}
+
+func (d *devCommand) showPromotion(console *Console, cluster *local.Cluster) {
+	store := cluster.Standby.Store
+	place := []string{"--bucket", store.Location(), "--s3-endpoint", store.URL}
+	writer := []string{"serve", "--role", "writer", "--name", "north-1", "--listen", cluster.Nodes()[0].Listen, "--data", filepath.Join(d.Dir, "north-1")}
+	killed := []string{strconv.Itoa(cluster.Bucket.PID())}
+	for _, n := range cluster.Nodes() {
+		killed = append(killed, strconv.Itoa(n.PID()))
+	}
+	fmt.Fprintf(console.Out, "  keelson standby\n\nTo lose the first region, and go on in the second:\n\n  kill -9 %s\n", strings.Join(killed, " "))
+	fmt.Fprintf(console.Out, "  export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_REGION=%s\n", store.AccessKey, store.SecretKey, store.Region)
+	fmt.Fprintf(console.Out, "  %s\n", hint.Command(slices.Concat([]string{"promote"}, place, []string{"--lose-the-rest", "--expect-writers", "1"})...))
+	fmt.Fprintf(console.Out, "  %s\n", hint.Command(slices.Concat(writer, place)...))
 }
 
 func showSample(console *Console, o *sample.Outcome) {
@@ -150,6 +184,9 @@ func reportDeaths(ctx context.Context, console *Console, cluster *local.Cluster)
 		}
 	}
 	go report(cluster.Bucket)
+	for _, p := range cluster.Standby.Processes() {
+		go report(p)
+	}
 	for _, n := range cluster.Nodes() {
 		go report(&n.Process)
 	}

@@ -193,6 +193,12 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 		}
 	}
 	fmt.Fprintln(out, "Now start the writers as usual. They set their old directories aside, and readers reload by themselves.")
+	printAfterEpoch(out, r, inDoubt)
+	fmt.Fprintln(out, "The sweep is held, so the objects of any lost commits stay. Once you need none of them, run `keelson job release-sweep`.")
+}
+
+// printAfterEpoch says what a restore or a promotion has left to the operator.
+func printAfterEpoch(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 	if late := r.Start.Time.Sub(r.RetentionTime).Round(time.Second); r.ConfirmedTime.IsZero() && late > 0 {
 		fmt.Fprintf(out, "Retention resumes %v late. If the clocks are right, `keelson job confirm-clock now` lets it catch up.\n", late)
 	}
@@ -204,5 +210,4 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 		vouch = append(vouch, hint.Command("policy", "vouch", rows.Table, "--from", formatCell(rows.From), "--to", formatCell(rows.To)))
 	}
 	printCommands(out, "Once you have written the lost points again, or know that there were none, run:", vouch)
-	fmt.Fprintln(out, "The sweep is held, so the objects of any lost commits stay. Once you need none of them, run `keelson job release-sweep`.")
 }

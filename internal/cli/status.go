@@ -68,6 +68,9 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	if status.Archive != nil {
 		rows.row("Archive", describeArchive(status))
 	}
+	for _, standby := range status.Standbys {
+		rows.row("Standby", standby.Name+": "+describeStandby(standby))
+	}
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {
 		last := status.Runs[n-1]

@@ -1,6 +1,9 @@
 package machine
 
-import "errors"
+import (
+	"errors"
+	"sync/atomic"
+)
 
 // Each calls do for all items at once, and joins the errors.
 func Each[T any](runtime Runtime, items []T, do func(int, T) error) error {
@@ -11,4 +14,25 @@ func Each[T any](runtime Runtime, items []T, do func(int, T) error) error {
 	}
 	group.Wait()
 	return errors.Join(errs...)
+}
+
+// EachAtMost calls do for every item, so many at once. It begins no more calls after the first error, which it returns.
+func EachAtMost[T any](runtime Runtime, items []T, width int, do func(int, T) error) error {
+	var next atomic.Int64
+	var failure atomic.Pointer[error]
+	group := runtime.NewGroup()
+	for range min(width, len(items)) {
+		group.Go(func() {
+			for i := int(next.Add(1) - 1); i < len(items) && failure.Load() == nil; i = int(next.Add(1) - 1) {
+				if err := do(i, items[i]); err != nil {
+					failure.CompareAndSwap(nil, &err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

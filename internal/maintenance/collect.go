@@ -137,6 +137,9 @@ func doomed(view *state.View, batch *logpb.Collection) (keys []string) {
 		if !held && !spared && !model.IsKept(tombstone.Key) {
 			keys = append(keys, tombstone.Key)
 		}
+		if !held && model.IsAlias(tombstone.Key) { // A mirror or a mending may have carried its bytes here.
+			keys = append(keys, bucket.CarriedKey(tombstone.Key))
+		}
 	}
 	return keys
 }

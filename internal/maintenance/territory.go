@@ -62,6 +62,11 @@ func NewClaims(view *state.View, store Lister) *Claims {
 	return &Claims{view, store, territoryOf(view), map[string]bool{}}
 }
 
+// ClaimsToAll is NewClaims for a bucket whose whole prefix was empty when the cluster began to use it, as a standby's was.
+func ClaimsToAll(view *state.View, store Lister) *Claims {
+	return &Claims{view, store, territory{""}, map[string]bool{}}
+}
+
 // Prefixes returns where the sweep deletes.
 func (c *Claims) Prefixes() []string { return c.territory }
 

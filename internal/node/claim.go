@@ -43,6 +43,8 @@ func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err e
 		return true, err
 	case err != nil:
 		return false, nil
+	case claim.IsStandby():
+		return true, claim.CheckServed()
 	case claim.ID != id.Cluster.ID:
 		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket belongs to cluster %s", id.Cluster.ID, claim.ID)
 	case claim.Ends(id.Cluster), claim.Epoch == id.Epoch && claim.Seed != "" && id.Seed != "" && claim.Seed != id.Seed:

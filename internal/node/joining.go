@@ -166,13 +166,13 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Claim, error) {
 	if id.Role != model.Writer {
 		claim, err := discovery.ReadClaim(ctx, n.records)
-		return claim, cmp.Or(err, n.checkLevel(claim.Level))
+		return claim, cmp.Or(err, claim.CheckServed(), n.checkLevel(claim.Level))
 	}
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
 		Level: level.Newest,
 	}, func(claim discovery.Claim) error { return n.checkMayFound(ctx, claim) })
-	if err := cmp.Or(err, n.checkLevel(claim.Level)); err != nil {
+	if err := cmp.Or(err, claim.CheckServed(), n.checkLevel(claim.Level)); err != nil {
 		return claim, err
 	}
 	if err := n.checkTakenBack(ctx, claim.Level, claim.Epoch); err != nil {

@@ -57,6 +57,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 		return err
 	}
 	r.inheritHolds()
+	r.inheritStandbys()
 	first := r.source.View()
 	r.Seed, r.SeedIndex, r.RetentionTime = checkpoint.SeedKey(r.newID()), first.Position().Index, instant(first.Clock().Now)
 	r.Start.Orders = pointOf(first).Orders

@@ -42,6 +42,8 @@ type Report struct {
 	Archived bool  `json:"archived"`
 	// Copy is set if the bucket is a copy of the cluster's own, and so is not known to be Archived.
 	Copy bool `json:"copy,omitempty"`
+	// Promoted is set if that copy was a mirror's. It is Archived if the promotion has fenced the original and copied the rest.
+	Promoted bool `json:"promoted,omitempty"`
 	// EndedLevel is the level of that state.
 	EndedLevel level.Level `json:"endedLevel"`
 	// Reached is the highest index of the old cluster that the bucket knows of.

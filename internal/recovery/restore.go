@@ -83,6 +83,14 @@ type Restore struct {
 	notes *deferred
 }
 
+func newRestore(cfg Config, watcher *watcher) *Restore {
+	found := watcher.traces
+	return &Restore{
+		cfg: cfg, watcher: watcher, history: newHistory(cfg, found), notes: &deferred{Client: bucket.ClientOf(cfg.Store)},
+		Report: Report{Format: reportFormat, Cluster: found.cluster, Deletes: []Delete{}, Missing: []MissingFile{}, Unlisted: []Object{}},
+	}
+}
+
 // Plan works out a restore, and then waits until the cluster is known to have stopped. So a request
 // that cannot be met fails before the wait. It only reads, and so harms no cluster that is still running.
 func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
@@ -93,11 +101,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := watcher.traces
-	r := &Restore{
-		cfg: cfg, watcher: watcher, history: newHistory(cfg, found), notes: &deferred{Client: bucket.ClientOf(cfg.Store)},
-		Report: Report{Format: reportFormat, Cluster: found.cluster, Deletes: []Delete{}, Missing: []MissingFile{}, Unlisted: []Object{}},
-	}
+	r := newRestore(cfg, watcher)
 	if err := r.history.checkLineage(ctx); err != nil {
 		return nil, err
 	}

@@ -181,7 +181,7 @@ func (w *watcher) wroteHere(witness discovery.Witness) bool {
 
 // isCopy reports whether every known writer has used another bucket, and so cannot be running on this one.
 func (w *watcher) isCopy() bool {
-	return len(w.traces.witnesses) > 0 && !slices.ContainsFunc(w.traces.witnesses, w.wroteHere)
+	return w.traces.claim.IsStandby() || len(w.traces.witnesses) > 0 && !slices.ContainsFunc(w.traces.witnesses, w.wroteHere)
 }
 
 func (w *watcher) usedThisPlace() bool { return w.traces.usedPlace(w.Watch.Place) }
@@ -189,7 +189,7 @@ func (w *watcher) usedThisPlace() bool { return w.traces.usedPlace(w.Watch.Place
 // countsAsCopy is isCopy, and is also true of a bucket with the original's name at another endpoint, whose writers the operator ignores.
 // And it is true of one that has an archive and no witness. Those sort last, so a copy that was cut short lacks them.
 func (w *watcher) countsAsCopy() bool {
-	if len(w.traces.witnesses) == 0 {
+	if len(w.traces.witnesses) == 0 && !w.isCopy() {
 		return w.Watch.Place != (bucket.Place{}) && w.traces.end.Number > 0
 	}
 	return w.isCopy() || w.Watch.Ask == nil && !w.usedThisPlace()

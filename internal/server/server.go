@@ -68,7 +68,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger, asker: writers,
 		gate: admit.New(cfg.Node.Budget()), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
-		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
+		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Bucket: cfg.Bucket, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
 		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),
 	}
 
@@ -84,7 +84,7 @@ func New(cfg Config) *Server {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}
 	cluster, maintenance, recovery := admin.New(admin.Config{
-		Node: cfg.Node, Bucket: cfg.Bucket, SurveyBucket: cfg.SurveyBucket, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
+		Node: cfg.Node, Bucket: cfg.Bucket, Location: cfg.Location, SurveyBucket: cfg.SurveyBucket, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
 	})
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(cluster, options))

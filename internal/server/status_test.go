@@ -96,6 +96,7 @@ func TestLatenessRisesWithNoLeader(t *testing.T) {
 func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 	r := start(t)
 	r.setRollup("wind")
+	r.addStandby("north")
 	exported := r.scrape()
 	rules, err := os.ReadFile(alertsDir + "alerts.yml")
 	r.check(err)

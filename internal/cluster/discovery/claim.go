@@ -53,6 +53,8 @@ type Claim struct {
 	Level level.Level `json:"-"`
 	// Seed is the key of the state that a restored epoch begins with.
 	Seed string `json:"seed,omitempty"`
+	// Standby is zero unless a mirror fills the bucket.
+	Standby Standby `json:"standby,omitzero"`
 }
 
 // ReadClaim returns the claim, or bucket.ErrNotFound.

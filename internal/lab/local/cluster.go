@@ -70,6 +70,8 @@ type Cluster struct {
 	Store Store
 	// Bucket is nil if Config.Store was set.
 	Bucket *Process
+	// Standby is nil until NewStandby.
+	Standby *Standby
 	// HTTP reaches the nodes with an administrator's rights.
 	HTTP *http.Client
 
@@ -262,7 +264,7 @@ func (c *Cluster) Environ() []string {
 // Stop ends the nodes and then the bucket, each by SIGTERM, and fails unless all ended cleanly.
 // Start brings them back.
 func (c *Cluster) Stop() error {
-	var errs []error
+	errs := []error{c.Standby.stop()}
 	for _, roles := range [][]model.Role{{model.Reader, model.Compactor}, {model.Writer}} {
 		var stopping errgroup.Group
 		for _, n := range c.Nodes(roles...) {
@@ -282,6 +284,9 @@ func (c *Cluster) Close() {
 	var killing sync.WaitGroup
 	for _, n := range c.Nodes() {
 		killing.Go(n.Kill)
+	}
+	for _, p := range c.Standby.Processes() {
+		killing.Go(p.Kill)
 	}
 	killing.Wait()
 	if c.Bucket != nil {

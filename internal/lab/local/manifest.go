@@ -20,6 +20,15 @@ type Manifest struct {
 		ManifestProcess
 	} `json:"bucket"`
 	Nodes []ManifestNode `json:"nodes"`
+	// Standby is nil if there is none.
+	Standby *ManifestStandby `json:"standby,omitempty"`
+}
+
+// ManifestStandby describes the second bucket and its mirror.
+type ManifestStandby struct {
+	Location string          `json:"location"`
+	Bucket   ManifestProcess `json:"bucket"`
+	Mirror   ManifestProcess `json:"mirror"`
 }
 
 // ManifestNode describes one node.
@@ -49,6 +58,9 @@ func (c *Cluster) WriteManifest(file string) error {
 	m.Bucket.Name, m.Bucket.Prefix, m.Bucket.ManifestProcess = c.Store.Name, c.Store.Prefix, c.Bucket.describe()
 	for _, n := range c.Nodes() {
 		m.Nodes = append(m.Nodes, ManifestNode{n.Name, n.Role, n.describe()})
+	}
+	if s := c.Standby; s != nil {
+		m.Standby = &ManifestStandby{s.Store.Location(), s.Bucket.describe(), ManifestProcess{PID: s.Mirror.PID(), Log: s.Mirror.Log, Argv: s.Mirror.Argv()}}
 	}
 	text, err := json.MarshalIndent(m, "", "  ")
 	if err != nil {

@@ -199,6 +199,7 @@ const (
 	Reads    = "P5 reads"
 	Disks    = "P6 disks"
 	Restored = "restores"
+	Standby  = "standbys"
 	Liveness = "liveness"
 	Panic    = "panic"
 )
@@ -224,7 +225,7 @@ func (c *Cluster) Err() error {
 }
 
 func (c *Cluster) violate(promise, format string, args ...any) {
-	if c.violation == nil && (!c.unchecked || promise == Panic || promise == Restored && c.history.fenced) {
+	if c.violation == nil && (!c.unchecked || promise == Panic || promise == Standby || promise == Restored && c.history.fenced) {
 		c.violation = &Violation{c.Seed, c.now, promise, fmt.Sprintf(format, args...)}
 	}
 }

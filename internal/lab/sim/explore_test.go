@@ -51,6 +51,11 @@ var rareInRestores = []string{
 	"a restore takes a survivor's log", "a survivor answers a restore", "a restore needs no watch", "a restore ends at an entry that was not saved",
 }
 
+var rareInStandbys = []string{
+	"a promotion is rehearsed", "a mirror is killed", "a standby resumes from a checkpoint", "a standby follows a restore", "an erasure reaches the standby",
+	"the region is lost", "a promotion is broken off", "a promotion gives up the rest", "a promotion loses nothing",
+}
+
 var (
 	first    = flag.Uint64("from", 1, "the first seed")
 	seeds    = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
@@ -86,10 +91,11 @@ func (s *sweep) add(r Result) (failed int) {
 }
 
 // ranges are the kinds of run, by the name that TestReplay knows them under.
-var ranges = map[string]func(uint64, io.Writer, bool) Result{"seeds": Explore, "restores": ExploreRestore}
+var ranges = map[string]func(uint64, io.Writer, bool) Result{"seeds": Explore, "restores": ExploreRestore, "standbys": ExploreStandby}
 
 func TestSeeds(t *testing.T)    { runSeeds(t, "seeds", rarePaths) }
 func TestRestores(t *testing.T) { runSeeds(t, "restores", rareInRestores) }
+func TestStandbys(t *testing.T) { runSeeds(t, "standbys", rareInStandbys) }
 
 // runSeeds runs a range of seeds on every core.
 func runSeeds(t *testing.T, name string, rare []string) {

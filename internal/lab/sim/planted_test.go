@@ -61,6 +61,9 @@ func (p plant) searchSeeds(t *testing.T, patched *patch.Patch) {
 	if p.promise == Restored {
 		test = "^TestRestores$"
 	}
+	if p.promise == Standby {
+		test = "^TestStandbys$"
+	}
 	output := patched.Test("-run", test, ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
 	caught := regexp.MustCompile(`seed (\d+) breaks `+p.promise+`.*`).FindAllStringSubmatch(output, -1)
 	if caught == nil {

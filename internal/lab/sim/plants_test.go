@@ -31,6 +31,9 @@ var essentialPlants = []plant{
 	{"a rolled-back disk allowed to vote", Saved, nil, []edit{
 		{"cluster/voter/core.go", "; stored.Fresh {", "; true {"},
 	}},
+	{"a mirror that writes a segment before its objects", Standby, nil, []edit{
+		{"mirror/mirror.go", "m.carry(ctx); !whole {", "m.carry(ctx); !whole && m.end.Number == 0 {"},
+	}},
 	{"a successor that takes its fold to be current", Once, nil, []edit{
 		{"maintenance/fold_job.go", "	f.catchUp(view)\n	_, striped", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
 			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\n_, striped"},
@@ -40,6 +43,20 @@ var essentialPlants = []plant{
 
 // basicPlants show that the rest of the checks work.
 var basicPlants = []plant{
+	{"a mirror that sweeps what it has only just copied", Standby, nil, []edit{
+		{"mirror/sweep.go", "if !view.Jobs().Barred(", "if false && !view.Jobs().Barred("},
+	}},
+	{"a mirror that reports an erasure with no sweep", Standby, nil, []edit{
+		{"mirror/sweep.go", "if own {", "if own && false {"},
+	}},
+	{"a promotion that does not fence the old archive", Standby, nil, []edit{
+		{"mirror/promote.go", "return chain.FenceFrom(ctx, last.Cursor, firstLead)", "return nil"},
+		{"mirror/promote.go", "m.source.isFenced && ", ""},
+	}},
+	{"a mirror that deletes the packs of its checkpoint", Standby, nil, []edit{
+		{"mirror/checkpoints.go", "append(present.Packs(), held.checkpoint)", "[]string{held.checkpoint}"},
+		{"mirror/checkpoints.go", "generationOf(o.Key) < generationOf(held.checkpoint)", "true"},
+	}},
 	{"voting below the floor", Disks, nil, []edit{
 		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
 	}},

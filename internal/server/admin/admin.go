@@ -14,8 +14,9 @@ import (
 
 // Config is what the services stand on.
 type Config struct {
-	Node   *service.Service
-	Bucket bucket.Store
+	Node     *service.Service
+	Bucket   bucket.Store
+	Location bucket.Location
 	// SurveyBucket is for the many reads of the history of orders, which must not go ahead of queries. It defaults to Bucket.
 	SurveyBucket bucket.Store
 	Monitor      *health.Monitor
@@ -27,17 +28,16 @@ type Config struct {
 
 // operator acts for the callers of all three services.
 type operator struct {
-	node    *service.Service
-	store   bucket.Store
-	logger  *slog.Logger
-	relayed bool
+	node     *service.Service
+	store    bucket.Store
+	location bucket.Location
+	monitor  *health.Monitor
+	logger   *slog.Logger
+	relayed  bool
 }
 
 // Cluster implements api.ClusterServiceHandler.
-type Cluster struct {
-	*operator
-	monitor *health.Monitor
-}
+type Cluster struct{ *operator }
 
 // Maintenance implements api.MaintenanceServiceHandler.
 type Maintenance struct {
@@ -56,6 +56,6 @@ type Recovery struct {
 
 // New returns the services of one node.
 func New(cfg Config) (Cluster, Maintenance, Recovery) {
-	o := &operator{node: cfg.Node, store: cfg.Bucket, logger: cfg.Logger, relayed: cfg.Relayed}
-	return Cluster{o, cfg.Monitor}, Maintenance{o, cfg.Writers, new(archive.Survey), cmp.Or(cfg.SurveyBucket, cfg.Bucket)}, Recovery{o, make(chan struct{}, 1)}
+	o := &operator{node: cfg.Node, store: cfg.Bucket, location: cfg.Location, monitor: cfg.Monitor, logger: cfg.Logger, relayed: cfg.Relayed}
+	return Cluster{o}, Maintenance{o, cfg.Writers, new(archive.Survey), cmp.Or(cfg.SurveyBucket, cfg.Bucket)}, Recovery{o, make(chan struct{}, 1)}
 }

@@ -57,6 +57,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	if req.Msg.Index != 0 && len(res.Deletes[0].Originals) > 0 {
 		s.nameRemnants(ctx, view, listed[0], res.Deletes[0])
 	}
+	health.AwaitStandbys(res.Deletes, listed, s.monitor.Standbys(view))
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil
 }

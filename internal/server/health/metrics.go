@@ -31,10 +31,11 @@ type statusCollector struct {
 func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
-	status, out := c.monitor.withProblems(c.monitor.Status()), exporter(ch)
+	status, out := c.monitor.withProblems(c.monitor.statusWithStandbys()), exporter(ch)
 	out.node(status)
 	out.members(status)
 	out.archive(status)
+	out.standbys(status)
 	out.maintenance(status)
 	if credentials := c.monitor.credentials; credentials != nil {
 		out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(credentials.Expires().Unix()))

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 // Traffic tells how the node's calls to the bucket go.
@@ -23,7 +24,8 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Writers peers.Writers
-	// Traffic and Credentials may be nil.
+	// Bucket, Traffic and Credentials may be nil.
+	Bucket      bucket.Store
 	Traffic     Traffic
 	Credentials *identity.Credentials
 }
@@ -36,19 +38,33 @@ type Monitor struct {
 	credentials *identity.Credentials
 	surveyor    surveyor
 	news        writerNews
+	standbys    standbyNews
 }
 
 // New returns the monitor of a node.
 func New(cfg Config) *Monitor {
-	return &Monitor{version: cfg.Version, node: cfg.Node, traffic: cfg.Traffic, credentials: cfg.Credentials, news: writerNews{writers: cfg.Writers}}
+	return &Monitor{
+		version: cfg.Version, node: cfg.Node, traffic: cfg.Traffic, credentials: cfg.Credentials,
+		news: writerNews{writers: cfg.Writers}, standbys: standbyNews{store: cfg.Bucket},
+	}
 }
 
 // Diagnose is Status with what needs a person. On a reader or compactor it also asks a writer for its news.
 func (m *Monitor) Diagnose() *api.GetStatusResponse {
-	status := m.Status()
+	status := m.statusWithStandbys()
 	informed := m.news.complete(status)
 	if m.withProblems(status); !informed && len(status.Members) > 0 {
 		(*problems)(&status.Problems).add(noNews, "%s can reach no writer, so it cannot tell how the cluster is. Ask a writer.", status.Name)
 	}
+	return status
+}
+
+func (m *Monitor) statusWithStandbys() *api.GetStatusResponse {
+	var standbys []*api.Standby
+	if view := m.node.Replica().View(); view != nil {
+		standbys = m.Standbys(view) // It may wait, so it comes first.
+	}
+	status := m.Status()
+	status.Standbys = standbys
 	return status
 }

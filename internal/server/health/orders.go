@@ -50,6 +50,10 @@ func DescribeOrder(order *logpb.Order) string {
 		return fmt.Sprintf("back up as %q, and hold the objects for %s", action.Hold.Name, time.Duration(action.Hold.Keep))
 	case *logpb.Order_ReleaseHold:
 		return "release backup " + model.ID(action.ReleaseHold).String()
+	case *logpb.Order_AddStandby:
+		return fmt.Sprintf("add the standby %s at %s", action.AddStandby.Name, action.AddStandby.Location)
+	case *logpb.Order_RemoveStandby:
+		return "remove the standby " + action.RemoveStandby
 	case *logpb.Order_SweptPrefix:
 		if !action.SweptPrefix.Swept {
 			return fmt.Sprintf("stop sweeping under %q", action.SweptPrefix.Prefix)

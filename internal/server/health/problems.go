@@ -46,6 +46,7 @@ const (
 	bucketFails      = "bucket_fails"
 	bucketThrottled  = "bucket_throttled"
 	archiveBehind    = "archive_behind"
+	standbyBehind    = "standby_behind"
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
 	mergesBehind     = "merges_behind"
@@ -69,7 +70,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, archiveBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, archiveBehind, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -152,6 +153,7 @@ func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
 	found.inQuorum(status.Members)
 	found.inWriters(status)
 	found.inArchive(status)
+	found.inStandbys(status)
 	found.inLearners(status)
 	found.inLearnersWork(status)
 	found.inMaintenance(status)

@@ -17,7 +17,8 @@ import { laneOf } from "./landings.js";
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, criticalZones?: string[], problems?: {kind: string, message: string}[],
- *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], archive?: {index?: string, lag?: string}, work?: {jobs?: Job[], tombstones?: string}}} Status
+ *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], archive?: {index?: string, lag?: string},
+ *   standbys?: {name: string, index?: string, lag?: string}[], work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
  */
 
@@ -106,6 +107,17 @@ function archive({ archive }) {
   return [figure("Archive behind by", archive.index ? duration(lag) : "not begun", `up to index ${count(archive.index)}`, lag > 15 ? "bad" : lag > 5 ? "warn" : "")];
 }
 
+/**
+ * From a minute on the lag is a problem.
+ * @type {(s: Status) => HTMLElement[]}
+ */
+function standbys({ standbys = [] }) {
+  return standbys.map(({ name, index, lag }) => {
+    const behind = seconds(lag);
+    return figure("Standby behind by", index ? duration(behind) : "no copy yet", name, behind > 60 ? "bad" : behind > 10 || !index ? "warn" : "");
+  });
+}
+
 /** @type {Panel} */
 function figures(s, entriesPerSecond) {
   const term = s.terms?.find((t) => t.term === s.term);
@@ -117,6 +129,7 @@ function figures(s, entriesPerSecond) {
     figure("Work is late by", !policy ? "–" : isLate(policy) || s.policies?.every((p) => p.late) ? duration(seconds(policy.late)) : "unknown", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && isLate(policy) ? punctuality(policy) : ""),
     ...archive(s),
+    ...standbys(s),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
     figure("Entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}` + (s.level ? `, level ${s.level}` : ""), ""),
     figure("Live files", count(s.files), `${count(s.work?.tombstones)} more to delete`, ""),

@@ -41,6 +41,7 @@ type Bin struct {
 	readopted cow.Queue
 	// unanswered is the record of NoteUnanswered.
 	unanswered []uint64
+	standbys   []*logpb.Standby
 }
 
 // State changes a bin. One goroutine does that, in the order of the log.
@@ -70,7 +71,7 @@ func (s *State) Unshare() { s.holds = slices.Clone(s.holds) }
 func (v *Bin) Store(stored *logpb.JobsState) (tombstones, erased *cow.Queue, held []*cow.Queue) {
 	stored.Sweep, stored.Checkpoints, stored.Requeued = v.sweep, v.checkpoints, v.requeued
 	stored.CollectionReach, stored.Revocations, stored.Forked = v.reach, v.revocations, v.forked
-	stored.Unanswered = v.unanswered
+	stored.Unanswered, stored.Standbys = v.unanswered, v.standbys
 	if stored.Adoptions = v.adoptions; v.adoptions != nil {
 		held = v.originalQueues()
 	}
@@ -97,7 +98,7 @@ func (s *State) Load(stored *logpb.JobsState) error {
 	}
 	s.sweep, s.checkpoints, s.requeued, s.adoptions = stored.Sweep, stored.Checkpoints, stored.Requeued, stored.Adoptions
 	s.reach, s.revocations, s.forked = stored.CollectionReach, stored.Revocations, stored.Forked
-	s.unanswered = stored.Unanswered
+	s.unanswered, s.standbys = stored.Unanswered, stored.Standbys
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}

@@ -416,6 +416,8 @@ type Order struct {
 	//	*Order_Removes
 	//	*Order_TrustCompactors
 	//	*Order_Undo
+	//	*Order_AddStandby
+	//	*Order_RemoveStandby
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -701,6 +703,24 @@ func (x *Order) GetUndo() *Undone {
 	return nil
 }
 
+func (x *Order) GetAddStandby() *Standby {
+	if x != nil {
+		if x, ok := x.Action.(*Order_AddStandby); ok {
+			return x.AddStandby
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetRemoveStandby() string {
+	if x != nil {
+		if x, ok := x.Action.(*Order_RemoveStandby); ok {
+			return x.RemoveStandby
+		}
+	}
+	return ""
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -867,6 +887,15 @@ type Order_Undo struct {
 	Undo *Undone `protobuf:"bytes,130,opt,name=undo,proto3,oneof"`
 }
 
+type Order_AddStandby struct {
+	AddStandby *Standby `protobuf:"bytes,600,opt,name=add_standby,json=addStandby,proto3,oneof"`
+}
+
+type Order_RemoveStandby struct {
+	// The name of a standby.
+	RemoveStandby string `protobuf:"bytes,601,opt,name=remove_standby,json=removeStandby,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -912,6 +941,10 @@ func (*Order_Removes) isOrder_Action() {}
 func (*Order_TrustCompactors) isOrder_Action() {}
 
 func (*Order_Undo) isOrder_Action() {}
+
+func (*Order_AddStandby) isOrder_Action() {}
+
+func (*Order_RemoveStandby) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2770,7 +2803,8 @@ type JobsState struct {
 	// From level 5: the index at which a restore last left the old history, by going back or by an undo.
 	Forked uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
 	// Only level 6 adds to it: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
-	Unanswered    []uint64 `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered    []uint64   `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Standbys      []*Standby `protobuf:"bytes,600,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2997,6 +3031,13 @@ func (x *JobsState) GetForked() uint64 {
 func (x *JobsState) GetUnanswered() []uint64 {
 	if x != nil {
 		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *JobsState) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -5588,7 +5629,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\x94\n" +
+	"\x06change\"\xfb\n" +
 	"\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
@@ -5620,7 +5661,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vtransferred\x18< \x01(\x04H\x00R\vtransferred\x12\x1a\n" +
 	"\aremoves\x18= \x01(\tH\x00R\aremoves\x12+\n" +
 	"\x10trust_compactors\x18Z \x01(\bH\x00R\x0ftrustCompactors\x12-\n" +
-	"\x04undo\x18\x82\x01 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x04undo\x12\x12\n" +
+	"\x04undo\x18\x82\x01 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x04undo\x12;\n" +
+	"\vadd_standby\x18\xd8\x04 \x01(\v2\x17.keelson.log.v1.StandbyH\x00R\n" +
+	"addStandby\x12(\n" +
+	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
@@ -5865,7 +5909,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x89\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xbf\n" +
 	"\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
@@ -5899,7 +5943,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06forked\x18\x86\x01 \x01(\x04R\x06forked\x12\x1f\n" +
 	"\n" +
 	"unanswered\x18\xfa\x01 \x03(\x06R\n" +
-	"unanswered\x1a/\n" +
+	"unanswered\x124\n" +
+	"\bstandbys\x18\xd8\x04 \x03(\v2\x17.keelson.log.v1.StandbyR\bstandbys\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
@@ -6134,11 +6179,12 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Hold)(nil),                // 53: keelson.log.v1.Hold
 	(*SweptPrefix)(nil),         // 54: keelson.log.v1.SweptPrefix
 	(*Priority)(nil),            // 55: keelson.log.v1.Priority
-	(*Collection)(nil),          // 56: keelson.log.v1.Collection
-	(*Requeued)(nil),            // 57: keelson.log.v1.Requeued
-	(*Adoptions)(nil),           // 58: keelson.log.v1.Adoptions
-	(*Revocation)(nil),          // 59: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),      // 60: keelson.log.v1.OriginalsCheck
+	(*Standby)(nil),             // 56: keelson.log.v1.Standby
+	(*Collection)(nil),          // 57: keelson.log.v1.Collection
+	(*Requeued)(nil),            // 58: keelson.log.v1.Requeued
+	(*Adoptions)(nil),           // 59: keelson.log.v1.Adoptions
+	(*Revocation)(nil),          // 60: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),      // 61: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -6163,104 +6209,106 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	5,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	31,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	10,  // 22: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
-	0,   // 23: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	36,  // 24: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,   // 25: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	6,   // 26: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	8,   // 27: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	37,  // 28: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10,  // 29: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	38,  // 30: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	12,  // 31: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 32: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	56,  // 33: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	6,   // 34: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	14,  // 35: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	42,  // 36: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	42,  // 37: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	43,  // 38: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	15,  // 39: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	42,  // 40: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	40,  // 41: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	41,  // 42: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	39,  // 43: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	12,  // 44: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 45: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	6,   // 46: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	44,  // 47: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	28,  // 48: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	12,  // 49: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	16,  // 50: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	18,  // 51: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	19,  // 52: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	45,  // 53: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	15,  // 54: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	53,  // 55: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	57,  // 56: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	9,   // 57: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 58: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	58,  // 59: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	30,  // 60: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	59,  // 61: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	22,  // 62: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	7,   // 63: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	8,   // 64: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 65: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 66: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	27,  // 67: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	27,  // 68: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	27,  // 69: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	25,  // 70: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	23,  // 71: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	27,  // 72: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	27,  // 73: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	5,   // 74: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 75: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	27,  // 76: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 77: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	27,  // 78: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 79: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	27,  // 80: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	27,  // 81: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	27,  // 82: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	27,  // 83: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	27,  // 84: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	27,  // 85: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	27,  // 86: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 87: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 88: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 89: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 90: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 91: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 92: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 93: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	27,  // 94: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	47,  // 95: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	48,  // 96: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	49,  // 97: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	46,  // 98: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 99: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	50,  // 100: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	52,  // 101: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	60,  // 102: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	13,  // 103: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,   // 104: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	6,   // 105: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	22,  // 106: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 107: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 108: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 109: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	51,  // 110: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	51,  // 111: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	51,  // 112: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	51,  // 113: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 114: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	56,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	10,  // 23: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	0,   // 24: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	36,  // 25: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,   // 26: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	6,   // 27: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	8,   // 28: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	37,  // 29: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10,  // 30: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	38,  // 31: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	12,  // 32: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 33: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	57,  // 34: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	6,   // 35: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	14,  // 36: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	42,  // 37: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	42,  // 38: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	43,  // 39: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	15,  // 40: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	42,  // 41: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	40,  // 42: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	41,  // 43: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	39,  // 44: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	12,  // 45: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 46: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	6,   // 47: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	44,  // 48: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	28,  // 49: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	12,  // 50: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	16,  // 51: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	18,  // 52: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	19,  // 53: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	45,  // 54: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	15,  // 55: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	53,  // 56: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	58,  // 57: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	9,   // 58: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 59: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	59,  // 60: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	30,  // 61: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	60,  // 62: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	56,  // 63: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	22,  // 64: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	7,   // 65: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	8,   // 66: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 67: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	26,  // 68: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	27,  // 69: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	27,  // 70: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	27,  // 71: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	25,  // 72: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	23,  // 73: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	27,  // 74: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	27,  // 75: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	5,   // 76: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	8,   // 77: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	27,  // 78: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	7,   // 79: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	27,  // 80: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 81: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	27,  // 82: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	27,  // 83: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	27,  // 84: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	27,  // 85: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	27,  // 86: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	27,  // 87: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	27,  // 88: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	8,   // 89: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	6,   // 90: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	7,   // 91: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	7,   // 92: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	8,   // 93: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	27,  // 94: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	27,  // 95: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	27,  // 96: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	47,  // 97: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	48,  // 98: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	49,  // 99: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	46,  // 100: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	2,   // 101: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	50,  // 102: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	52,  // 103: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	61,  // 104: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	13,  // 105: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,   // 106: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	6,   // 107: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	22,  // 108: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 109: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	24,  // 110: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	4,   // 111: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	51,  // 112: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	51,  // 113: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	51,  // 114: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	51,  // 115: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	5,   // 116: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -6305,6 +6353,8 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Removes)(nil),
 		(*Order_TrustCompactors)(nil),
 		(*Order_Undo)(nil),
+		(*Order_AddStandby)(nil),
+		(*Order_RemoveStandby)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}

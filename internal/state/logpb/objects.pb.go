@@ -714,6 +714,77 @@ func (x *SweptPrefix) GetSwept() bool {
 	return false
 }
 
+// Standby is a second bucket into which a mirror copies the cluster. No delete is erased while it may hold the rows.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// s3://BUCKET/PREFIX/
+	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	// Set at apply.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	At            int64  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Standby) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Standby) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Standby) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Standby) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 var File_keelson_log_v1_objects_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_objects_proto_rawDesc = "" +
@@ -772,7 +843,12 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x06tables\x18F \x03(\tR\x06tables\";\n" +
 	"\vSweptPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05swept\x18\x02 \x01(\bR\x05sweptB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
+	"\x05swept\x18\x02 \x01(\bR\x05swept\"_\n" +
+	"\aStandby\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02atB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_objects_proto_rawDescOnce sync.Once
@@ -786,7 +862,7 @@ func file_keelson_log_v1_objects_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_objects_proto_rawDescData
 }
 
-var file_keelson_log_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_log_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_log_v1_objects_proto_goTypes = []any{
 	(*Hold)(nil),           // 0: keelson.log.v1.Hold
 	(*Burial)(nil),         // 1: keelson.log.v1.Burial
@@ -797,6 +873,7 @@ var file_keelson_log_v1_objects_proto_goTypes = []any{
 	(*Collection)(nil),     // 6: keelson.log.v1.Collection
 	(*Requeued)(nil),       // 7: keelson.log.v1.Requeued
 	(*SweptPrefix)(nil),    // 8: keelson.log.v1.SweptPrefix
+	(*Standby)(nil),        // 9: keelson.log.v1.Standby
 }
 var file_keelson_log_v1_objects_proto_depIdxs = []int32{
 	2, // 0: keelson.log.v1.Burial.original:type_name -> keelson.log.v1.KeptOriginal
@@ -818,7 +895,7 @@ func file_keelson_log_v1_objects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_objects_proto_rawDesc), len(file_keelson_log_v1_objects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

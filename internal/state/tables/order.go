@@ -21,8 +21,10 @@ func ValidateOrder(order *logpb.Order) error {
 	case nil:
 		return errUnknownOrder
 	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack,
-		*logpb.Order_Transferred, *logpb.Order_Removes:
+		*logpb.Order_Transferred, *logpb.Order_Removes, *logpb.Order_RemoveStandby:
 		return nil
+	case *logpb.Order_AddStandby:
+		return garbage.ValidateStandby(action.AddStandby)
 	case *logpb.Order_Hold:
 		return garbage.ValidateHold(action.Hold)
 	case *logpb.Order_SweptPrefix:
@@ -70,6 +72,10 @@ func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
 		err = s.garbage.AddHold(action.Hold, order.By, env)
 	case *logpb.Order_ReleaseHold:
 		err = s.garbage.ReleaseHold(action.ReleaseHold, env.Clock)
+	case *logpb.Order_AddStandby:
+		err = s.garbage.AddStandby(action.AddStandby, env)
+	case *logpb.Order_RemoveStandby:
+		err = s.garbage.RemoveStandby(action.RemoveStandby)
 	case *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_Transferred, *logpb.Order_Removes:
 	default:
 		return s.rules().obey(order, env)

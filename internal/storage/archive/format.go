@@ -49,13 +49,14 @@ func checksum(key string, content []byte) uint64 {
 
 // encode returns the object for a key, and sets the segment's cursor.
 func (s *Segment) encode(key string, created int64) ([]byte, error) {
-	after := s.After
 	stored := &archivepb.Segment{
-		After:   &archivepb.Cursor{Number: after.Number, Index: after.Last.Index, Term: after.Last.Term, Sum: after.Sum, Created: after.Created},
-		Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
+		After: storedCursor(s.After), Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
 	}
 	if s.Resume != nil {
 		stored.Resume = s.Resume.stored()
+	}
+	if s.Mirrored != (Mirrored{}) {
+		stored.Mirrored = &archivepb.Mirrored{Source: storedCursor(s.Mirrored.Source), Checkpoint: s.Mirrored.Checkpoint}
 	}
 	entries := make([]archivepb.Entry, len(s.Entries))
 	for i, e := range s.Entries {
@@ -90,9 +91,8 @@ func decode(key string, object []byte) (*Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", key, ErrDamaged, err)
 	}
-	after := stored.GetAfter()
 	s := &Segment{
-		After: Cursor{Number: after.GetNumber(), Last: model.Position{Index: after.GetIndex(), Term: after.GetTerm()}, Sum: after.GetSum(), Created: after.GetCreated()},
+		After: cursorOf(stored.GetAfter()), Mirrored: Mirrored{cursorOf(stored.GetMirrored().GetSource()), stored.GetMirrored().GetCheckpoint()},
 		Fence: stored.GetFence(), Orders: stored.GetOrders(), Hash: stored.GetHash(), Entries: make([]Entry, len(stored.GetEntries())),
 	}
 	if stored.GetResume() != nil {
@@ -107,6 +107,15 @@ func decode(key string, object []byte) (*Segment, error) {
 	}
 	s.setCursor(binary.BigEndian.Uint64(object[end:]), stored.GetCreated())
 	return s, nil
+}
+
+func storedCursor(c Cursor) *archivepb.Cursor {
+	return &archivepb.Cursor{Number: c.Number, Index: c.Last.Index, Term: c.Last.Term, Sum: c.Sum, Created: c.Created}
+}
+
+func cursorOf(stored *archivepb.Cursor) Cursor {
+	last := model.Position{Index: stored.GetIndex(), Term: stored.GetTerm()}
+	return Cursor{Number: stored.GetNumber(), Last: last, Sum: stored.GetSum(), Created: stored.GetCreated()}
 }
 
 func (c *Checkpoint) stored() *archivepb.Checkpoint {

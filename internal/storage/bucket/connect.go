@@ -61,6 +61,8 @@ type Config struct {
 	Endpoint string
 	// Credentials, if set, are used in place of those in the usual AWS_* settings.
 	Credentials Credentials
+	// Profile, if set, names the AWS profile whose keys and region are used in place of those.
+	Profile string
 	// Logger, if set, is told when the store stops working, and why.
 	Logger *slog.Logger
 }
@@ -82,6 +84,9 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		provider := credentials.NewStaticCredentialsProvider(key.AccessKeyID, key.SecretAccessKey, "")
 		options = append(options, config.WithCredentialsProvider(provider))
 	}
+	if cfg.Profile != "" {
+		options = append(options, config.WithSharedConfigProfile(cfg.Profile))
+	}
 	if cfg.Endpoint != "" {
 		if u, err := url.Parse(cfg.Endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 			return nil, fmt.Errorf("S3 endpoint %q must have the form http://HOST:PORT or https://HOST", cfg.Endpoint)
@@ -93,6 +98,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS settings: %w", blameMarkedFile(err))
 	}
+	settings.Region = cmp.Or(regionOf(cfg.Profile, settings), settings.Region)
 	s := &S3{
 		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
@@ -118,6 +124,16 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
 	return s, nil
+}
+
+// regionOf returns that of a profile which was asked for. The SDK puts AWS_REGION first, which may be the other bucket's.
+func regionOf(profile string, settings aws.Config) string {
+	for _, source := range settings.ConfigSources {
+		if shared, ok := source.(config.SharedConfig); ok && profile != "" {
+			return shared.Region
+		}
+	}
+	return ""
 }
 
 func newHTTPClient() *awshttp.BuildableClient {

@@ -33,7 +33,7 @@ func (c *Copies) Do(ctx context.Context, r Request) (Reply, error) {
 	}
 	alias, adopted := model.ParseAlias(r.Key)
 	if adopted && !alias.ID.IsZero() && (r.Op == Get || r.Op == GetRange) {
-		return c.read(ctx, r, alias)
+		return c.readAnywhere(ctx, r, alias)
 	}
 	return c.Send(ctx, r)
 }

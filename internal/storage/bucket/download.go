@@ -24,7 +24,7 @@ const maxPreallocation = 256 << 20
 // such a key Get returns only the start, which is then taken for another program's, as the whole would be.
 const maxRecordBytes = 1 << 20
 
-var recordKey = regexp.MustCompile(`^_keelson/(cluster$|head$|ledger/|writers/|probe/)`)
+var recordKey = regexp.MustCompile(`^_keelson/(cluster$|head$|ledger/|writers/|standbys/|probe/)`)
 
 func mostOf(key string) int64 {
 	if recordKey.MatchString(key) {

@@ -52,6 +52,11 @@ func (l Location) String() string {
 	return "s3://" + l.Bucket + "/" + l.Prefix
 }
 
+// Overlaps reports whether one of two locations in the same store holds the other.
+func (l Location) Overlaps(other Location) bool {
+	return l.Bucket == other.Bucket && (strings.HasPrefix(l.Prefix, other.Prefix) || strings.HasPrefix(other.Prefix, l.Prefix))
+}
+
 // Place is a Location as one node reaches it. Two endpoints may lead to one store, or to two.
 type Place struct {
 	Location

@@ -129,7 +129,7 @@ func Recognize(ctx context.Context, store Store, alias model.Alias, size int64) 
 		return Locked, nil
 	}
 	lost := errors.Is(err, ErrNotFound) || errors.Is(err, ErrRange)
-	if !lost && (err != nil || alias.VersionID == "" || alias.VersionID == reply.VersionID) {
+	if !lost && (err != nil || alias.VersionID == "" || alias.VersionID == reply.VersionID || reply.Key == CarriedKey(alias.Key())) {
 		return Readable, err
 	}
 	noted, err := readNote(ctx, client.Do, alias.ID)

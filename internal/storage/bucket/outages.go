@@ -35,7 +35,7 @@ type class struct {
 
 // rewrites reports whether the calls write the same few keys again and again.
 func (c class) rewrites() bool {
-	return c.operation == putObject && slices.Contains([]string{"head", "writers", ledgerArea}, c.area)
+	return c.operation == putObject && slices.Contains([]string{"head", "writers", "standbys", ledgerArea}, c.area)
 }
 
 func classOf(operation, key string) class {

@@ -52,7 +52,7 @@ type Reply struct {
 	VersionID string
 	// Modified is when that object was written, if the store says.
 	Modified time.Time
-	// Key is set if a Client that repeats writes has stored the object at another key than the request's.
+	// Key is set if the object was stored or read at another key than the request's.
 	Key string
 	// Unanswered comes only from such a Client. It is set if another request of the write may still arrive.
 	Unanswered bool

@@ -10,6 +10,8 @@
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
 //	_keelson/copies/FILE                 where the bytes of an adopted file are now; see package bucket
+//	_keelson/originals/FILE              the bytes of an adopted file that a mirror has carried here; see package bucket
+//	_keelson/standbys/NAME               how far the mirror of a standby has come
 //	_keelson/seals/DIGEST                the checksums of an adopted file; see model.Companion
 //	_keelson/probe/...                   scratch objects of the check of the store
 package layout
@@ -34,6 +36,8 @@ const (
 	LedgerPrefix = bucket.LedgerPrefix
 	// LogPrefix holds the archives of all epochs.
 	LogPrefix = model.OwnPrefix + "log/"
+	// ProbePrefix holds the scratch objects of the check of the store.
+	ProbePrefix = model.OwnPrefix + "probe/"
 )
 
 // WitnessKey names the witness of the writer with a Raft id.
@@ -74,3 +78,6 @@ func OrderKey(cluster string, index uint64, at int64) string {
 
 // ReportKey names the report of the restore that began an epoch.
 func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
+
+// StandbyKey names the report of a standby's mirror.
+func StandbyKey(name string) string { return model.OwnPrefix + "standbys/" + name }

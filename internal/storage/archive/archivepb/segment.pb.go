@@ -33,6 +33,7 @@ type Segment struct {
 	Entries       []*Entry       `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	Orders        []*logpb.Order `protobuf:"bytes,6,rep,name=orders,proto3" json:"orders,omitempty"`
 	Hash          uint64         `protobuf:"fixed64,7,opt,name=hash,proto3" json:"hash,omitempty"`
+	Mirrored      *Mirrored      `protobuf:"bytes,20,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +117,65 @@ func (x *Segment) GetHash() uint64 {
 	return 0
 }
 
+func (x *Segment) GetMirrored() *Mirrored {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
+}
+
+type Mirrored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *Cursor                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Checkpoint    string                 `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mirrored) Reset() {
+	*x = Mirrored{}
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirrored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirrored) ProtoMessage() {}
+
+func (x *Mirrored) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirrored.ProtoReflect.Descriptor instead.
+func (*Mirrored) Descriptor() ([]byte, []int) {
+	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mirrored) GetSource() *Cursor {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Mirrored) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -129,7 +189,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[1]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +201,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[1]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +214,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{1}
+	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cursor) GetNumber() uint64 {
@@ -205,7 +265,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[2]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +277,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[2]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +290,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{2}
+	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Checkpoint) GetKey() string {
@@ -282,7 +342,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[3]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +354,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_archive_v1_segment_proto_msgTypes[3]
+	mi := &file_keelson_archive_v1_segment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +367,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{3}
+	return file_keelson_archive_v1_segment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -349,7 +409,7 @@ var File_keelson_archive_v1_segment_proto protoreflect.FileDescriptor
 
 const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\n" +
-	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x9b\x02\n" +
+	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xd5\x02\n" +
 	"\aSegment\x120\n" +
 	"\x05after\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x05after\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x10R\acreated\x12\x14\n" +
@@ -357,7 +417,13 @@ const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x01(\v2\x1e.keelson.archive.v1.CheckpointR\x06resume\x123\n" +
 	"\aentries\x18\x05 \x03(\v2\x19.keelson.archive.v1.EntryR\aentries\x12-\n" +
 	"\x06orders\x18\x06 \x03(\v2\x15.keelson.log.v1.OrderR\x06orders\x12\x12\n" +
-	"\x04hash\x18\a \x01(\x06R\x04hash\"v\n" +
+	"\x04hash\x18\a \x01(\x06R\x04hash\x128\n" +
+	"\bmirrored\x18\x14 \x01(\v2\x1c.keelson.archive.v1.MirroredR\bmirrored\"^\n" +
+	"\bMirrored\x122\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x06source\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\tR\n" +
+	"checkpoint\"v\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -390,26 +456,29 @@ func file_keelson_archive_v1_segment_proto_rawDescGZIP() []byte {
 	return file_keelson_archive_v1_segment_proto_rawDescData
 }
 
-var file_keelson_archive_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keelson_archive_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_archive_v1_segment_proto_goTypes = []any{
 	(*Segment)(nil),      // 0: keelson.archive.v1.Segment
-	(*Cursor)(nil),       // 1: keelson.archive.v1.Cursor
-	(*Checkpoint)(nil),   // 2: keelson.archive.v1.Checkpoint
-	(*Entry)(nil),        // 3: keelson.archive.v1.Entry
-	(*logpb.Order)(nil),  // 4: keelson.log.v1.Order
-	(*logpb.Roster)(nil), // 5: keelson.log.v1.Roster
+	(*Mirrored)(nil),     // 1: keelson.archive.v1.Mirrored
+	(*Cursor)(nil),       // 2: keelson.archive.v1.Cursor
+	(*Checkpoint)(nil),   // 3: keelson.archive.v1.Checkpoint
+	(*Entry)(nil),        // 4: keelson.archive.v1.Entry
+	(*logpb.Order)(nil),  // 5: keelson.log.v1.Order
+	(*logpb.Roster)(nil), // 6: keelson.log.v1.Roster
 }
 var file_keelson_archive_v1_segment_proto_depIdxs = []int32{
-	1, // 0: keelson.archive.v1.Segment.after:type_name -> keelson.archive.v1.Cursor
-	2, // 1: keelson.archive.v1.Segment.resume:type_name -> keelson.archive.v1.Checkpoint
-	3, // 2: keelson.archive.v1.Segment.entries:type_name -> keelson.archive.v1.Entry
-	4, // 3: keelson.archive.v1.Segment.orders:type_name -> keelson.log.v1.Order
-	5, // 4: keelson.archive.v1.Checkpoint.founded:type_name -> keelson.log.v1.Roster
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: keelson.archive.v1.Segment.after:type_name -> keelson.archive.v1.Cursor
+	3, // 1: keelson.archive.v1.Segment.resume:type_name -> keelson.archive.v1.Checkpoint
+	4, // 2: keelson.archive.v1.Segment.entries:type_name -> keelson.archive.v1.Entry
+	5, // 3: keelson.archive.v1.Segment.orders:type_name -> keelson.log.v1.Order
+	1, // 4: keelson.archive.v1.Segment.mirrored:type_name -> keelson.archive.v1.Mirrored
+	2, // 5: keelson.archive.v1.Mirrored.source:type_name -> keelson.archive.v1.Cursor
+	6, // 6: keelson.archive.v1.Checkpoint.founded:type_name -> keelson.log.v1.Roster
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_archive_v1_segment_proto_init() }
@@ -423,7 +492,7 @@ func file_keelson_archive_v1_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_archive_v1_segment_proto_rawDesc), len(file_keelson_archive_v1_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

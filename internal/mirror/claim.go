@@ -1,0 +1,164 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/hint"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+)
+
+// The standby's claim names the epoch that it holds whole. Every change of it is conditional, so a mirror that moves on to
+// another epoch and a promotion cannot both succeed.
+
+// readClaim fails for good once the bucket is not the mirror's to write.
+func (m *mirror) readClaim(ctx context.Context) error {
+	claim, etag, err := discovery.ReadClaimToReplace(ctx, m.Standby)
+	switch to := m.Standby.Place; {
+	case errors.Is(err, bucket.ErrNotFound) && m.claim.IsStandby():
+		return refuse("%v has lost its claim. If it has been emptied, start the mirror again", to)
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil
+	case err != nil:
+		return fmt.Errorf("read %v: %w", to, err)
+	case claim.Standby.Promoting && m.purpose != promoting, !claim.IsStandby() && m.claim.IsStandby():
+		return lasting{ErrPromoted}
+	case !claim.IsStandby():
+		return refuse("%v is no standby: it holds cluster %s, at epoch %d", to, claim.ID, claim.Epoch)
+	}
+	m.claim, m.claimETag = claim, etag
+	return nil
+}
+
+// amendClaim stores a change of the claim, which it makes again if another has come first.
+func (m *mirror) amendClaim(ctx context.Context, change func(*discovery.Claim)) error {
+	for {
+		claim := m.claim
+		change(&claim)
+		if claim == m.claim {
+			return nil
+		}
+		if m.claim.Standby.Promoting {
+			return lasting{ErrPromoted}
+		}
+		err := discovery.Replace(ctx, m.Standby, claim, m.claimETag)
+		if err != nil && !errors.Is(err, bucket.ErrPrecondition) && !errors.Is(err, bucket.ErrNotFound) {
+			return fmt.Errorf("write to %v: %w", m.Standby.Place, err)
+		}
+		before := m.claimETag
+		if err := m.readClaim(ctx); err != nil {
+			return err
+		}
+		if m.claimETag == before {
+			return fmt.Errorf("the claim of %v has not changed: %w", m.Standby.Place, err)
+		}
+	}
+}
+
+// reserve comes before anything of an epoch is written to the standby.
+func (m *mirror) reserve(ctx context.Context, cluster discovery.Cluster) error {
+	if !m.claim.IsStandby() {
+		if err := m.checkVacant(ctx); err != nil {
+			return err
+		}
+	}
+	mark := m.mark(cluster.Epoch)
+	err := m.amendClaim(ctx, func(claim *discovery.Claim) {
+		switch {
+		case !claim.IsStandby():
+			*claim = discovery.StandbyClaim(cluster, mark)
+		case claim.ID == cluster.ID && claim.Standby.Reserved < cluster.Epoch:
+			claim.Standby = mark
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if m.claim.ID != cluster.ID {
+		return refuse("%v has just become a copy of cluster %s", m.Standby.Place, m.claim.ID)
+	}
+	return m.checkPrimary()
+}
+
+// mark returns the one that this mirror gives the standby.
+func (m *mirror) mark(reserved uint64) discovery.Standby {
+	mark := discovery.Standby{Name: m.claim.Standby.Name, Primary: m.Primary.Place.Location.String(), Reserved: reserved}
+	mark.Endpoint, mark.SharesStore = m.Primary.Place.Endpoint, m.Primary.Place.Endpoint == m.Standby.Place.Endpoint
+	return mark
+}
+
+// checkPrimary refuses a second bucket for one epoch. A restored copy has the cluster's id, and may come to have its epoch too.
+func (m *mirror) checkPrimary() error {
+	if known := m.claim.Standby.Primary; known != m.Primary.Place.Location.String() {
+		return refuse("%v is a copy of %s, and not of %v", m.Standby.Place, known, m.Primary.Place.Location)
+	}
+	return nil
+}
+
+// checkVacant makes sure that all in the standby is the mirror's own, which is what lets it sweep there.
+func (m *mirror) checkVacant(ctx context.Context) error {
+	for o, err := range bucket.Objects(ctx, m.Standby, "") {
+		if err != nil {
+			return fmt.Errorf("read %v: %w", m.Standby.Place, err)
+		}
+		if strings.HasPrefix(o.Key, layout.ProbePrefix) {
+			continue
+		}
+		if err := m.readClaim(ctx); err != nil || m.claim.IsStandby() { // Another mirror may have just begun.
+			return err
+		}
+		return refuse("%v holds other objects, such as %q. A standby needs an empty prefix", m.Standby.Place, o.Key)
+	}
+	err := bucket.Probe(ctx, m.Runtime, m.Standby, "mirror")
+	if errors.Is(err, bucket.ErrUnfit) {
+		return refuse("%v: %w", m.Standby.Place, err)
+	}
+	return err
+}
+
+// settleClaim makes the claim say what the standby holds, once its chain has begun.
+func (m *mirror) settleClaim(ctx context.Context) error {
+	if m.end.Number == 0 {
+		return nil
+	}
+	view := m.source.view
+	return m.amendClaim(ctx, func(claim *discovery.Claim) {
+		claim.Epoch = max(claim.Epoch, m.end.Epoch)
+		if m.purpose == standing && claim.Standby.Name == "" {
+			claim.Standby.Name = view.Jobs().StandbyAt(m.Standby.Place.Location.String()).GetName()
+		}
+	})
+}
+
+// needsListing reports whether the mirror may write only to a standby that the cluster lists. No other would hold up an erasure.
+func (m *mirror) needsListing() bool {
+	return m.purpose == standing || m.purpose == promoting && m.claim.Standby.Name != ""
+}
+
+// checkListed reports whether the mirror may write the source's state. An old state may be from before the standby was added.
+func (m *mirror) checkListed(ctx context.Context) (bool, error) {
+	s := m.source
+	if !m.needsListing() || s.view.Jobs().StandbyAt(m.Standby.Place.Location.String()) != nil {
+		return true, nil
+	}
+	if !s.isNews || s.isBehind {
+		return false, nil
+	}
+	return false, m.leaveList(ctx)
+}
+
+// leaveList ends the mirror of a standby that the cluster does not list. What it holds is the operator's from then on.
+func (m *mirror) leaveList(ctx context.Context) error {
+	to, name := m.Standby.Place.Location.String(), m.claim.Standby.Name
+	if name == "" {
+		return refuse("the cluster has no standby at %s. Add it with `%s`, or make a single copy with --once", to, hint.Command("standby", "add", "NAME", to))
+	}
+	if err := m.amendClaim(ctx, func(claim *discovery.Claim) { claim.Standby.Name = "" }); err != nil {
+		return err
+	}
+	return refuse("the standby %s has been removed. %s is now a copy that you own, and no delete reaches it", name, to)
+}

@@ -1,0 +1,253 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// An object holds a permit for each permitBytes while it is copied, and at least one. So they bound both memory and requests.
+	permits     = 512
+	permitBytes = 1 << 20
+	// unsizedPermits are held for an object whose size is not known.
+	unsizedPermits = 16
+	// An object is read in pieces, so many at once, since one request over a long link carries little.
+	pieceBytes = 4 << 20
+	pieceWidth = 16
+	// progressInterval is the time between two messages about one long copy.
+	progressInterval = 5 * time.Second
+)
+
+// errUnsound says that an object is there, and is not what its file says.
+var errUnsound = errors.New("is damaged")
+
+// copier copies objects from the cluster's bucket to the standby. It is safe for concurrent use.
+type copier struct {
+	Config
+	// turn is held while permits are taken, or two large objects could each wait for the other's.
+	turn, room machine.Semaphore
+
+	mu sync.Mutex
+	// done counts what has been copied since a listing found expected to be lacking.
+	done, expected tally
+	toldAt         time.Time
+	hasForgiven    bool
+}
+
+type tally struct{ objects, bytes uint64 }
+
+func newCopier(cfg Config) *copier {
+	return &copier{Config: cfg, turn: cfg.Runtime.NewSemaphore(1), room: cfg.Runtime.NewSemaphore(permits)}
+}
+
+// isLack reports whether a copy has failed because the cluster's bucket has no sound object, and not because a request has.
+func isLack(err error) bool { return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errUnsound) }
+
+// copyAll passes on how each copy has ended, one at a time. It gives up once as many requests have failed as may be under way.
+func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended func(model.File, error)) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var ending sync.Mutex
+	failures := 0
+	copies := c.Runtime.NewGroup()
+	for file := range files {
+		release, err := c.admit(ctx, file)
+		if err != nil {
+			break
+		}
+		copies.Go(func() {
+			defer release()
+			err := c.copy(ctx, file)
+			ending.Lock()
+			defer ending.Unlock()
+			ended(file, err)
+			if err != nil && !isLack(err) {
+				failures++
+			}
+			if failures == permits {
+				giveUp(err)
+			}
+		})
+	}
+	copies.Wait()
+	return context.Cause(ctx)
+}
+
+func (c *copier) copy(ctx context.Context, file model.File) error {
+	object, err := c.read(ctx, file)
+	if isLack(err) {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("read %v: %w", c.Primary.Place, err)
+	}
+	if err := c.write(ctx, bucket.CarriedKey(file.Key), object); err != nil {
+		return fmt.Errorf("write to %v: %s", c.Standby.Place, err.Error()) // What the standby lacks is no lack of the cluster's.
+	}
+	return nil
+}
+
+// admit waits until there is room for a file's object. One that is larger than all the room is copied alone.
+func (c *copier) admit(ctx context.Context, file model.File) (release func(), _ error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := c.turn.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer c.turn.Release()
+	wanted, taken := min(file.Bytes/permitBytes+1, permits), uint64(0)
+	if file.Bytes == 0 {
+		wanted = unsizedPermits
+	}
+	release = func() {
+		for range taken {
+			c.room.Release()
+		}
+	}
+	for ; taken < wanted; taken++ {
+		if err := c.room.Acquire(ctx); err != nil {
+			release()
+			return nil, err
+		}
+	}
+	return release, nil
+}
+
+// read returns a file's object, if that is sound.
+func (c *copier) read(ctx context.Context, file model.File) ([]byte, error) {
+	object, err := c.readPieces(ctx, file)
+	if errors.Is(err, errUnsound) { // Another program may state no size, or a wrong one.
+		object, _, err = c.Primary.Get(ctx, file.Key)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(object) == 0 && file.Bytes > 0: // That is a seal, which came after the object was deleted.
+		return nil, fmt.Errorf("get %s: %w", file.Key, bucket.ErrNotFound)
+	case uint64(len(object)) < file.Bytes:
+		return nil, fmt.Errorf("%s %w: it has %d bytes, and not %d", file.Key, errUnsound, len(object), file.Bytes)
+	case c.Format == nil:
+		return object, nil
+	}
+	if err := c.Format.Check(file, object); err != nil {
+		return nil, fmt.Errorf("%s %w: %w", file.Key, errUnsound, err)
+	}
+	return object, nil
+}
+
+// readPieces returns errUnsound unless the object has the size that the file states.
+func (c *copier) readPieces(ctx context.Context, file model.File) ([]byte, error) {
+	size := int64(file.Bytes)
+	if size <= 0 {
+		return nil, errUnsound
+	}
+	readAt := func(offset int64) ([]byte, error) {
+		length := min(pieceBytes, size-offset)
+		asked := length
+		if offset+length == size {
+			asked++ // A longer object shows itself.
+		}
+		piece, err := c.Primary.GetRange(ctx, file.Key, offset, asked)
+		if errors.Is(err, bucket.ErrRange) || err == nil && int64(len(piece)) != length {
+			return nil, errUnsound
+		}
+		return piece, err
+	}
+	// The last piece comes first, so that no memory is taken on the file's word alone.
+	pieces := (size-1)/pieceBytes + 1
+	last, err := readAt((pieces - 1) * pieceBytes)
+	if err != nil || pieces == 1 {
+		return last, err
+	}
+	object := make([]byte, size)
+	copy(object[(pieces-1)*pieceBytes:], last)
+	err = machine.EachAtMost(c.Runtime, slices.Collect(slices.Chunk(object[:(pieces-1)*pieceBytes], pieceBytes)), pieceWidth, func(i int, into []byte) error {
+		piece, err := readAt(int64(i) * pieceBytes)
+		copy(into, piece)
+		return err
+	})
+	return object, err
+}
+
+// write stores an object in the standby. A key stands for one content, so any other that it holds is damage.
+func (c *copier) write(ctx context.Context, key string, object []byte) error {
+	_, err := c.Standby.Create(ctx, key, object)
+	if errors.Is(err, bucket.ErrPrecondition) {
+		var stored []byte
+		var etag string
+		stored, etag, err = c.Standby.Get(ctx, key)
+		if err == nil && !bytes.Equal(stored, object) {
+			_, err = c.Standby.Swap(ctx, key, object, etag)
+		}
+	}
+	if err == nil {
+		c.count(len(object))
+	}
+	return err
+}
+
+// expect begins a long copy.
+func (c *copier) expect(files iter.Seq[model.File]) {
+	var expected tally
+	for file := range files {
+		expected.objects++
+		expected.bytes += file.Bytes
+	}
+	c.Logger.Info("copying what the standby lacks", "objects", expected.objects, "bytes", expected.bytes)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.done, c.expected, c.toldAt = tally{}, expected, c.Runtime.Now()
+}
+
+// finish ends a long copy.
+func (c *copier) finish() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expected = tally{}
+}
+
+func (c *copier) count(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.done.objects++
+	c.done.bytes += uint64(bytes)
+	if now := c.Runtime.Now(); c.expected.objects > 0 && now.Sub(c.toldAt) >= progressInterval {
+		c.toldAt = now
+		c.Logger.Info(c.describe())
+	}
+}
+
+// progress says how far a long copy has come, or "" if none is under way.
+func (c *copier) progress() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.expected.objects == 0 {
+		return ""
+	}
+	return c.describe()
+}
+
+func (c *copier) describe() string {
+	return fmt.Sprintf("it has copied %d of %d objects, and %d of %d MiB", c.done.objects, c.expected.objects, c.done.bytes>>20, c.expected.bytes>>20)
+}
+
+// noteForgiven logs the first file of another program that has no object.
+func (c *copier) noteForgiven(failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.hasForgiven {
+		c.Logger.Warn("the standby does without the absent objects of files outside the cluster's folder; `keelson audit` lists them", "first", failure)
+	}
+	c.hasForgiven = true
+}

@@ -1,0 +1,258 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+)
+
+const (
+	// At most widestRead segments are asked for at once, and fewer if that many would pass readBytes.
+	widestRead = 512
+	readBytes  = 16 << 20
+	// quietTime is well past the 2 s between the segments of an idle cluster.
+	quietTime = 5 * time.Second
+)
+
+var errGap = errors.New("the archive resumes from a checkpoint")
+
+// source is the cluster's history, as far as the mirror has read it.
+type source struct {
+	state *state.State
+	view  *state.View
+	// awaited is an earlier view that the standby's chain has yet to reach, or nil. Another mirror's segments may never end at one.
+	awaited *state.View
+	// cursor is the last segment that has been read. The state is at its end, or beyond.
+	cursor archive.Cursor
+	// width is how many segments the next read asks for, and ahead holds those that were read beside the last copying.
+	width int
+	ahead []*archive.Segment
+	// isBehind is set if the last read may have stopped short of the end. isNews is set if that read or a leap has found anything.
+	isBehind, isNews bool
+	isFenced         bool
+	hasLeapt         bool
+	// heardAt is when the mirror last found a segment, or looked for why there is none.
+	heardAt time.Time
+}
+
+// follow moves the source on.
+func (m *mirror) follow(ctx context.Context) error {
+	s := m.source
+	if s == nil {
+		return m.leap(ctx)
+	}
+	segments, err := m.readNext(ctx)
+	if err != nil {
+		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	s.isNews = false
+	for _, segment := range segments {
+		err := m.take(segment)
+		if errors.Is(err, errGap) {
+			return m.leap(ctx)
+		}
+		if err != nil {
+			return lasting{err}
+		}
+	}
+	if s.isNews {
+		s.view, s.heardAt = s.state.View(), m.Runtime.Now()
+		m.seen.Store(s.view)
+	}
+	if m.Runtime.Now().Sub(s.heardAt) < quietTime {
+		return nil
+	}
+	return m.lookAround(ctx)
+}
+
+// readNext asks for twice as many segments as it last got, so that an idle cluster costs few requests.
+func (m *mirror) readNext(ctx context.Context) ([]*archive.Segment, error) {
+	s := m.source
+	if segments := s.ahead; segments != nil {
+		s.ahead = nil
+		return segments, nil
+	}
+	segments, err := m.chainIn(m.Primary, clusterOf(s.view)).Next(ctx, s.cursor, s.width)
+	if err != nil {
+		return nil, err
+	}
+	s.isBehind = len(segments) == s.width
+	s.width = widthAfter(segments)
+	return segments, nil
+}
+
+func widthAfter(segments []*archive.Segment) int {
+	largest := 1
+	for _, segment := range segments {
+		bytes := 0
+		for _, e := range segment.Entries {
+			bytes += len(e.Data)
+		}
+		largest = max(largest, bytes)
+	}
+	return min(2*len(segments)+2, widestRead, max(readBytes/largest, 2))
+}
+
+// take replays the next segment, and adds to the backlog what the standby lacks of it.
+func (m *mirror) take(segment *archive.Segment) error {
+	s := m.source
+	if segment.Fence {
+		s.isFenced, s.isBehind = true, false
+		return nil
+	}
+	switched := s.state.View().Jobs().LastSwitch()
+	err := replay(s.state, segment, func(e archive.Entry) {
+		if e.Index <= m.end.Last.Index {
+			return
+		}
+		m.backlog.addEntry(e)
+		for file := range s.state.Edits().Added() {
+			for object := range m.objectsOf(file) {
+				m.backlog.addDebt(debt{File: object, since: e.Index})
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if now := s.state.View().Jobs().LastSwitch(); now != switched && now > m.end.Last.Index { // That lists files with no edit.
+		m.backlog.unlisted = now
+	}
+	s.cursor, s.isNews = segment.Cursor, true
+	return nil
+}
+
+// replay applies the entries of a segment that a state lacks, and passes each on. It fails if one has another result than it
+// had, or the state another hash. After any error but errGap the state is of no use.
+func replay(s *state.State, segment *archive.Segment, applied func(archive.Entry)) error {
+	if segment.Start().Index > s.Position().Index {
+		return errGap
+	}
+	for _, e := range segment.Entries {
+		if e.Index <= s.Position().Index {
+			continue
+		}
+		if err := s.Replay(state.Logged{Entry: e.Entry, Verdict: e.Verdict}); err != nil {
+			return err
+		}
+		applied(e)
+	}
+	if segment.Hash == 0 || s.Position() != segment.Cursor.Last {
+		return nil
+	}
+	if hash := s.View().Hash(); hash != segment.Hash {
+		return fmt.Errorf("the state at index %d has the hash %016x, and the cluster's had %016x", s.Position().Index, hash, segment.Hash)
+	}
+	return nil
+}
+
+// lookAround finds out why no segment follows. The cluster may be down or restored, or may have trimmed that segment long ago.
+func (m *mirror) lookAround(ctx context.Context) error {
+	if err := m.readClaim(ctx); err != nil {
+		return err
+	}
+	movedOn, err := m.hasMovedOn(ctx)
+	if err != nil {
+		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	if movedOn {
+		return m.leap(ctx)
+	}
+	if view := m.source.view; m.purpose != standing && !m.backlog.isOwed(view, m.end) { // It would have ended by now.
+		return fmt.Errorf("the archive of %v has lost what follows index %d", m.Primary.Place, view.Position().Index)
+	}
+	m.source.heardAt = m.Runtime.Now()
+	return nil
+}
+
+func (m *mirror) hasMovedOn(ctx context.Context) (bool, error) {
+	view := m.source.view
+	claim, err := discovery.ReadClaim(ctx, m.Primary)
+	switch {
+	case err == nil && claim.Cluster != clusterOf(view):
+		return true, nil
+	case err != nil && !errors.Is(err, bucket.ErrNotFound):
+		return false, err
+	}
+	indexes, err := checkpoint.Indexes(ctx, m.Primary, view.Roster().Epoch)
+	if len(indexes) == 0 && err == nil {
+		return false, fmt.Errorf("it has %w", snapshot.ErrNone)
+	}
+	return err == nil && indexes[len(indexes)-1] > view.Position().Index, err
+}
+
+// leap takes the cluster's latest state in place of all that led there. That one path serves the first copy, a long outage and
+// a restore of the cluster. The standby stays whole at its old index until a segment resumes from that state.
+func (m *mirror) leap(ctx context.Context) error {
+	if m.source != nil {
+		m.Logger.Info("the archive does not go on from where the mirror is, so it leaps", "index", m.source.state.Position().Index)
+	}
+	m.source = nil // Two catalogs may not fit.
+	// The standby is read first, so that another mirror cannot make the cluster seem behind it.
+	if err := m.readClaim(ctx); err != nil {
+		return err
+	}
+	if err := m.findEnd(ctx, m.claim.Cluster); err != nil {
+		return err
+	}
+	latest, extent, err := recovery.Latest(ctx, m.ofPrimary())
+	if errors.Is(err, recovery.ErrNoCluster) && !m.claim.IsStandby() {
+		return refuse("%v: %w", m.Primary.Place, err)
+	}
+	if err != nil {
+		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	view := latest.View()
+	if err := m.checkFollows(view); err != nil {
+		return err
+	}
+	m.seen.Store(view)
+	if m.needsListing() && view.Jobs().StandbyAt(m.Standby.Place.Location.String()) == nil {
+		return m.leaveList(ctx)
+	}
+	if err := m.reserve(ctx, extent.Cluster); err != nil {
+		return err
+	}
+	if m.end.Cluster != extent.Cluster {
+		if err := m.findEnd(ctx, extent.Cluster); err != nil {
+			return err
+		}
+	}
+	m.source = &source{state: latest, view: view, cursor: extent.End.Cursor, width: 2, isNews: true, hasLeapt: true, heardAt: m.Runtime.Now()}
+	m.backlog.leapTo(view.Position().Index)
+	m.backlog.settle(m.end)
+	return nil
+}
+
+// checkFollows refuses a state that is no later one of the standby's history. The standby may then have the only copy of what that lacks.
+func (m *mirror) checkFollows(view *state.View) error {
+	cluster, position, claim := clusterOf(view), view.Position(), m.claim
+	history := trust.HistoryOf(position, view.Roster())
+	switch from, to := m.Primary.Place, m.Standby.Place; {
+	case view.Level().NeedsConversion():
+		return refuse("the cluster in %v must first be upgraded", from)
+	case !claim.IsStandby():
+		return nil
+	case cluster.ID != claim.ID:
+		return refuse("%v holds cluster %s, and %v is a copy of cluster %s", from, cluster.ID, to, claim.ID)
+	case cluster.Epoch < claim.Standby.Reserved:
+		return fmt.Errorf("%v is at epoch %d, and %v has reached epoch %d", from, cluster.Epoch, to, claim.Standby.Reserved)
+	case cluster.Epoch > claim.Epoch:
+		return nil
+	case history.Contradicts(m.end.Last):
+		return refuse("%v holds another history than %v, which is left as it is", from, to)
+	case position.Index < m.end.Last.Index:
+		return fmt.Errorf("%v has gone back to index %d, and %v has index %d", from, position.Index, to, m.end.Last.Index)
+	}
+	return nil
+}

@@ -1,0 +1,306 @@
+// Package mirror keeps a copy of a cluster in a second bucket, the standby, and promotes that copy.
+//
+// One rule makes the copy safe: the standby gets a segment of the archive only after every object that is live at the end of
+// that segment. So at every instant it is what a bucket looks like after all writers have died.
+//
+// A mirror needs only the two buckets, and the cluster never waits for it. It goes round one loop:
+//
+//   - follow.go replays the next segments of the cluster's archive, and checks each result. Where those are gone, it leaps
+//     to the cluster's latest state.
+//   - backlog.go holds what the standby lacks of that state.
+//   - carry.go and copier.go copy the objects.
+//   - chain.go then adds one segment to the standby's own chain. Two mirrors race for it as two writers do.
+//
+// Beside that it writes checkpoints (checkpoints.go), deletes what no later state can need (sweep.go), and tells the
+// cluster how far it has come (report.go).
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// roundTime is the least time from one look at the end of the cluster's archive to the next.
+	roundTime = 100 * time.Millisecond
+	// The pause after a round that has failed doubles from roundTime up to longestPause.
+	longestPause = 2 * time.Second
+	// copyPatience is for how long every round of a single copy may fail.
+	copyPatience = 30 * time.Second
+)
+
+// ErrPromoted ends a mirror whose work is done.
+var ErrPromoted = errors.New("the standby has been promoted")
+
+// lasting marks an error that no further round can cure.
+type lasting struct{ error }
+
+func (e lasting) Unwrap() error { return e.error }
+
+func refuse(format string, args ...any) error { return lasting{fmt.Errorf(format, args...)} }
+
+func isLasting(err error) bool {
+	_, lasts := errors.AsType[lasting](err)
+	return lasts
+}
+
+// Side is one of the two buckets.
+type Side struct {
+	bucket.Store
+	Place bucket.Place
+}
+
+// Format is what a database knows of its files.
+type Format interface {
+	// Check returns an error if an object is not what was written for a file. It passes one that it cannot judge.
+	Check(file model.File, object []byte) error
+	// Companion returns the key of the model.Companion of an adopted file, or "".
+	Companion(file model.File) string
+}
+
+// Config is what a mirror runs on.
+type Config struct {
+	Runtime          machine.Runtime
+	Primary, Standby Side
+	// Format may be nil.
+	Format Format
+	Logger *slog.Logger
+}
+
+// purpose is what a mirror is run for.
+type purpose int
+
+const (
+	// standing keeps a standby that the cluster lists.
+	standing purpose = iota
+	// copying makes one copy, of which the cluster knows nothing.
+	copying
+	// promoting copies the rest for a promotion, whose own mark on the claim does not stop it.
+	promoting
+)
+
+// mirror is one run. Only its loop changes it. The tasks beside that use the Config and the fields that are atomic.
+type mirror struct {
+	Config
+	purpose purpose
+	copier  *copier
+
+	// claim is the standby's, as it was last read or written. It is zero if there is none yet.
+	claim     discovery.Claim
+	claimETag string
+	// opened is set once the standby has been read.
+	opened bool
+	// source is nil until a state has been loaded. end and backlog are of that state's epoch.
+	source  *source
+	end     chainEnd
+	backlog backlog
+	// yieldsSince is zero unless another mirror has written the last segment. It is then when this one began to wait for the next.
+	yieldsSince time.Time
+	// hashedAt is when a segment last got the state's hash.
+	hashedAt time.Time
+
+	// held is nil until the standby is known to hold a state.
+	held atomic.Pointer[holding]
+	// draft is a checkpoint that the next segment may name.
+	draft atomic.Pointer[draft]
+	// seen is the latest state of the cluster that has been read, or nil. failure is that of the last round, or nil.
+	seen    atomic.Pointer[state.View]
+	failure atomic.Pointer[error]
+	// erased is nil until a sweep has ended.
+	erased atomic.Pointer[swept]
+}
+
+// holding is a state that the standby's chain has reached.
+type holding struct {
+	view *state.View
+	// own is set if the chain ends there, and no other mirror is extending it. checkpoint is then the one that it names.
+	own        bool
+	checkpoint string
+}
+
+func newMirror(cfg Config, purpose purpose) *mirror {
+	return &mirror{Config: cfg, purpose: purpose, copier: newCopier(cfg)}
+}
+
+// Run keeps a standby up with its cluster, through any outage. It returns when ctx ends, with ErrPromoted, or with an
+// error that only an operator can cure.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.checkApart(); err != nil {
+		return err
+	}
+	m := newMirror(cfg, standing)
+	ctx, stop := context.WithCancel(ctx)
+	tasks := cfg.Runtime.NewGroup()
+	tasks.Go(func() { m.keepCheckpoints(ctx) })
+	tasks.Go(func() { m.keepSweeping(ctx) })
+	tasks.Go(func() { m.keepReporting(ctx) })
+	err := m.until(ctx, 0, func() bool { return false })
+	stop()
+	tasks.Wait()
+	return err
+}
+
+// Copy is what a standby holds.
+type Copy struct {
+	discovery.Cluster
+	// Index is the last that it has, and Time the cluster's there.
+	Index uint64
+	Time  time.Time
+	Files int
+}
+
+func copyOf(view *state.View) Copy {
+	return Copy{clusterOf(view), view.Position().Index, time.Unix(0, view.Clock().Wall).UTC(), view.Catalog().Len()}
+}
+
+// Once copies all that the cluster had archived when it was called.
+func Once(ctx context.Context, cfg Config) (Copy, error) {
+	if err := cfg.checkApart(); err != nil {
+		return Copy{}, err
+	}
+	m := newMirror(cfg, copying)
+	target, err := recovery.FindExtent(ctx, m.ofPrimary())
+	if err != nil {
+		return Copy{}, fmt.Errorf("read %v: %w", cfg.Primary.Place, err)
+	}
+	if err := m.until(ctx, copyPatience, func() bool { return m.covers(target) }); err != nil {
+		return Copy{}, err
+	}
+	return copyOf(m.held.Load().view), nil
+}
+
+// until goes round the loop until a condition holds. Unless its patience is zero, it gives up once rounds have failed for so long.
+func (m *mirror) until(ctx context.Context, patience time.Duration, done func() bool) error {
+	pause, worked := roundTime, m.Runtime.Now()
+	for !done() {
+		began := m.Runtime.Now()
+		err := m.round(ctx)
+		now := m.Runtime.Now()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if isLasting(err) || err != nil && patience > 0 && now.Sub(worked) >= patience {
+			return err
+		}
+		m.noteOutcome(err)
+		var rest time.Duration
+		if err != nil {
+			rest, pause = pause, min(2*pause, longestPause)
+		} else {
+			pause, worked = roundTime, now
+		}
+		if err == nil && !m.source.isBehind && !done() {
+			rest = roundTime - now.Sub(began)
+		}
+		if rest > 0 && m.Runtime.Sleep(ctx, rest) != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// round reads on in the cluster's archive, and brings the standby up to there if it can. It is safe to repeat after any error.
+func (m *mirror) round(ctx context.Context) error {
+	if !m.opened {
+		if err := m.open(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.follow(ctx); err != nil {
+		return err
+	}
+	if listed, err := m.checkListed(ctx); !listed {
+		return err
+	}
+	yields, err := m.yields(ctx)
+	if err == nil && !yields && m.backlog.isOwed(m.source.view, m.end) {
+		err = m.advance(ctx)
+	}
+	if err == nil {
+		err = m.settleClaim(ctx)
+	}
+	if err == nil {
+		m.noteHeld()
+	}
+	return err
+}
+
+func (m *mirror) advance(ctx context.Context) error {
+	if whole, err := m.carry(ctx); !whole {
+		return err
+	}
+	return m.extend(ctx)
+}
+
+// noteHeld tells the other tasks of the newest state that the standby's chain is known to have reached.
+func (m *mirror) noteHeld() {
+	s, end := m.source, m.end
+	if end.Number == 0 || end.isBroken {
+		return
+	}
+	for _, view := range []*state.View{s.view, s.awaited} {
+		if view != nil && view.Position().Index <= end.Last.Index {
+			m.held.Store(&holding{view: view, checkpoint: end.Checkpoint, own: m.yieldsSince.IsZero() && view.Position() == end.Last})
+			s.awaited = nil
+			break
+		}
+	}
+	if s.awaited == nil && s.view.Position().Index > end.Last.Index {
+		s.awaited = s.view
+	}
+}
+
+// noteOutcome logs a failure, unless the round before had the same.
+func (m *mirror) noteOutcome(err error) {
+	before := m.failure.Swap(&err)
+	failed := before != nil && *before != nil
+	switch {
+	case err == nil && failed:
+		m.Logger.Info("the mirror goes on")
+	case err != nil && (!failed || (*before).Error() != err.Error()):
+		m.Logger.Warn("the mirror is held up", "error", err)
+	}
+}
+
+// covers reports whether the standby holds all of an extent of the cluster's bucket.
+func (m *mirror) covers(extent recovery.Extent) bool {
+	held := m.held.Load()
+	if held == nil || m.source == nil || m.claim.ID != extent.ID {
+		return false
+	}
+	epoch := held.view.Roster().Epoch
+	return epoch > extent.Epoch && m.source.hasLeapt || epoch == extent.Epoch && held.view.Position().Index >= extent.End.Last.Index
+}
+
+// checkApart refuses two places of which one holds the other, since each would sweep the other's objects.
+func (c Config) checkApart() error {
+	from, to := c.Primary.Place, c.Standby.Place
+	if from.Endpoint == to.Endpoint && from.Overlaps(to.Location) {
+		return fmt.Errorf("%v and %v overlap; a standby needs a prefix of its own", from.Location, to.Location)
+	}
+	return nil
+}
+
+func (c Config) ofPrimary() recovery.Config {
+	return recovery.Config{Runtime: c.Runtime, Store: c.Primary.Store, Watch: recovery.Watch{Place: c.Primary.Place}}
+}
+
+func (c Config) chainIn(side Side, cluster discovery.Cluster) archive.Chain {
+	return archive.Chain{Runtime: c.Runtime, Store: side.Store, Cluster: cluster.ID, Epoch: cluster.Epoch}
+}
+
+func clusterOf(view *state.View) discovery.Cluster {
+	return discovery.Cluster{ID: view.Roster().Cluster, Epoch: view.Roster().Epoch}
+}

@@ -1,0 +1,138 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+const (
+	// maxStandbyLag is well past the restart of a mirror, and the leap after a short outage.
+	maxStandbyLag = time.Minute
+	// reportPatience bounds what a bucket that is down adds to a status.
+	reportPatience = time.Second
+	// reportLifetime bounds what one node can cost the bucket, however often it is asked.
+	reportLifetime = 250 * time.Millisecond
+)
+
+// standbyNews reads the mirrors' reports, only when someone looks. Where the bucket does not answer, the last one stands.
+type standbyNews struct {
+	store bucket.Store
+
+	mu      sync.Mutex // held while reading
+	reports map[string]discovery.StandbyReport
+	readAt  time.Time
+}
+
+// of returns the report of each of a view's standbys. One that is absent, or of an earlier standby of that name, is zero.
+func (n *standbyNews) of(view *state.View) []discovery.StandbyReport {
+	standbys := view.Jobs().Standbys()
+	reports := make([]discovery.StandbyReport, len(standbys))
+	if len(standbys) == 0 || n.store == nil {
+		return reports
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Since(n.readAt) >= reportLifetime {
+		n.read(standbys)
+	}
+	for i, standby := range standbys {
+		if report := n.reports[standby.Name]; report.ID == view.Roster().Cluster && report.Added == standby.Index {
+			reports[i] = report
+		}
+	}
+	return reports
+}
+
+func (n *standbyNews) read(standbys []*logpb.Standby) {
+	ctx, cancel := context.WithTimeout(context.Background(), reportPatience)
+	defer cancel()
+	read := make([]discovery.StandbyReport, len(standbys))
+	_ = machine.Each(machine.System(), standbys, func(i int, standby *logpb.Standby) error {
+		report, _, err := discovery.ReadStandbyReport(ctx, n.store, standby.Name)
+		if err != nil {
+			report = n.reports[standby.Name]
+		}
+		read[i] = report
+		return nil
+	})
+	n.reports, n.readAt = map[string]discovery.StandbyReport{}, time.Now()
+	for i, standby := range standbys {
+		n.reports[standby.Name] = read[i]
+	}
+}
+
+// Standbys says how far each standby of a view has come. It may wait a second for the bucket.
+func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
+	for i, report := range m.standbys.of(view) {
+		all = append(all, standbyOf(view, view.Jobs().Standbys()[i], report))
+	}
+	return all
+}
+
+// standbyOf takes the lag by the cluster's clock alone. So a mirror that has died shows as lag.
+func standbyOf(view *state.View, listed *logpb.Standby, report discovery.StandbyReport) *api.Standby {
+	standby := &api.Standby{
+		Name: listed.Name, Location: listed.Location, Added: api.TimeOf(listed.At), Index: report.Index,
+		Note: strings.ToValidUTF8(report.Note, ""), Endpoint: report.Endpoint, PrimaryEndpoint: report.PrimaryEndpoint,
+	}
+	since := listed.At
+	if report.Index != 0 {
+		since = report.Wall
+	}
+	standby.Lag = durationpb.New(max(0, time.Duration(view.Clock().Wall-since)))
+	if report.Epoch == view.Roster().Epoch { // A restore may have brought rows back.
+		standby.ErasedThrough = report.Erased
+	}
+	if report.ID == "" {
+		standby.Note = "no mirror has reported"
+	}
+	return standby
+}
+
+// AwaitStandbys takes back the word "erased" from the deletes whose rows a standby may still hold.
+func AwaitStandbys(deletions []*api.Deletion, erasures []*logpb.Erasure, standbys []*api.Standby) {
+	for i, d := range deletions {
+		for _, standby := range standbys {
+			if d.State == "erased" && standby.ErasedThrough < erasures[i].Finished {
+				d.State, d.WaitsFor = "removed", fmt.Sprintf("the mirror's sweep of the standby %s, at %s", standby.Name, standby.Location)
+			}
+		}
+	}
+}
+
+func (p *problems) inStandbys(status *api.GetStatusResponse) {
+	for _, standby := range status.Standbys {
+		lag := standby.Lag.AsDuration().Round(time.Second)
+		if lag <= maxStandbyLag {
+			continue
+		}
+		state := advise("is %v behind, and the loss of this bucket would lose that much", lag)
+		if standby.Index == 0 {
+			state = advise("was added %v ago, and has no whole copy yet", lag)
+		}
+		cause := advice("Its mirror may have stopped, or may not reach this bucket.")
+		if standby.Note != "" {
+			cause = advise("The last news: %s.", standby.Note)
+		}
+		p.add(standbyBehind, "The standby %s %s. %s", standby.Name, state, cause)
+	}
+}
+
+func (e exporter) standbys(status *api.GetStatusResponse) {
+	for _, standby := range status.Standbys {
+		e.gauge("standby_lag_seconds", "The standby has all that was confirmed this long ago. Until it is whole, this is the time since it was added.",
+			standby.Lag.AsDuration().Seconds(), "standby", standby.Name)
+	}
+}
