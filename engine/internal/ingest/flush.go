@@ -3,22 +3,23 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
-	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
 
 // flusher saves writes: it uploads their points, then commits all of the files as one change.
 // It never deletes an object. One that was not committed is left to Keelson's orphan sweep.
-type flusher struct{ uploader }
+type flusher struct {
+	uploader
+	room *room
+}
 
-func newFlusher(c host.Catalog, objects host.Uploader) *flusher {
-	return &flusher{uploader{catalog: c, objects: objects}}
+func newFlusher(c host.Catalog, objects host.Uploader, r *room) *flusher {
+	return &flusher{uploader{catalog: c, objects: objects}, r}
 }
 
 // flush gives each write its outcome.
@@ -32,40 +33,14 @@ func (f *flusher) flush(writes []write) {
 		for _, i := range draft.Writes {
 			wanted = append(wanted, writes[i])
 		}
-		defer timeFlush(ctx, wanted)()
 		return f.build(ctx, draft, wanted)
 	})
 }
 
-// timeFlush tells the writes' tickets how long they take to be encoded and uploaded.
-func timeFlush(ctx context.Context, writes []write) (end func()) {
-	var tickets []*ticket
-	var bytes int64
-	for _, w := range writes {
-		if w.ticket != nil {
-			tickets, bytes = append(tickets, w.ticket), bytes+w.ticket.bytes
-		}
-	}
-	if len(tickets) == 0 {
-		return func() {}
-	}
-	began, room := time.Now(), tickets[0].room
-	slow := tasks.After(slowFlush, func() { room.underWay(tickets, slowFlush) })
-	late := tasks.After(lateFlush, func() { room.underWay(tickets, lateFlush) })
-	return func() {
-		slow.Stop()
-		late.Stop()
-		if ctx.Err() != nil {
-			room.givenUp(tickets, time.Since(began))
-		}
-		for _, t := range tickets {
-			t.flushed(bytes, time.Since(began))
-		}
-	}
-}
-
 // build uploads the points of some writes that no delete has taken. A table keeps its last upload if that holds just those.
 func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (change model.Change, err error) {
+	timed := f.room.timeFlush(writes)
+	defer func() { f.room.endFlush(timed, err == nil, ctx.Err() != nil) }()
 	if change.Origins, err = f.origins(writes); err != nil {
 		return change, err
 	}
@@ -82,6 +57,7 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	if err != nil {
 		return change, fmt.Errorf("nothing was written: %w", err)
 	}
+	f.room.noteEncoded(timed, objects)
 	assign(uploads, writes)
 	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
 		return change, txn.LeftOut(leftOut)

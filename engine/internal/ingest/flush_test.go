@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +41,9 @@ func sentBy(t enginetest.Failer, log txn.Log, client txn.Client, text string) wr
 
 // postTogether sends the texts during the pause after another flush, and returns their statuses.
 func postTogether(t *testing.T, n *fakeNode, texts ...string) []int {
+	for slot := range n.Ingest.queue.sharing { // No write is lone.
+		n.Ingest.queue.sharing[slot].last = time.Now()
+	}
 	n.MustWrite(t, "first f=1")
 	statuses := make([]int, len(texts))
 	var clients sync.WaitGroup
@@ -280,47 +281,6 @@ func TestAWriterThatLagsStillSaves(t *testing.T) {
 		return nil
 	}
 	n.MustWrite(t, "m f=1 1")
-}
-
-func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {
-	const seconds = 300
-	// Requests a second that arrive at random, or else one client that waits for each answer.
-	for rate, want := range map[float64][2]int{20: {4, 8}, 100: {4, 5}, 0: {15, 50}} {
-		synctest.Test(t, func(t *testing.T) {
-			var flushes atomic.Int64
-			var answers sync.Map
-			q, random := newFakeNode().Ingest.queue, rand.New(rand.NewPCG(1, 2))
-			q.flush = func(writes []write) {
-				flushes.Add(1)
-				time.Sleep(5 * time.Millisecond)
-				for _, w := range writes {
-					done, _ := answers.LoadAndDelete(w.uploads)
-					close(done.(chan struct{}))
-				}
-			}
-			save := func() {
-				w, done := newWrite(nil, requestBytes), make(chan struct{})
-				w.tables = map[string]*points.Pile{"m": nil}
-				answers.Store(w.uploads, done)
-				if err := q.add(w); err != nil {
-					t.Error(err)
-				}
-				<-done
-			}
-			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {
-				if rate == 0 {
-					save()
-					continue
-				}
-				go save()
-				time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
-			}
-			time.Sleep(2 * maxPause)
-			if t.Log(rate, float64(flushes.Load())/seconds); int(flushes.Load()) < want[0]*seconds || int(flushes.Load()) > want[1]*seconds {
-				t.Errorf("%v requests a second made %d files", rate, flushes.Load())
-			}
-		})
-	}
 }
 
 func TestAFlushNamesItsStripes(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -17,31 +16,23 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-const (
-	// bodyTimeout keeps a stalled client from holding on to the buffer.
-	bodyTimeout = time.Minute
-	// writePatience bounds the wait for a core, so that a write which gets none is refused within a second.
-	writePatience = 700 * time.Millisecond
-)
+// bodyTimeout keeps a stalled client from holding on to the buffer.
+const bodyTimeout = time.Minute
 
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
 // the good lines of one are saved, together, before the others are named.
 type Service struct {
 	catalog  host.Catalog
 	memory   model.Memory
-	cores    model.Cores
-	room     room
+	room     *room
 	queue    *flushQueue
 	deposits deposits
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
 func New(c host.Catalog, objects host.Uploader) *Service {
-	resources := c.Resources()
-	return &Service{
-		catalog: c, memory: resources.Memory(model.IngestMemory), cores: resources.Cores(model.IngestWork),
-		room: room{bySender: map[sender]int64{}}, queue: newFlushQueue(newFlusher(c, objects)),
-	}
+	r := newRoom(c.Resources().Cores(model.IngestWork))
+	return &Service{catalog: c, memory: c.Resources().Memory(model.IngestMemory), room: r, queue: newFlushQueue(newFlusher(c, objects, r))}
 }
 
 // Handlers returns the write endpoints by path.
@@ -65,7 +56,7 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 		}
 		if err != nil {
 			// A client that is still sending would see a reset connection in place of the answer. The deadline bounds this.
-			_, _ = io.Copy(io.Discard, r.Body)
+			discard(r.Body)
 			d.writeError(w, err)
 			return
 		}
@@ -80,10 +71,7 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
-	// Keeping a body costs a third as much as parsing it, so one that would wait in vain or has no room is not kept.
-	if in.cores.Backlog() > writePatience/2 {
-		return cores.ErrBusy
-	}
+	// Keeping a body costs a third as much as parsing it, so one that has no room is not kept.
 	from := senderOf(r)
 	if err := in.room.check(from, requestBytes+max(r.ContentLength, 0)); err != nil {
 		return err
@@ -103,7 +91,7 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	if err := in.saveWhole(r.Context(), begun, admitted, body, o); !errors.Is(err, errNeedsParts) {
 		return err
 	}
-	return in.saveInParts(r.Context(), begun, body, o)
+	return in.saveInParts(r.Context(), begun, admitted, body, o)
 }
 
 // discharge tells the room of a write's outcome.
@@ -186,8 +174,9 @@ func (in *Service) readStamped(client context.Context, lines text, parser *point
 	return lines.read(parser)
 }
 
+// awaitCore gives up only once the write could no longer have its place.
 func awaitCore(client context.Context, turn *cores.Turn) error {
-	waiting, cancel := cores.Patience(client, writePatience)
+	waiting, cancel := cores.Patience(client, txn.Patience)
 	defer cancel()
 	return turn.Begin(waiting)
 }

@@ -57,7 +57,7 @@ func (q queued) Upload(ctx context.Context, key string, body []byte) error {
 func onStore(t *testing.T, takes time.Duration, perSecond rate.Limit) (*fakeNode, *store) {
 	n := newFakeNode()
 	s := &store{node: n, takes: takes, limit: rate.NewLimiter(perSecond, int(min(perSecond, 1000)))}
-	n.Ingest.queue = newFlushQueue(newFlusher(n, queued{transfer.New(machine.System(), s, fewConnections).As(transfer.Ingest)}))
+	n.Ingest.queue = newFlushQueue(newFlusher(n, queued{transfer.New(machine.System(), s, fewConnections).As(transfer.Ingest)}, n.Ingest.room))
 	n.MustWrite(t, "first f=1\nsecond f=1")
 	t.Cleanup(func() { time.Sleep(2 * throttledPause) }) // The last pause must end within the bubble.
 	return n, s

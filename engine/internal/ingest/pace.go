@@ -1,59 +1,75 @@
 package ingest
 
-import "time"
+import (
+	"time"
 
-const (
-	// A flush makes a file for each of its tables, and earns a pause for each before the next one
-	// starts. So an idle writer saves at once. The pause is short while the writer has files to spare.
-	shortPause = 20 * time.Millisecond
-	longPause  = 250 * time.Millisecond
-	maxPause   = 500 * time.Millisecond
-
-	// A writer gains a file to spare with each longPause and each bytesPerFile of line protocol, up to
-	// maxSpare. That bounds its bill: the bucket charges for each file, however small.
-	bytesPerFile = 8 << 20
-	maxSpare     = 200
-	// Until its pauses are down to busyPause, it gains one for each firstBytesPerFile. Those few files save the most waiting.
-	busyPause         = 100 * time.Millisecond
-	firstBytesPerFile = 2 << 20
-	// Clients that wait for each answer before they write again all arrive early in a pause, and the rest
-	// of it only holds them up. Such a pause earns idleRefund files.
-	idleRefund = 8
+	"github.com/cespare/xxhash/v2"
 )
 
-// pace decides how long a writer gathers writes.
-type pace struct {
-	// spent is how far the writer is below maxSpare, in the time that it takes to gain that back.
-	spent time.Duration
-	// The last flush began at flushed, and the last write came at arrived.
-	flushed, arrived time.Time
-	// bytes have come since the last flush.
-	bytes  int
-	slowed bool
+// The bucket charges for each file, and a flush makes one for each of its tables. So a writer pauses between flushes, to
+// let writes share files. It gathers three kinds of write apart, so that none waits out a pause that another has earned.
+const (
+	// A lone write has a few tables, which lately had no two writes at once. A pause would gather nothing for it.
+	lone = iota
+	// A full write fills its files by itself.
+	full
+	// A sparse write is any other.
+	sparse
+
+	kinds
+)
+
+const (
+	loneTables = 4
+	// A full write has fileBytes of text for each of its tables.
+	fileBytes = 16 << 10
+	// A table counts as shared for so long after it has had two writes at once.
+	sharedMemory = 10 * time.Second
+	maxPause     = 500 * time.Millisecond
+)
+
+// pace is the even pause from one flush of a kind to the next. A flush that follows none begins at once.
+type pace struct{ least, perTable time.Duration }
+
+var paces = [kinds]pace{
+	lone:   {least: 20 * time.Millisecond},
+	full:   {least: 100 * time.Millisecond, perTable: 25 * time.Millisecond},
+	sparse: {perTable: 100 * time.Millisecond},
 }
 
-func (p *pace) arrive(now time.Time, bytes int) {
-	p.arrived, p.bytes = now, p.bytes+bytes
+func (p pace) after(tables int) time.Duration {
+	return min(max(p.least, time.Duration(tables)*p.perTable), maxPause)
 }
 
-// flush returns the pause that follows a flush of so many tables.
-func (p *pace) flush(now time.Time, tables int) time.Duration {
-	waited := now.Sub(p.flushed)
-	if p.slowed && now.Sub(p.arrived) > waited/2 {
-		p.spent -= idleRefund * longPause
+// sharing follows which tables have several writes at once. Two that meet in a slot only pass for shared.
+type sharing [4096]struct {
+	unanswered int
+	last       time.Time
+}
+
+// enter returns the kind of a write, which must leave before it is answered.
+func (s *sharing) enter(now time.Time, w write) (kind int) {
+	shared := len(w.tables) > loneTables
+	for table := range w.tables {
+		slot := &s[s.slotOf(table)]
+		if slot.unanswered++; slot.unanswered > 1 {
+			slot.last = now
+		}
+		shared = shared || now.Sub(slot.last) < sharedMemory
 	}
-	waited = min(max(waited, shortPause), maxSpare*longPause)
-	gained, cost := gain(waited, p.bytes), time.Duration(tables)*longPause
-	p.spent = min(max(p.spent-gained, 0)+cost, (maxSpare+1)*longPause)
-	if p.flushed, p.bytes, p.slowed = now, 0, p.spent >= maxSpare*longPause; p.slowed {
-		// The pause gains the cost back at the present rate. Were long and short ones to alternate, most writes would fall in the long.
-		return min(time.Duration(float64(cost)*float64(waited)/float64(gained)), maxPause)
+	switch {
+	case !shared:
+		return lone
+	case w.bytes-requestBytes >= fileBytes*len(w.tables):
+		return full
 	}
-	return min(time.Duration(tables)*shortPause, maxPause)
+	return sparse
 }
 
-// gain returns what a writer has gained in a time in which so many bytes came, as a longPause for each file.
-func gain(waited time.Duration, bytes int) time.Duration {
-	byBytes, atBusyPause := longPause*time.Duration(bytes), time.Duration(float64(waited)*float64(longPause)/float64(busyPause))
-	return max(waited+byBytes/bytesPerFile, min(waited+byBytes/firstBytesPerFile, atBusyPause))
+func (s *sharing) leave(w write) {
+	for table := range w.tables {
+		s[s.slotOf(table)].unanswered--
+	}
 }
+
+func (s *sharing) slotOf(table string) uint64 { return xxhash.Sum64String(table) % uint64(len(s)) }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
+	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
 
@@ -28,7 +29,7 @@ const (
 //
 // Its parts take their places together, so they keep the order of its lines and the promises of a single write. It is read
 // through once before any is saved, so a request that is refused for good has saved nothing.
-func (in *Service) saveInParts(client context.Context, begun *txn.Write, b *body, o options) error {
+func (in *Service) saveInParts(client context.Context, begun *txn.Write, admitted *ticket, b *body, o options) error {
 	places, err := begun.Split(maxParts)
 	if err != nil {
 		return err
@@ -43,14 +44,15 @@ func (in *Service) saveInParts(client context.Context, begun *txn.Write, b *body
 	b.held.endDeposit()
 	client, cancel := context.WithTimeoutCause(client, txn.Timeout, txn.ErrTooLate)
 	defer cancel()
-	parts := &textInParts{client: client, in: in, body: b, places: places, memory: memory, window: make([]byte, memory/bufferedPerByte)}
+	parts := &textInParts{client: client, queue: in.queue, cores: admitted.line(), body: b, places: places, memory: memory, window: make([]byte, memory/bufferedPerByte)}
 	return in.saveLines(client, parts, o)
 }
 
 // textInParts is a text that is unpacked and parsed a part at a time.
 type textInParts struct {
 	client context.Context
-	in     *Service
+	queue  *flushQueue
+	cores  model.Cores
 	body   *body
 	places []*txn.Write
 	// memory is what each part has been charged, apart from its columns.
@@ -91,7 +93,7 @@ func (t *textInParts) save(parser *points.Parser, _ points.Batch, from origin) (
 		}
 		w := newWrite(t.places[0], 0)
 		w.tables, w.origin, t.places = p.tables, from, t.places[1:]
-		tasks.Go(func() { t.in.queue.flush([]write{w}) })
+		tasks.Go(func() { t.queue.flush([]write{w}) })
 		underWay = append(underWay, func() error {
 			defer p.columns.reset()
 			return w.wait()
@@ -120,7 +122,7 @@ func (t *textInParts) each(parser *points.Parser, visit func(part) error) (total
 	unread := &windowed{text: text, window: t.window[:0]}
 	for !unread.isOver() && total.Unread == 0 {
 		columns := &columnCharge{held: t.body.held}
-		batch, err := cores.Do(t.client, t.in.cores, func() (points.Batch, error) { return t.next(parser, unread, columns) })
+		batch, err := cores.Do(t.client, t.cores, func() (points.Batch, error) { return t.next(parser, unread, columns) })
 		if err == nil && len(batch.Tables) > 0 {
 			err = visit(part{batch.Tables, columns})
 		}

@@ -33,58 +33,92 @@ type flushQueue struct {
 	memory   model.Memory
 
 	mu      sync.Mutex
-	pausing bool
-	writes  []write
-	bytes   int
-	tables  map[string]bool
-	pace    pace
-	// oldest is when the first of the writes came. The last flush began at started, with so many tables.
-	oldest, started time.Time
-	startedTables   int
+	sharing sharing
+	kinds   [kinds]gathering
+	// The last flush began at started, with so many tables.
+	started       time.Time
+	startedTables int
 	// flushesBefore is how many had reached the uploader by then.
 	flushesBefore int64
 }
 
-func newFlushQueue(f *flusher) *flushQueue {
-	return &flushQueue{flush: f.flush, uploader: &f.uploader, memory: f.catalog.Resources().Memory(model.IngestMemory), tables: map[string]bool{}}
+// gathering is the writes of one kind's next flush.
+type gathering struct {
+	pace    pace
+	pausing bool
+	writes  []write
+	bytes   int
+	tables  map[string]bool
+	// oldest is when the first of the writes came.
+	oldest time.Time
 }
 
-// add gives a write to the next flush, or refuses it at once if the bucket could not take it in time.
+// lacks counts the tables of a write that would each cost another file.
+func (g *gathering) lacks(w write) (tables int) {
+	for table := range w.tables {
+		if !g.tables[table] {
+			tables++
+		}
+	}
+	return tables
+}
+
+func newFlushQueue(f *flusher) *flushQueue {
+	q := &flushQueue{flush: f.flush, uploader: &f.uploader, memory: f.catalog.Resources().Memory(model.IngestMemory)}
+	for kind, pace := range paces {
+		q.kinds[kind] = gathering{pace: pace, tables: map[string]bool{}}
+	}
+	return q
+}
+
+// save gives a write to a flush, and returns its outcome.
+func (q *flushQueue) save(w write) error {
+	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.sharing.leave(w)
+	}()
+	if err := q.add(w); err != nil {
+		return err
+	}
+	return w.wait()
+}
+
+// add refuses a write at once if the bucket could not take it in time.
 func (q *flushQueue) add(w write) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now, added := time.Now(), 0
-	for table := range w.tables {
-		if !q.tables[table] {
-			added++
-		}
+	now := time.Now()
+	g := &q.kinds[q.sharing.enter(now, w)]
+	if q.kinds[full].lacks(w) == 0 { // Those files are paid for.
+		g = &q.kinds[full]
 	}
-	if len(q.writes) == 0 {
-		q.oldest = now
+	added := g.lacks(w)
+	if len(g.writes) == 0 {
+		g.oldest = now
 	}
-	if !q.fits(now, added) {
+	if !q.fits(g, now, added) {
 		return errBucketBusy
 	}
-	if len(q.tables)+added > flushTables {
-		q.start()
-		q.oldest = now
+	if len(g.tables)+added > flushTables {
+		q.start(g)
+		g.oldest = now
 	}
-	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
-	q.pace.arrive(now, w.bytes-requestBytes)
+	g.writes, g.bytes = append(g.writes, w), g.bytes+w.bytes
 	for table := range w.tables {
-		q.tables[table] = true
+		g.tables[table] = true
 	}
-	if !q.pausing {
-		q.startAndPause()
-	} else if int64(q.bytes) >= min(flushBytes, q.memory.Size()/flushFraction) {
-		q.start()
+	if !g.pausing {
+		q.startAndPause(g)
+	} else if int64(g.bytes) >= min(flushBytes, q.memory.Size()/flushFraction) {
+		q.start(g)
 	}
 	return nil
 }
 
-// fits reports whether the next flush may have more tables. Each costs a file, and further points in one cost nothing.
+// fits reports whether a flush may have more tables. Each costs a file, and further points in one cost nothing.
 // The room cannot do this: it counts bytes, and learns only from a flush that is late.
-func (q *flushQueue) fits(now time.Time, added int) bool {
+func (q *flushQueue) fits(g *gathering, now time.Time, added int) bool {
 	if added == 0 {
 		return true
 	}
@@ -93,37 +127,37 @@ func (q *flushQueue) fits(now time.Time, added int) bool {
 	if now.Sub(q.started) < startUp && q.uploader.flushes.Load() == q.flushesBefore {
 		unsent = max(unsent, q.startedTables)
 	}
-	ahead := len(q.tables) + min(unsent, added)
+	ahead := len(g.tables) + min(unsent, added)
 	before, _ := q.uploader.objects.UploadWait(ahead)
 	after, _ := q.uploader.objects.UploadWait(ahead + added)
-	if len(q.tables) == 0 && before <= throttledPause { // It would have to wait out the pause anyway.
+	if len(g.tables) == 0 && before <= throttledPause { // It would have to wait out the pause anyway.
 		return true
 	}
-	return before <= shortWait || now.Sub(q.oldest)+after <= longestWait
+	return before <= shortWait || now.Sub(g.oldest)+after <= longestWait
 }
 
 // startAndPause needs the lock.
-func (q *flushQueue) startAndPause() {
-	if q.pausing = len(q.writes) > 0; !q.pausing {
+func (q *flushQueue) startAndPause(g *gathering) {
+	if g.pausing = len(g.writes) > 0; !g.pausing {
 		return
 	}
-	pause := q.pace.flush(time.Now(), len(q.tables))
-	if wait, throttled := q.uploader.objects.UploadWait(len(q.tables)); throttled {
+	pause := g.pace.after(len(g.tables))
+	if wait, throttled := q.uploader.objects.UploadWait(len(g.tables)); throttled {
 		pause = max(pause, min(wait, throttledPause))
 	}
 	tasks.After(pause, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.startAndPause()
+		q.startAndPause(g)
 	})
-	q.start()
+	q.start(g)
 }
 
 // start needs the lock.
-func (q *flushQueue) start() {
+func (q *flushQueue) start(g *gathering) {
 	q.flushesBefore = q.uploader.flushes.Load()
-	writes := q.writes
+	writes := g.writes
 	tasks.Go(func() { q.flush(writes) })
-	q.writes, q.bytes, q.started, q.startedTables = nil, 0, time.Now(), len(q.tables)
-	clear(q.tables)
+	g.writes, g.bytes, q.started, q.startedTables = nil, 0, time.Now(), len(g.tables)
+	clear(g.tables)
 }

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
@@ -102,11 +101,11 @@ func TestTheBoundFromAnOutageEndsOnAStoreThatIsAlwaysSlow(t *testing.T) {
 
 func TestTheBoundFromAnOutageEndsOnAStoreThatIsSlowByChance(t *testing.T) {
 	need.Long(t)
-	var err error
-	for seed := uint64(0); seed < 20 && err == nil; seed++ {
-		err = afterAnOutage(t, unevenUploads, seed)
+	for seed := range uint64(20) {
+		if err := afterAnOutage(t, unevenUploads, seed); err != nil {
+			t.Error(err)
+		}
 	}
-	known.Bug(t, err)
 }
 
 func TestATableThatHangsRefusesNoBurstOfTheOthers(t *testing.T) {

@@ -164,8 +164,8 @@ func TestAFloodLeavesRoomForAnotherSender(t *testing.T) {
 
 func TestSendersOfLargeWritesTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &room{bySender: map[sender]int64{}}
-		r.shrink(0)
+		r := newFakeNode().Ingest.room
+		r.bound = bound{size: leastRoom, until: time.Now().Add(storeMemory), store: narrow}
 		const eager, patient, large = 1, 2, 2 * leastRoom
 		first, _ := r.admit(eager, large)
 		if _, err := r.admit(patient, large); err == nil {
@@ -200,7 +200,7 @@ func TestABurstThatAWriterHasTheTimeForIsNotRefused(t *testing.T) {
 		rate := link.perSecond.Swap(1)
 		new(agents).try(t, n, batchOf("m"))
 		link.perSecond.Store(rate)
-		time.Sleep(pressureMemory)
+		time.Sleep(storeMemory)
 		sendBurst("after an outage")
 	})
 }

@@ -14,7 +14,7 @@ func (in *Service) saveWhole(client context.Context, begun *txn.Write, admitted 
 	if b.packed != nil && !b.packed.zipped {
 		return errNeedsParts
 	}
-	whole := &wholeText{client: client, queue: in.queue, body: b, turn: cores.Turn{Cores: in.cores}, columns: columnCharge{held: b.held}}
+	whole := &wholeText{client: client, queue: in.queue, body: b, turn: cores.Turn{Cores: admitted.line()}, columns: columnCharge{held: b.held}}
 	defer whole.turn.End()
 	if b.packed != nil { // All of it has come, so a slow client holds no core.
 		if err = awaitCore(client, &whole.turn); err == nil {
@@ -65,8 +65,5 @@ func (t *wholeText) read(parser *points.Parser) (points.Batch, error) {
 func (t *wholeText) save(_ *points.Parser, batch points.Batch, from origin) (points.Batch, error) {
 	t.write.tables, t.write.origin = batch.Tables, from
 	t.body.held.endDeposit()
-	if err := t.queue.add(t.write); err != nil {
-		return batch, err
-	}
-	return batch, t.write.wait()
+	return batch, t.queue.save(t.write)
 }
