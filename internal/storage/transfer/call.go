@@ -121,6 +121,9 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 		case now.Before(due):
 			c.withdraw()
 			return due, true
+		case c.attempts.copiesEarly() && c.waiting == nil && !c.payEarlyCopy():
+			c.attempts.early = 0
+			continue
 		case len(c.underWay) > 0 && !c.attempts.copiesEarly() && c.attempts.look(now, c.moved.Load()):
 			continue
 		case c.attempts.silent():
@@ -261,6 +264,7 @@ func (c *call) finish(ctx context.Context, t *ticket, err error, took, waited, b
 	var o outcome
 	if ctx.Err() == nil {
 		o.answered, o.throttled = err == nil || settles(err), errors.Is(err, bucket.ErrThrottled)
+		o.won = err == nil
 		o.helped = o.answered && t.cost > 0 && (!t.isCopy || took < waited)
 		if err == nil || errors.Is(err, bucket.ErrNotFound) { // A failed condition is answered before the work.
 			c.gauge.answered(took - bytesTime)

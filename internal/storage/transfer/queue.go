@@ -37,6 +37,8 @@ type lane struct {
 	window window
 	// answered is when the store last answered one of its requests.
 	answered time.Time
+	// earlySpent is how far its early copies have drawn on their reserve.
+	earlySpent float64
 }
 
 // flow is the requests of one table in a lane. It lives for as long as it has calls.
@@ -246,6 +248,8 @@ func (q *queue) grant(now time.Time, t *ticket) {
 type outcome struct {
 	// answered is set if the store did the request's work, or said why there was none to do.
 	answered, throttled bool
+	// won is set if it has succeeded before any other of its call.
+	won bool
 	// helped is set on a repeat that was answered, unless it is a copy which was as slow as its original.
 	helped bool
 	// took is the time beyond that for its bytes. It is zero if requests of its kind take all sorts of times.
@@ -259,6 +263,9 @@ func (q *queue) learn(now time.Time, t *ticket, o outcome) {
 	}
 	if o.answered {
 		l.answered = now
+	}
+	if o.won {
+		l.earnEarlyCopies(t)
 	}
 	switch {
 	case o.helped:

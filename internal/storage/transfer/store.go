@@ -59,7 +59,7 @@ func (s Store) Once() Store {
 	return s.view.store()
 }
 
-// Eager returns a Store of Control that copies a request once as soon as it is slower than most. That cuts the tail
+// Eager returns a Store that copies a write once as soon as it is slower than most. That cuts the tail
 // of a chain of writes on which every save waits, for up to twice the requests.
 func (s Store) Eager() Store {
 	s.view.eager = true
@@ -260,6 +260,8 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 		}
 	case r.Op == bucket.List:
 		limit = cmp.Or(limit, timers.SlowestListing)
+	case r.Op == bucket.Create:
+		p.early = c.earlyDelay()
 	}
 	limited := ctx
 	if limit > 0 {
