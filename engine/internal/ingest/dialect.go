@@ -56,6 +56,8 @@ type options struct {
 	version1            bool
 	// partial saves the good lines of a request that has others.
 	partial bool
+	// noSync answers without waiting for the archive.
+	noSync bool
 }
 
 func (d *dialect) options(rawQuery string) (o options, err error) {
@@ -67,11 +69,22 @@ func (d *dialect) options(rawQuery string) (o options, err error) {
 	if o.precision, known = d.precisions[strings.ToLower(query.Get("precision"))]; !known {
 		return o, model.Refuse(model.Invalid, "precision %.20q is not one of ns, us, ms and s", query.Get("precision"))
 	}
-	if o.partial, err = strconv.ParseBool(cmp.Or(query.Get("accept_partial"), "true")); err != nil {
-		return o, model.Refuse(model.Invalid, "accept_partial %.20q is neither true nor false", query.Get("accept_partial"))
+	if o.partial, err = truthOf(query, "accept_partial", true); err != nil {
+		return o, err
+	}
+	if o.noSync, err = truthOf(query, "no_sync", false); err != nil {
+		return o, err
 	}
 	o.org, o.bucket = cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket)
 	o.policy, o.version1 = query.Get("rp"), d.path == version1.path
 	o.origin, err = newOrigin(o.org, o.bucket, o.policy)
 	return o, err
+}
+
+func truthOf(query url.Values, name string, unnamed bool) (bool, error) {
+	truth, err := strconv.ParseBool(cmp.Or(query.Get(name), strconv.FormatBool(unnamed)))
+	if err != nil {
+		return false, model.Refuse(model.Invalid, "%s %.20q is neither true nor false", name, query.Get(name))
+	}
+	return truth, nil
 }

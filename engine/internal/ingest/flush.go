@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -43,6 +44,9 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	defer func() { f.room.endFlush(timed, err == nil, ctx.Err() != nil) }()
 	if change.Origins, err = f.origins(writes); err != nil {
 		return change, err
+	}
+	if !slices.ContainsFunc(writes, func(w write) bool { return !w.noSync }) {
+		change.Durability = model.Replicated
 	}
 	tables, uploads := standing(draft, writes)
 	change.Schemas = describeColumns(f.catalog, tables)

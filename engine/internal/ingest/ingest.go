@@ -108,7 +108,7 @@ type text interface {
 	// read finds what would become of them.
 	read(*points.Parser) (points.Batch, error)
 	// save follows a read, and returns what has become of them.
-	save(*points.Parser, points.Batch, origin) (points.Batch, error)
+	save(*points.Parser, points.Batch, options) (points.Batch, error)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
@@ -141,7 +141,7 @@ func (in *Service) saveLines(client context.Context, lines text, o options) erro
 			return refusal
 		}
 		tried = batch.Refused
-		batch, refusal = lines.save(&parser, batch, o.origin)
+		batch, refusal = lines.save(&parser, batch, o)
 		if refusal == nil && batch.Faulty() {
 			return &linesError{batch, batch.Taken}
 		}

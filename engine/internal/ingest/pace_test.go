@@ -109,3 +109,30 @@ func TestSmallTablesHoldUpNeitherABusyOneNorAnAgentThatWaitsForEachAnswer(t *tes
 		}
 	})
 }
+
+func TestOnlyAWriteThatSaysSoIsAnsweredBeforeItIsArchived(t *testing.T) {
+	const archiveTakes = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		n := onUsualStore(t)
+		n.OnCommit = func(change model.Change, apply func()) error {
+			if apply(); change.Durability != model.Replicated {
+				time.Sleep(archiveTakes)
+			}
+			return nil
+		}
+		var clients sync.WaitGroup
+		for i := range 20 {
+			clients.Go(func() {
+				began, query := time.Now(), []string{"no_sync=true", "no_sync=false", "no_sync=True", ""}[i%4]
+				reply := n.PostTo(version3.path+"?"+query, fmt.Sprint("m f=1 ", i))
+				if waited := time.Since(began) >= archiveTakes; reply.Code != http.StatusNoContent || waited != (i%2 == 1) {
+					t.Errorf("%q: %d after %v", query, reply.Code, time.Since(began))
+				}
+			})
+		}
+		clients.Wait()
+		if reply := n.PostTo(version3.path+"?no_sync=perhaps", "m f=1 99"); reply.Code != http.StatusBadRequest || n.Total(t, "m", "f").Count != 20 {
+			t.Errorf("%d %s", reply.Code, reply.Body)
+		}
+	})
+}

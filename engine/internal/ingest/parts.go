@@ -81,7 +81,7 @@ func (t *textInParts) read(parser *points.Parser) (points.Batch, error) {
 	})
 }
 
-func (t *textInParts) save(parser *points.Parser, _ points.Batch, from origin) (points.Batch, error) {
+func (t *textInParts) save(parser *points.Parser, _ points.Batch, o options) (points.Batch, error) {
 	var underWay []func() error
 	awaitOldest := func() error {
 		defer func() { underWay = slices.Delete(underWay, 0, 1) }()
@@ -92,7 +92,8 @@ func (t *textInParts) save(parser *points.Parser, _ points.Batch, from origin) (
 			return errors.New("a policy has changed meanwhile")
 		}
 		w := newWrite(t.places[0], 0)
-		w.tables, w.origin, t.places = p.tables, from, t.places[1:]
+		w.tables, w.origin, w.noSync = p.tables, o.origin, o.noSync
+		t.places = t.places[1:]
 		tasks.Go(func() { t.queue.flush([]write{w}) })
 		underWay = append(underWay, func() error {
 			defer p.columns.reset()

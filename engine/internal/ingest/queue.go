@@ -34,7 +34,8 @@ type flushQueue struct {
 
 	mu      sync.Mutex
 	sharing sharing
-	kinds   [kinds]gathering
+	// A change has one answer, so the writes that do not wait for the archive are gathered apart.
+	synced, unsynced [kinds]gathering
 	// The last flush began at started, with so many tables.
 	started       time.Time
 	startedTables int
@@ -66,7 +67,8 @@ func (g *gathering) lacks(w write) (tables int) {
 func newFlushQueue(f *flusher) *flushQueue {
 	q := &flushQueue{flush: f.flush, uploader: &f.uploader, memory: f.catalog.Resources().Memory(model.IngestMemory)}
 	for kind, pace := range paces {
-		q.kinds[kind] = gathering{pace: pace, tables: map[string]bool{}}
+		q.synced[kind] = gathering{pace: pace, tables: map[string]bool{}}
+		q.unsynced[kind] = gathering{pace: pace, tables: map[string]bool{}}
 	}
 	return q
 }
@@ -89,10 +91,7 @@ func (q *flushQueue) add(w write) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	g := &q.kinds[q.sharing.enter(now, w)]
-	if q.kinds[full].lacks(w) == 0 { // Those files are paid for.
-		g = &q.kinds[full]
-	}
+	g := q.gatheringFor(now, w)
 	added := g.lacks(w)
 	if len(g.writes) == 0 {
 		g.oldest = now
@@ -114,6 +113,18 @@ func (q *flushQueue) add(w write) error {
 		q.start(g)
 	}
 	return nil
+}
+
+// gatheringFor enters the write among those of its tables.
+func (q *flushQueue) gatheringFor(now time.Time, w write) *gathering {
+	byKind, kind := &q.synced, q.sharing.enter(now, w)
+	if w.noSync {
+		byKind = &q.unsynced
+	}
+	if byKind[full].lacks(w) == 0 { // Those files are paid for.
+		kind = full
+	}
+	return &byKind[kind]
 }
 
 // fits reports whether a flush may have more tables. Each costs a file, and further points in one cost nothing.

@@ -62,8 +62,8 @@ func (t *wholeText) read(parser *points.Parser) (points.Batch, error) {
 	}
 }
 
-func (t *wholeText) save(_ *points.Parser, batch points.Batch, from origin) (points.Batch, error) {
-	t.write.tables, t.write.origin = batch.Tables, from
+func (t *wholeText) save(_ *points.Parser, batch points.Batch, o options) (points.Batch, error) {
+	t.write.tables, t.write.origin, t.write.noSync = batch.Tables, o.origin, o.noSync
 	t.body.held.endDeposit()
 	return batch, t.queue.save(t.write)
 }

@@ -14,6 +14,7 @@ type write struct {
 	tables map[string]*points.Pile
 	origin origin
 	bytes  int
+	noSync bool
 	// ticket is nil for a write that has passed no door.
 	ticket *ticket
 	// uploads is the flusher's until the write has its outcome.
