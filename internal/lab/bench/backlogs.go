@@ -39,12 +39,12 @@ func (r *run) drain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	past, width, target := f.feed, r.Window[0], f.tiers[0].table
-	length := time.Duration(r.Windows) * width
-	// The last posts reach into one more window, which is rolled up but not timed.
-	past.Start = spanAround(f.feed.Start, width).Min - int64(length+width)
-	span := model.Span{Min: past.Start, Max: past.Start + int64(length) - 1}
-	if err := errors.Join(r.pauseRollup(ctx, past.Table, true), r.setRetention(ctx, r.Keep+length+time.Hour, past.Table)); err != nil {
+	past, span, err := f.backlogOf(ctx)
+	if err != nil {
+		return err
+	}
+	length := time.Duration(r.Windows) * r.Window[0]
+	if err := r.pauseRollup(ctx, past.Table, true); err != nil {
 		return err
 	}
 	if err := r.preload(ctx, past, int(length.Seconds())); err != nil {
@@ -66,9 +66,7 @@ func (r *run) drain(ctx context.Context) error {
 	row.latency("whole", &f.tally.Load().whole[0])
 	row.latency("write", &f.tally.Load().write)
 	r.publish(row)
-	return inParallel(ctx, r.Windows, func(ctx context.Context, i int) error {
-		return r.check(ctx, target, sumsOf(past, spanAround(span.Min+int64(i)*int64(width), width)))
-	})
+	return r.checkBacklog(ctx, f.tiers[0], past, span)
 }
 
 // preload saves the first seconds of a feed. Each series arrives in order of time, as it would have then.

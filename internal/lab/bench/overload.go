@@ -25,6 +25,8 @@ const (
 	// On a store with a limit, posts go in turn to the tables that it could take in spreadTime. So no flush has two
 	// for one table, and each costs an upload.
 	spreadTime = 10
+	// One gateway in lateEvery runs lateSeconds behind the others.
+	lateEvery, lateSeconds = 9, 150
 )
 
 // scarce makes each resource the one that runs out first.
@@ -35,8 +37,8 @@ var scarce = map[string]func(*Setup){
 	"store": func(s *Setup) { s.StoreLimit, s.Compactors = cmp.Or(s.StoreLimit, 100), 0 },
 }
 
-// overload finds how many posts a second the leader can save, offers it twice that, and then half. No post is sent
-// again, and all go to the leader, whose consensus has the most to lose.
+// overload finds how many posts a second the leader can save, offers it twice that, and then half. All go to the
+// leader, whose consensus has the most to lose.
 func (r *run) overload(ctx context.Context) error {
 	if err := r.needKeelson(); err != nil {
 		return err
@@ -45,7 +47,7 @@ func (r *run) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := &poster{writer: leader.(*keelsonNode), feed: r.feedOf("overload")}
+	p := &poster{writer: leader.(*keelsonNode), feed: r.feedOf("overload"), doubted: map[int]bool{}}
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
 	fits := float64(r.StoreLimit)
 	if p.tables = spreadTime * r.StoreLimit; fits == 0 {
@@ -102,13 +104,52 @@ const (
 	failed
 )
 
-// poster sends each post of a feed once, at the rates that it is told.
+// poster sends a feed at the rates that it is told, as real senders do. It hangs up on a slow answer, and sends a
+// post that was not saved again, in place of a new one.
 type poster struct {
 	writer *keelsonNode
 	feed   turbines.Feed
 	// tables is zero if all posts go to the feed's own.
 	tables, sent int
-	offers       []*offer
+
+	mu sync.Mutex
+	// unsaved holds the posts that are to be sent again, oldest first.
+	unsaved []attempt
+	// saved counts the posts that are, and doubted holds the others that may be.
+	saved   int
+	doubted map[int]bool
+}
+
+// attempt is a post by its number, and when it may be sent.
+type attempt struct {
+	post int
+	due  time.Time
+}
+
+// next returns the number of the post to send now.
+func (p *poster) next() (post int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.unsaved) > 0 && time.Now().After(p.unsaved[0].due) {
+		post, p.unsaved = p.unsaved[0].post, p.unsaved[1:]
+		return post
+	}
+	p.sent++
+	return p.sent - 1
+}
+
+func (p *poster) note(post int, was outcome) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if was == saved {
+		p.saved++
+		delete(p.doubted, post)
+		return
+	}
+	if was == failed {
+		p.doubted[post] = true
+	}
+	p.unsaved = append(p.unsaved, attempt{post, time.Now().Add(senderPause)})
 }
 
 // offer is the posts of one stretch at one rate.
@@ -140,14 +181,14 @@ func (p *poster) findLimit(ctx context.Context) (fits float64) {
 // offer returns once the last post is due.
 func (p *poster) offer(ctx context.Context, rate float64, length time.Duration) *offer {
 	o := &offer{began: time.Now(), length: length, posts: make([]answer, int(rate*length.Seconds()))}
-	p.offers = append(p.offers, o)
 	for i := range o.posts {
-		post := turbines.Post{Gateway: p.sent % p.feed.Gateways, Second: p.sent / p.feed.Gateways, Due: int64(p.sent)}
-		a, feed := &o.posts[i], p.feedOf(p.sent)
-		p.sent, a.due = p.sent+1, time.Duration(float64(i)/rate*float64(time.Second))
+		a := &o.posts[i]
+		a.due = time.Duration(float64(i) / rate * float64(time.Second))
 		machine.Sleep(ctx, time.Until(o.began.Add(a.due)))
+		post := p.next()
 		o.pending.Go(func() {
-			a.outcome = p.send(ctx, feed, post)
+			a.outcome = p.send(ctx, post)
+			p.note(post, a.outcome)
 			a.answered = time.Since(o.began)
 		})
 	}
@@ -162,8 +203,12 @@ func (p *poster) feedOf(post int) turbines.Feed {
 	return feed
 }
 
-func (p *poster) send(ctx context.Context, feed turbines.Feed, post turbines.Post) outcome {
-	ctx, cancel := context.WithTimeout(ctx, postPatience)
+func (p *poster) send(ctx context.Context, number int) outcome {
+	feed, post := p.feedOf(number), turbines.Post{Gateway: number % p.feed.Gateways, Second: number / p.feed.Gateways, Due: int64(number)}
+	if post.Gateway%lateEvery > 0 {
+		post.Second += lateSeconds
+	}
+	ctx, cancel := context.WithTimeout(ctx, senderPatience)
 	defer cancel()
 	err := p.writer.Write(ctx, feed.AppendPost(make([]byte, 0, postBytes(feed)), post))
 	if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusTooManyRequests {
@@ -174,13 +219,9 @@ func (p *poster) send(ctx context.Context, feed turbines.Feed, post turbines.Pos
 	return saved
 }
 
-// check counts the points. Those of a post that was refused must not be there.
+// check counts the points. Those of a post that was only refused must not be there, and none may count twice.
 func (p *poster) check(ctx context.Context, r *run) error {
-	var least, most uint64
-	for _, o := range p.offers {
-		least += uint64(o.latencies(saved).count())
-		most += uint64(len(o.posts) - o.latencies(refused).count())
-	}
+	least, most := uint64(p.saved), uint64(p.saved+len(p.doubted))
 	lines := uint64(turbines.PointsPerPost / len(p.feed.Fields))
 	return r.callAny(ctx, r.readers, func(ctx context.Context, reader *keelsonNode) error {
 		var count uint64

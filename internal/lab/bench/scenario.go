@@ -53,6 +53,8 @@ var allScenarios = []scenario{
 	{name: "endure", run: (*run).endure, farm: true, alone: true},
 	farmScenario("moves", "", (*farm).moves),
 	{name: "overload", run: (*run).overload, alone: true},
+	{name: "catch-up", run: (*run).afterOutage, fault: CutBucket, alone: true},
+	{name: "tenants", run: (*run).tenants, alone: true},
 	{name: "pauses", run: (*run).pauses},
 	{name: "degraded", run: (*run).degraded, alone: true},
 	{name: "zone", run: (*run).zone, alone: true},
