@@ -85,7 +85,7 @@ var plants = []plant{
 		{"internal/server/health/deletes.go", `out.State = "removed"`, `out.State = "erased"`},
 	}},
 	{"one bad line loses its batch", "which it could count", []edit{
-		{"engine/internal/ingest/dialect.go", `query.Get("accept_partial"), "true")`, `query.Get("accept_partial"), "false")`},
+		{"engine/internal/ingest/dialect.go", `"accept_partial", true)`, `"accept_partial", false)`},
 	}},
 	{"clocks that run ahead expire live rows", shrunk, []edit{
 		{"internal/state/clock.go", "min(max(0, bucket), c.Wall) - c.Now", "c.Wall - c.Now"},
