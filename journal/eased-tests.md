@@ -57,7 +57,7 @@ Three of the 1,625 lasting seeds from 977,000,000 failed. None lost data or answ
 
 | Seed | What happened | What is known |
 |---|---|---|
-| 977003504 | A throttled leader among throttled followers delayed a rollup by 26 s. | With nine requests in ten refused against three, 9 of 12 aimed runs are late. To weigh the leader's requests in place of its runs left 6 late, so that was not kept. |
+| 977003504 | A throttled leader among throttled followers delayed a rollup by 26 s. | With nine requests in ten refused against three, 9 of 12 aimed runs are late. To weigh the leader's requests in place of its runs left 6 late, so that was not kept. It has since been [fixed](trials.md#what-each-change-gains). |
 | 977008088 | On full links, a leader with a narrow uplink saved nothing for 11.9 s. | It handed over 15 s after the fault began. Why so late was not traced. |
 | 977007392 | On full links, the ledger was written just over 6 times a second. | Only a batch that passes for a heavy load may go before its turn, so bursts of acknowledgements are the likely cause. |
 

@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -87,18 +86,11 @@ func isFailing(view *state.View, job *logpb.Job) bool {
 }
 
 // failures yields this term's setbacks whose work is still due, whether they back off or are parked.
-// It leaves out a first failure whose retry has been running for a while: that is slow progress.
 func failures(view *state.View) iter.Seq[*logpb.Setback] {
 	return func(yield func(*logpb.Setback) bool) {
 		term := view.Position().Term
 		for setback := range view.Jobs().Setbacks(clockOf(view)) {
-			retry := func(open *logpb.Job) bool {
-				return jobs.Collide(open, setback.Job) && !bytes.Equal(open.Id, setback.Job.Id) && settled(view, open)
-			}
-			switch {
-			case setback.Term != term && setback.Job.Term != term, !stillDue(view, setback.Job):
-			case setback.Attempts == 1 && slices.ContainsFunc(view.Jobs().Open(), retry):
-			case !yield(setback):
+			if (setback.Term == term || setback.Job.Term == term) && stillDue(view, setback.Job) && !yield(setback) {
 				return
 			}
 		}

@@ -109,8 +109,9 @@ func TestSlowWorkThatProgressesIsNotBehind(t *testing.T) {
 			c.write("raw", point(-9*time.Minute, "a", 4))
 			leader := c.elect(queueing(c), fault)
 			time.Sleep(4 * time.Second)
-			c.equal("behind", leader.whyBehind(), "")
+			c.equal("behind", leader.whyBehind() != "", want > 0) // A failure counts until its work has landed.
 			c.until("the rollups", 3*time.Minute, func() bool { return len(c.runs(jobs.Rollup)) == 2 })
+			time.Sleep(2 * watchInterval)
 			leader.set(func(n *node) { c.equal("reports", len(n.behind), want) })
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -43,7 +44,7 @@ func (s *sentKeys) store(given, answered string) {
 }
 
 // create uploads an object, and records each key that it sends a request to.
-func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Job, o object) error {
+func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Job, o object, moved *atomic.Int64) error {
 	var used []string // guarded as the job's record is
 	use := func(key string) {
 		w.amend(job.Id, func(own *ownedJob) { used, own.unsettled = append(used, key), append(own.unsettled, key) })
@@ -60,7 +61,7 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 		})
 	}
 	use(o.key)
-	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body})
+	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body, Moved: moved})
 	if reply.Unanswered && !apart {
 		w.noteUnanswered(job, o.key)
 	}
@@ -78,7 +79,7 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 
 // keepsCopiesApart is false for a checkpoint, whose objects name each other and hold no rows.
 func (w *worker) keepsCopiesApart(job *logpb.Job) bool {
-	return job.Kind != jobs.Checkpoint && !w.rehearses && w.Replica.View().Level() >= level.Seven
+	return job.Kind != jobs.Checkpoint && w.Replica.View().Level() >= level.Seven
 }
 
 func (w *worker) reserveCopy(ctx context.Context, job *logpb.Job, shard string) (string, error) {

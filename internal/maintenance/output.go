@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -16,17 +17,25 @@ import (
 var errSealed = errors.New("the key has been sealed")
 
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
-	step := w.progress.begin(job, anUpload, timeFor(sizeOf(objects)))
+	moved := make([]atomic.Int64, len(objects))
+	step := w.progress.beginUpload(job, sizeOf(objects), func() (all int64) {
+		for i, o := range objects {
+			all += min(moved[i].Load(), int64(len(o.body))) // Copies get it no further.
+		}
+		return all
+	})
 	defer step.end()
 	// A denial is told at once, since a request that hangs beside it and the seals may take seconds.
 	store := w.Bucket.For(job.GetTable()).Watch(func(err error) {
-		if errors.Is(err, bucket.ErrDenied) && !w.rehearses {
+		if errors.Is(err, bucket.ErrDenied) {
 			step.fail(err)
 		}
 	})
-	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
-		err := w.upload(ctx, store, job, o)
+	return machine.Each(w.Runtime, objects, func(i int, o object) error {
+		began := w.Runtime.Now()
+		err := w.upload(ctx, store, job, o, &moved[i])
 		if err == nil {
+			w.progress.uploaded(len(o.body), w.Runtime.Now().Sub(began))
 			step.advance(0)
 		}
 		return err
@@ -41,14 +50,11 @@ func sizeOf(objects []object) (size int64) {
 }
 
 // upload creates a reserved key. Only its job writes content there, so any other object is a seal.
-func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Job, o object) error {
-	err := w.create(ctx, store, job, o)
+func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Job, o object, moved *atomic.Int64) error {
+	err := w.create(ctx, store, job, o, moved)
 	if errors.Is(err, bucket.ErrPrecondition) {
 		w.countFenced()
 		err = errSealed
-	}
-	if err == nil && w.rehearses && len(o.body) > transfer.MaxOffered { // Only the key has been tried, and not the length.
-		err = bucket.ProbeLength(ctx, w.Runtime, w.Bucket.As(transfer.Maintenance), w.Node, len(o.body))
 	}
 	if err != nil {
 		return fmt.Errorf("upload %s: %w", o.key, err)

@@ -2,7 +2,6 @@ package maintenance
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -10,8 +9,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-var errNoExecutor = errors.New("this node can read no file")
 
 // prepare computes the effects of a table's job, from a view that holds its record.
 func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
@@ -37,34 +34,6 @@ func (w *worker) prepareDrops(ctx context.Context, view *state.View, record *log
 		return effects{failure: failure}
 	}
 	return effects{result: &logpb.JobResult{Dropped: inputsOf(dropped)}} // The next job meets any others, and names one.
-}
-
-// prepareAgain computes what a job that has failed would do to the bucket now. It needs no more than
-// the job's record, so any writer can call it.
-func (w *worker) prepareAgain(ctx context.Context, view *state.View, job *logpb.Job) effects {
-	switch job.Kind {
-	case jobs.Rollup, jobs.Delete:
-		if w.Executor == nil {
-			return effects{failure: errNoExecutor}
-		}
-		again, err := plan.Again(view, job, w.Executor, w.pool())
-		if again == nil {
-			return effects{failure: err}
-		}
-		w.reserveFor(again)
-		return w.prepare(ctx, view, again.Record, again)
-	case jobs.Collection:
-		for oldest := range view.Jobs().Queued(jobs.BatchOf(job)) {
-			return effects{deletes: []string{oldest.Key}}
-		}
-	case jobs.Sweep:
-		return (&sweeper{worker: w}).prepare(ctx, view, job)
-	case jobs.Checkpoint:
-		_, err := (&checkpointer{worker: w}).readBase(ctx, view)
-		return effects{failure: err, uploads: emptyObjects(job)}
-	default:
-	}
-	return effects{}
 }
 
 // reserveFor gives a job that is not open yet fresh keys for its outputs.

@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 const (
 	// A leader's step has stalled when it has shown no sign of life for stallAfter, plus the time
-	// that its bytes take at minRate, in bytes a second.
+	// that its bytes take at minRate, in bytes a second. An upload goes by the store's rate if that has lately been lower.
 	stallAfter = 1500 * time.Millisecond
 	minRate    = 4 << 20
 
@@ -41,10 +41,12 @@ type progress struct {
 	*queue
 }
 
-// queue holds the steps of a leader and of its rehearsals, which share one executor and one link.
+// queue holds the steps of a leader and of its trials, which share one executor and one link.
 type queue struct {
 	mu    sync.Mutex
 	steps []*step
+	// perMiB is how long uploads have lately taken for that much.
+	perMiB machine.Usual
 }
 
 func newProgress(runtime machine.Runtime) *progress { return &progress{runtime, new(queue)} }
@@ -71,6 +73,14 @@ type step struct {
 	what string
 	// abandon, if set, ends an attempt that has no timely end of its own.
 	abandon func()
+	// requests counts those of a call to the executor that are with the bucket.
+	requests atomic.Int64
+
+	// moved, if set, counts the bytes that have left, and seen is its last result. Each rise is a sign of life.
+	moved func() int64
+	seen  int64
+	// extra is the time that the step was first allowed.
+	extra time.Duration
 
 	began, alive, deadline time.Time
 	failure                error
@@ -86,9 +96,25 @@ func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
 	return p.add(&step{job: job, what: anExecutorCall, abandon: abandon}, 0)
 }
 
+// beginUpload starts the step of an upload. The store may take all of its bytes at once, and only then its time for them.
+func (p *progress) beginUpload(job *logpb.Job, size int64, moved func() int64) *step {
+	return p.add(&step{job: job, what: anUpload, moved: moved}, p.uploadTime(size))
+}
+
+func (p *progress) uploadTime(size int64) time.Duration {
+	return max(timeFor(size), 2*time.Duration(float64(p.perMiB.Time())*float64(size)/(1<<20)))
+}
+
+// uploaded takes the time of an object that was stored. That of a small one says nothing about the store's rate.
+func (p *progress) uploaded(size int, took time.Duration) {
+	if size > sampleBytes {
+		p.perMiB.Observe(time.Duration(float64(took) * (1 << 20) / float64(size)))
+	}
+}
+
 func (p *progress) add(s *step, extra time.Duration) *step {
 	now := p.runtime.Now()
-	s.progress, s.began, s.alive, s.deadline = p, now, now, now.Add(stallAfter+extra)
+	s.progress, s.extra, s.began, s.alive, s.deadline = p, extra, now, now, now.Add(stallAfter+extra)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.steps = append(p.steps, s)
@@ -159,6 +185,9 @@ var errStalled = errors.New("shows no sign of life")
 func (p *progress) holdups() (found []holdup) {
 	now := p.runtime.Now()
 	for s := range p.own {
+		if s.moved != nil && s.moved() > s.seen {
+			s.seen, s.deadline = s.moved(), now.Add(stallAfter+s.extra)
+		}
 		switch {
 		case s.failure != nil:
 			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure), s.began})
@@ -167,16 +196,6 @@ func (p *progress) holdups() (found []holdup) {
 		}
 	}
 	return found
-}
-
-// abandonStalled ends the stalled attempts at a job's work, or with no job at the gate's.
-func (p *progress) abandonStalled(job *logpb.Job) {
-	now := p.runtime.Now()
-	for s := range p.own {
-		if same := s.job == job || s.job != nil && job != nil && jobs.Collide(s.job, job); same && s.abandon != nil && now.After(s.deadline) {
-			s.abandon()
-		}
-	}
 }
 
 // abandonProbe ends the attempt at the probe, if one is under way.
@@ -188,11 +207,11 @@ func (p *progress) abandonProbe() {
 	}
 }
 
-// abandonCalls ends the calls to the executor that have stalled for so long, and whose jobs are picked.
-func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*logpb.Job) bool) {
+// abandonCalls ends the calls to the executor that have stalled for so long, and that are picked.
+func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*step) bool) {
 	before := p.runtime.Now().Add(-stalledFor)
 	for s := range p.own {
-		if s.what == anExecutorCall && s.deadline.Before(before) && picks(s.job) {
+		if s.what == anExecutorCall && s.deadline.Before(before) && picks(s) {
 			s.abandon()
 		}
 	}

@@ -2,8 +2,12 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -22,16 +26,42 @@ type watchedObjects struct {
 	bucket model.Objects
 	step   *step
 	read   atomic.Int64
+	// answered is when a read last succeeded, or nil.
+	answered atomic.Pointer[time.Time]
 }
 
+// GetRange makes a read again for as long as the call's others get through. One ailing machine of the store would
+// otherwise fail every job of many files, and each would begin anew. The job counts as failing meanwhile.
 func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
-	data, err := o.bucket.GetRange(ctx, key, offset, length)
-	if err == nil {
-		o.read.Add(int64(len(data)))
-		o.alive()
+	o.step.requests.Add(1)
+	defer o.step.requests.Add(-1)
+	runtime := o.step.progress.runtime
+	var repeating *step
+	for failures := 0; ; failures++ {
+		data, err := o.bucket.GetRange(ctx, key, offset, length)
+		if err == nil {
+			o.read.Add(int64(len(data)))
+			o.answered.Store(new(runtime.Now()))
+			o.alive()
+			return data, nil
+		}
+		last := o.answered.Load()
+		if isFinal(err) || last == nil || runtime.Now().Sub(*last) > maxPatience || ctx.Err() != nil {
+			return nil, err
+		}
+		if repeating == nil {
+			repeating = o.step.progress.begin(o.step.job, "a read", 0)
+			defer repeating.end()
+		}
+		repeating.fail(err)
+		_ = runtime.Sleep(ctx, fence.RetryPause(failures)) // The next read sees ctx end.
 	}
-	return data, err
+}
+
+// isFinal reports whether the store has answered a read, and would answer the same again.
+func isFinal(err error) bool {
+	return errors.Is(err, model.ErrNoObject) || errors.Is(err, bucket.ErrRange) || errors.Is(err, bucket.ErrDenied)
 }
 
 // alive records a sign of life: a read, or a turn on a core.

@@ -264,14 +264,18 @@ type node struct {
 	// done is closed when the node's maintenance has returned.
 	done   chan struct{}
 	fenced atomic.Int64
+	// bytes counts those of its requests and of their replies.
+	bytes atomic.Int64
 	// backlog is the largest that it has reported.
 	backlog atomic.Int64
 
 	mu       sync.Mutex
 	executor model.Executor
 	unprobed bool
-	// longWrites, if set, wraps each creation of an object that is longer than an offer.
+	// longWrites, if set, wraps each creation of an object that is past the limit of a proxy.
 	longWrites func(ctx context.Context, call func() error) error
+	// dropsFullPackets makes each write hang that fills one.
+	dropsFullPackets bool
 	// around wraps each call to the bucket, and each proposal.
 	around func(ctx context.Context, op, key string, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
@@ -300,7 +304,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 		o(n)
 	}
 	n.runner = NewRunner(Deps{
-		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n)}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
+		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
@@ -462,7 +466,7 @@ func (n *node) GetRange(ctx context.Context, key string, offset, length int64) (
 func (n *node) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
 	create := func() (err error) { etag, err = n.c.store.Create(n.c.ctx, key, body); return err }
 	err = n.through(ctx, "create", key, func() error {
-		if n.longWrites != nil && len(body) > transfer.MaxOffered {
+		if n.longWrites != nil && len(body) >= longUpload {
 			return n.longWrites(ctx, create)
 		}
 		return create()
@@ -497,12 +501,20 @@ func (n *node) List(ctx context.Context, prefix, after string) (page []bucket.Ob
 }
 
 // wire lets a fault move a request's bytes, by movedBy.
-type wire struct{ bucket.Client }
+type wire struct {
+	bucket.Client
+	node *node
+}
 
 type movedKey struct{}
 
 func (w wire) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
-	return w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r)
+	if w.node.dropsFullPackets && len(r.Body) > 1500 {
+		return bucket.Reply{}, hang(ctx, nil)
+	}
+	reply, err := w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r)
+	w.node.bytes.Add(int64(len(r.Body) + len(reply.Body)))
+	return reply, err
 }
 
 func movedBy(ctx context.Context) *atomic.Int64 { return ctx.Value(movedKey{}).(*atomic.Int64) }

@@ -73,7 +73,7 @@ func (s *scheduler) round(ctx context.Context) (again bool) {
 	s.settleStrays(ctx)
 	view := s.Replica.View()
 	batch, again := s.planner.Next(view, now, s.pool())
-	s.progress.abandonCalls(plan.LongSilence, s.planner.Displaces)
+	s.progress.abandonCalls(plan.LongSilence, func(stalled *step) bool { return s.planner.Displaces(stalled.job) })
 	s.blocked.Store(s.planner.Blocked(view))
 	if len(batch) == 0 {
 		return again

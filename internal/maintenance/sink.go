@@ -70,8 +70,10 @@ func (e *effects) add(m made, stripeTag string) {
 
 func (w *worker) newSink(ctx context.Context, c call, step *step) *sink {
 	return &sink{shard: c.shard, keys: c.keys, send: c.send, upload: func(objects []object) error {
-		step.allow(stallAfter + timeFor(sizeOf(objects)))
+		step.allow(stallAfter + w.progress.uploadTime(sizeOf(objects)))
 		defer step.advance(0)
+		step.requests.Add(1)
+		defer step.requests.Add(-1)
 		if err := w.gate(ctx, c.job.Index); err != nil {
 			return err
 		}

@@ -19,7 +19,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
-	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -153,18 +152,19 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	})
 }
 
-// bulky is an executor whose rollups are too long for an offer.
+// bulky is an executor whose rollups are long.
 type bulky struct{ toy }
 
 func (x bulky) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	output, err := x.toy.Rollup(ctx, objects, task)
-	output.Body = append(output.Body, bytes.Repeat([]byte{' '}, transfer.MaxOffered)...)
+	output.Body = append(output.Body, bytes.Repeat([]byte{' '}, longUpload)...)
 	return output, err
 }
 
-// A proxy's limit, or a link that drops full packets, spares every short write.
+// A proxy's limit spares every short write. An upload that hangs is first taken for one on a slow store, until it times out.
 func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 	need.Long(t)
+	within := map[string]time.Duration{"fail": 10 * time.Second, "hang": 3 * time.Minute}
 	for name, fault := range map[string]func(context.Context, func() error) error{"fail": failWith(errLost), "hang": hang} {
 		for struck, moves := range map[int]int{1: 1, 3: 0} {
 			t.Run(fmt.Sprint(name, " on ", struck), func(t *testing.T) {
@@ -176,16 +176,57 @@ func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 					}
 					w, _ := c.newWriters(options...)
 					if moves > 0 {
-						c.until("the rollup", 10*time.Second, func() bool { return aRollup.done(c) })
+						c.until("the rollup", within[name], func() bool { return aRollup.done(c) })
 					}
-					time.Sleep(time.Minute)
+					time.Sleep(time.Minute + within[name])
 					c.equal("moves", w.moved(), moves)
-					stored := slices.DeleteFunc(c.keys(), func(key string) bool { return c.size(key) <= transfer.MaxOffered })
+					stored := slices.DeleteFunc(c.keys(), func(key string) bool { return c.size(key) < longUpload })
 					c.equal("long objects", len(stored), moves)
 				})
 			})
 		}
 	}
+}
+
+func TestAnUploadThatKeepsMovingHasNotStalled(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(using(bulky{}), func(n *node) {
+			n.longWrites = func(ctx context.Context, call func() error) error {
+				for range 100 {
+					c.sleep(100 * time.Millisecond)
+					movedBy(ctx).Add(longUpload / 100)
+				}
+				return call()
+			}
+		})
+		c.until("the rollup", 11*time.Second, func() bool { return aRollup.done(c) })
+		leader.set(func(n *node) { c.equal("what the leader has said", n.behind, []string{}) })
+	})
+}
+
+// The store takes each body at once, and is then silent for as long as its disk needs.
+func TestUploadsOnASlowStoreSetOffNoLargeRequestAndStallOnlyAtFirst(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		slow := always(using(bulky{}), func(n *node) {
+			n.longWrites = func(_ context.Context, call func() error) error {
+				c.sleep(6 * time.Second)
+				if n.name != "w0" {
+					c.t.Errorf("%s has sent a long upload", n.name)
+				}
+				return call()
+			}
+		})(c)
+		c.dueWindow()
+		w, nodes := c.newWriters(slow, slow, slow)
+		c.until("the rollup", 7*time.Second, func() bool { return aRollup.done(c) })
+		time.Sleep(time.Second)
+		nodes[0].set(func(n *node) { n.behind = nil })
+		c.write("raw", point(-5*time.Minute, "a", 4))
+		c.until("the next", 7*time.Second, func() bool { return len(c.files("sums")) == 2 })
+		nodes[0].set(func(n *node) { c.equal("what the leader has said since", n.behind, []string{}) })
+		c.equal("moves", w.moved(), 0)
+	})
 }
 
 func TestUploadsThatAreStoredForNoWriterMoveNothing(t *testing.T) {

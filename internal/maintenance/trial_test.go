@@ -96,6 +96,7 @@ var faults = []fault{
 	{"seal hangs", "seal", anInterruptedRollup, always(onWrite("data", hang))},
 	{"upload denied", "denied", aRollup, always(onWrite("data", denied))},
 	{"upload hangs", "upload", aRollup, always(onWrite("data", hang))},
+	{"full packets lost", "upload", aRollup, always(using(bulky{}), func(n *node) { n.dropsFullPackets = true })},
 	{"read denied", "denied", aRollup, always(on("range data", denied))},
 	{"read hangs", "no sign of life", aRollup, always(on("range data", hang))},
 	{"no executor", "cannot read", aRollup, always(using(nil))},
@@ -223,7 +224,6 @@ func TestDenialsThatStrikeEveryWriterByChanceMoveNothing(t *testing.T) {
 	}
 }
 
-// Most of the rounds of such a job are offers.
 func TestAChanceFaultOfAllWritersMovesNothingForALargeJob(t *testing.T) {
 	need.Long(t)
 	for _, failure := range []error{bucket.ErrDenied, bucket.ErrThrottled} {
@@ -327,7 +327,7 @@ func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
 // A follower's pass may be the luckiest of many, or from just before the throttling began.
 func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T) {
 	need.Long(t)
-	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: narrow, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
+	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: 2, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				c.dueWindow()
@@ -437,6 +437,19 @@ func TestAWriterThatMadeGoodItsPassMayPassAgain(t *testing.T) {
 			c.until("the rollup", 5*time.Second, func() bool { return len(c.files("sums")) == round+1 })
 			c.equal("moves", w.moved(), round+1)
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestATrialOfALargeJobMovesOnlyAFewBytes(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.largeWindows(1)
+		c.elect(on("range data", denied))
+		time.Sleep(2 * time.Second)
+		follower := c.newNode("follower")
+		c.equal("passed", c.passes(follower), true)
+		if moved := follower.bytes.Load(); moved > 128<<10 {
+			t.Errorf("it has read and sent %d bytes", moved)
 		}
 	})
 }

@@ -36,21 +36,23 @@ type worker struct {
 	progress  *progress
 	calls     *calls
 	callLimit callLimit
-	// gate returns once the job that was opened at an index may write.
-	gate func(ctx context.Context, index uint64) error
-	// rehearses is set in a trial, which is there to find a denial and so is not held up by one.
-	rehearses bool
+	gate      gate
 	// ends is nil but on a leader.
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
 	resent bool
 }
 
+// A gate returns once the job that was opened at an index may write.
+type gate func(ctx context.Context, index uint64) error
+
+func noGate(context.Context, uint64) error { return nil }
+
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[string]*ownedJob{}}, log: log, progress: newProgress(deps.Runtime),
 		calls: calls, callLimit: workLimit,
-		gate: func(context.Context, uint64) error { return nil },
+		gate: noGate,
 	}
 }
 

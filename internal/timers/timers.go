@@ -78,9 +78,6 @@ const (
 	Confirm       = 80 * ms
 	ConfirmBucket = 1200 * ms
 	ConfirmLinks  = 1500 * ms
-
-	// Outdone is how long a pass that a leader could not match counts, if its maintenance seems to recover meanwhile.
-	Outdone = 3 * time.Second
 )
 
 // What a writer's failures as leader cost.

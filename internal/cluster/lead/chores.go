@@ -13,14 +13,14 @@ type Chores struct {
 	// Pace is the time from one call to the bucket to the next. Doubted is set while the leader's do not get through.
 	Pace    time.Duration
 	Doubted bool
-	// Trial is the leader's term if that is behind. This follower should then try its maintenance.
+	// Trial is the leader's term if that is behind. This follower should then make a trial.
 	Trial uint64
 	// Rival, unless it is zero, is a follower whose Pass this leader should try to match.
 	Rival uint64
 	Pass  Pass
 }
 
-// Pass is a follower's word that it has rehearsed some maintenance that its leader fails at. The zero
+// Pass is a follower's word that it has all that some maintenance needs which its leader fails at. The zero
 // value is no pass.
 type Pass struct {
 	Work              string
@@ -64,7 +64,7 @@ func (p *Policy) planChores(o *Observation, leader Writer) {
 	case contested, (p.chores.Doubted || p.failures > 0) && (p.office != nil || !p.mostlyFails()):
 		p.chores.Pace = min(p.chores.Pace, timers.Retry*time.Duration(1+p.failures))
 	}
-	// On a store that refuses most requests a trial passes only by luck, and the leader's answer to it takes hundreds more.
+	// On a store that refuses most requests a trial passes only by luck.
 	if p.office == nil && leader.GetBehind() && !failing && !p.mostlyFails() {
 		p.chores.Trial = p.term
 	}
@@ -79,13 +79,10 @@ func (p *Policy) challenge(ranked []candidate) {
 	}
 }
 
-// Behind reports whether maintenance that is due in a term of this writer fails. A leader is not behind while its
-// first retry runs, so a match that it has just lost still counts when that retry fails.
+// Behind reports whether maintenance that is due in a term of this writer fails. A lost match counts for as long as it does.
 func (p *Policy) Behind(term uint64, behind bool) {
 	if t := p.office; t != nil && t.term == term && t.results.behind != behind {
-		if t.results.behind = behind; p.now-t.outdoneAt > timers.Outdone {
-			t.results.outdone = Chores{}
-		}
+		t.results.behind, t.results.outdone = behind, Chores{}
 	}
 }
 
@@ -100,7 +97,7 @@ func (p *Policy) Passed(chore Chores, pass Pass) {
 func (p *Policy) Matched(chore Chores, matched bool) {
 	if t := p.office; t != nil {
 		if t.rival(chore.Rival).answered, p.chores.Rival = chore.Pass, 0; !matched {
-			t.results.outdone, t.outdoneAt = chore, p.now
+			t.results.outdone = chore
 		} else if t.results.outdone.Pass.Work == chore.Pass.Work {
 			t.results.outdone = Chores{}
 		}

@@ -17,8 +17,6 @@ type results struct {
 	// usualCall is how long its calls to the bucket take, and noBucket is set while they do not get through.
 	usualCall time.Duration
 	noBucket  bool
-	// mostCallsFail is set while more of them fail than not.
-	mostCallsFail bool
 	// usualBucket is the strain that the bucket is to most writers, and peakBucket what it has lately been to this one.
 	usualBucket, peakBucket float64
 	// A batch of batchBytes has been on its way to a majority for batchWait.
@@ -112,9 +110,7 @@ var failings = [...]failing{
 		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket, byCalls: true,
 		fails: func(r results) bool { return r.peakBucket >= troubledBucket },
 		better: func(r results, c candidate) bool {
-			// The strain of slow calls looks like that of a failed one, so there a spotless trial is the evidence.
-			untroubled := c.health.Bucket < failedCall/4 || r.mostCallsFail && c.GetMaintains() && c.pass().Failed == 0
-			return r.noBucket && !c.GetBucketInDoubt() && untroubled && !c.lessAble(r)
+			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4 && !c.lessAble(r)
 		},
 	},
 	{

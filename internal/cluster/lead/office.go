@@ -46,8 +46,6 @@ type office struct {
 	answerTrip time.Duration
 	// rivals holds how each follower compares. Zero stands for an election.
 	rivals map[uint64]*rival
-	// outdoneAt is when it last failed to match a pass.
-	outdoneAt time.Duration
 	// paused is what counts of its pauses since the last decision.
 	paused time.Duration
 
@@ -153,7 +151,7 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 		t.answerTrip = timers.MaxRoundTrip // Links that have just slowed are measured only by their first answer.
 	}
 	r := &t.results
-	r.Health, r.stalled, r.mostCallsFail = p.Present, p.stalled, p.mostlyFails()
+	r.Health, r.stalled = p.Present, p.stalled
 	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket
 	r.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
 	r.unheard = r.stuck && (o.Unheard || slices.ContainsFunc(o.Peers, o.reachesFurther))

@@ -83,17 +83,6 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
 }
 
-// The leader's rehearsals get through by their repeats, so it seems to match its followers.
-func TestALeaderThatIsThrottledMoreThanTheOthersGivesWayInTime(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	var gaps []time.Duration
-	for seed := range uint64(8) {
-		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 }))
-	}
-	known.Bug(t, overdue("a rollup was due", gaps...))
-}
-
 // The followers' links are full too, which probably hides that they are quicker. Only some seeds are late.
 func TestALeaderWithANarrowUplinkGivesWayInTimeOnAFullLink(t *testing.T) {
 	need.Long(t)

@@ -54,7 +54,6 @@ func deniedLeadersStay(t *testing.T, seeds uint64, write func(*Script) *Change) 
 	return nil
 }
 
-// Only two runs of a large job fit in memory at once.
 func TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

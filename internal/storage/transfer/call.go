@@ -28,7 +28,6 @@ type call struct {
 	attempts attempts
 	// isSteady is set if the policy has taken the usual time into account already.
 	isSteady bool
-	moved    atomic.Int64
 
 	number uint64
 	flow   *flow
@@ -53,7 +52,7 @@ type attempt struct {
 func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.request.Moved, c.ended = &c.moved, machine.NewQueue[*attempt](c.runtime, math.MaxInt)
+	c.request.Moved, c.ended = cmp.Or(c.request.Moved, new(atomic.Int64)), machine.NewQueue[*attempt](c.runtime, math.MaxInt)
 	c.inspect(func(q *queue, _ time.Time) {
 		c.calls++
 		c.number, c.flow = c.calls, q.open(c.class, directionOf(c.request.Op), c.tableOf(c.request))
@@ -124,7 +123,7 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 		case c.attempts.copiesEarly() && c.waiting == nil && !c.payEarlyCopy():
 			c.attempts.early = 0
 			continue
-		case len(c.underWay) > 0 && !c.attempts.copiesEarly() && c.attempts.look(now, c.moved.Load()):
+		case len(c.underWay) > 0 && !c.attempts.copiesEarly() && c.attempts.look(now, c.request.Moved.Load()):
 			continue
 		case c.attempts.silent():
 			return now, false

@@ -25,7 +25,7 @@ const (
 	Query
 	// Maintenance is for jobs. It keeps only as many requests under way as the store answers promptly.
 	Maintenance
-	// Trial is for the rehearsal of a job. Behind its own maintenance a leader would lose every trial, to a follower
+	// Trial is for the small requests by which writers are compared. Behind its own maintenance a leader would lose every trial, to a follower
 	// that would fare no better. Its writes and deletes are sent in a form that changes nothing.
 	Trial
 
@@ -70,7 +70,7 @@ const (
 	writeTimeout = 24 * time.Second
 	timeoutSlack = 160
 	// A job that fails soon lets a writer with a better route take the lead.
-	patience, jobPatience, trialPatience = 2 * time.Second, 600 * time.Millisecond, 150 * time.Millisecond
+	patience, jobPatience = 2 * time.Second, 600 * time.Millisecond
 
 	firstPause, lastPause = 20 * time.Millisecond, 500 * time.Millisecond
 )
@@ -129,9 +129,6 @@ func policyOf(class Class, r bucket.Request) policy {
 	}
 	if r.Op != bucket.Delete && (class == Archive || class == Maintenance && r.Op != bucket.List) {
 		p.maxDelay, p.persists = timers.SilentBucket, true
-	}
-	if class == Trial && r.Op != bucket.GetRange { // A comparison takes many rounds, and counts each failure anyway.
-		p.throttledTries, p.patience, p.throttledPatience = p.tries, trialPatience, trialPatience
 	}
 	return p
 }

@@ -16,9 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// MaxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
-const MaxOffered = 1 << 20
-
 // Store is a bucket.Store whose calls go through a node's queue, as work of one Class. It is a small value, and the
 // methods that return another leave this one as it is.
 //
@@ -161,12 +158,6 @@ func (s Store) HeldBack() (held bool) {
 	return held
 }
 
-// Slowed reports whether the node limits its reads or its writes, because the store throttles.
-func (s Store) Slowed() (slowed bool) {
-	s.view.inspect(func(q *queue, now time.Time) { slowed = q.limiters[reads].limit(now)+q.limiters[writes].limit(now) > 0 })
-	return slowed
-}
-
 // Throttling says what the store has lately refused as too many, or "" if that holds nothing up.
 func (s Store) Throttling() string {
 	var refused []string
@@ -234,7 +225,7 @@ func (v view) rehearse(ctx context.Context, r bucket.Request) (bucket.Reply, err
 		reply, _, err := v.call(ctx, r)
 		return reply, err
 	}
-	_, _, err := v.call(ctx, bucket.Request{Op: bucket.Swap, Key: r.Key, Body: r.Body[:min(len(r.Body), MaxOffered)], ETag: bucket.NoETag})
+	_, _, err := v.call(ctx, bucket.Request{Op: bucket.Swap, Key: r.Key, Body: r.Body, ETag: bucket.NoETag})
 	return bucket.Reply{ETag: bucket.NoETag}, bucket.Offered(r.Key, err)
 }
 

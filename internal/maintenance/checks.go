@@ -1,0 +1,206 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
+)
+
+const (
+	// passingRuns is the successes that pass a request. It takes twice as many once one has failed, since it then says less.
+	passingRuns = 8
+	// requestLimit is a follower's wait for one request.
+	requestLimit = 2 * stallAfter
+	// The leader gives way if two like writers would differ so less than once in a million times. That takes as many
+	// failures against a spotless pass.
+	beyondLuck = 14
+	// It stays if that has not shown in matchRounds. Its runs are runSpacing apart, so that a fault of a moment fails few.
+	matchRounds = 6
+	runSpacing  = 40 * time.Millisecond
+)
+
+// trialLimit keeps trials from leaving behind the stuck calls that would stop this node as leader.
+var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
+
+// checker makes the checks of one trial. It is a worker with no log.
+type checker struct {
+	worker
+	runner *Runner
+	// once repeats no request that fails, so each failure is counted. Its writes and deletes change nothing.
+	once transfer.Store
+}
+
+func (w *Runner) newChecker(progress *progress) *checker {
+	c := &checker{worker: newWorker(w.deps, nil, w.calls), runner: w, once: w.deps.Bucket.As(transfer.Trial).Trying(1)}
+	c.progress, c.callLimit = progress, trialLimit
+	return c
+}
+
+// A request is a check that may fail by chance, so writers are compared over many runs of it.
+type request func(ctx context.Context, run int) error
+
+// repeat makes runs side by side until enough have succeeded. It fails at an error that is no chance, or once most runs fail.
+func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int) (got tally, _ error) {
+	for width := min(wanted, 2); width > 0; {
+		errs := make([]error, width)
+		failure := machine.Each(runtime, errs, func(i int, _ error) error {
+			errs[i] = r.within(ctx, runtime, requestLimit, got.runs()+i)
+			return errs[i]
+		})
+		for _, err := range errs {
+			got.count(err)
+		}
+		final := errors.Is(failure, bucket.ErrDenied) || errors.Is(failure, layout.ErrHeadDamaged) || ctx.Err() != nil
+		if failure != nil && final || got.failed > min(got.succeeded+3, 2*passingRuns) {
+			return got, failure
+		}
+		goal := wanted
+		if got.failed > 0 && wanted > 1 {
+			goal *= 2
+		}
+		width = min(goal-got.succeeded, 2+3*got.succeeded)
+	}
+	return got, nil
+}
+
+// match returns errOutdone if the request fails so much more often than it did in a pass that luck cannot explain it.
+func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.Pass) error {
+	var mu sync.Mutex
+	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
+	asGood := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return own.succeeded >= 2 && 2*own.share() >= theirs.share()
+	}
+	// Only whole rounds can be lost, since a store may answer with errors sooner than with results.
+	for round := range matchRounds {
+		runs := runtime.NewGroup()
+		for i := 0; i < beyondLuck && !asGood() && ctx.Err() == nil; i++ {
+			runs.Go(func() {
+				err := r.within(ctx, runtime, stallAfter+pass.Took, round*beyondLuck+i)
+				mu.Lock()
+				defer mu.Unlock()
+				own.count(err)
+			})
+			_ = runtime.Sleep(ctx, runSpacing) // The loop sees ctx end.
+		}
+		if runs.Wait(); asGood() {
+			break
+		} else if own.worseThan(theirs) {
+			return errOutdone
+		}
+	}
+	return nil
+}
+
+func (r request) within(ctx context.Context, runtime machine.Runtime, limit time.Duration, run int) error {
+	ctx, cancel := runtime.WithTimeout(ctx, limit)
+	defer cancel()
+	return r(ctx, run)
+}
+
+// tally is how some runs went.
+type tally struct{ succeeded, failed int }
+
+func (t *tally) count(err error) {
+	if err == nil {
+		t.succeeded++
+	} else {
+		t.failed++
+	}
+}
+
+func (t tally) runs() int      { return t.succeeded + t.failed }
+func (t tally) share() float64 { return float64(t.succeeded) / float64(max(1, t.runs())) }
+
+// worseThan reports whether t is so much worse than u that luck cannot explain it.
+func (t tally) worseThan(u tally) bool {
+	both := tally{t.succeeded + u.succeeded, t.failed + u.failed}
+	return t.share() < u.share() && t.fit()+u.fit()-both.fit() >= beyondLuck
+}
+
+// fit is the logarithm of how likely the runs are, had each the chance that explains them best. What two
+// tallies lose by sharing one chance is the evidence that their writers differ.
+func (t tally) fit() float64 {
+	if t.succeeded == 0 || t.failed == 0 {
+		return 0
+	}
+	return float64(t.succeeded)*math.Log(t.share()) + float64(t.failed)*math.Log(1-t.share())
+}
+
+// A task is a check of several steps, which one success passes.
+type task func(context.Context) error
+
+// errNoEvidence marks the failure of a task that has not got as far as what it is to show.
+var errNoEvidence = errors.New("the check could not be made")
+
+// unlessStalled gives a task up when a step stalls, as the leader's own would be said to have.
+func (c *checker) unlessStalled(ctx context.Context, t task) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	watching := c.Runtime.NewGroup()
+	defer watching.Wait()
+	defer stop(nil)
+	watching.Go(func() {
+		for c.Runtime.Sleep(ctx, watchInterval) == nil {
+			if len(c.progress.holdups()) > 0 {
+				stop(errStalled)
+			}
+		}
+	})
+	if err := t(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// match fails if a task stalls, or fails more often in a row than luck explains.
+func (c *checker) match(ctx context.Context, t task) (err error) {
+	for range beyondLuck {
+		switch err = c.unlessStalled(ctx, t); {
+		case err == nil, errors.Is(err, errNoEvidence):
+			return nil
+		case errors.Is(err, errStalled), errors.Is(err, bucket.ErrUnfit), c.Runtime.Sleep(ctx, runSpacing) != nil:
+			return err
+		}
+	}
+	return err
+}
+
+// checks run side by side, until one fails.
+type checks struct {
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	group machine.Group
+}
+
+func newChecks(ctx context.Context, runtime machine.Runtime) checks {
+	ctx, fail := context.WithCancelCause(ctx)
+	return checks{ctx, fail, runtime.NewGroup()}
+}
+
+func (c checks) start(check func(context.Context) error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.group.Go(func() {
+		if err := check(c.ctx); err != nil {
+			c.fail(err)
+		}
+	})
+}
+
+// firstFailure waits for all checks to end.
+func (c checks) firstFailure() error {
+	defer c.fail(nil)
+	c.group.Wait()
+	return context.Cause(c.ctx)
+}

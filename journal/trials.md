@@ -1,0 +1,51 @@
+# No trial runs a job
+
+## The problem
+
+A leader that fails at maintenance must give way, and a fault that all writers share must move nothing. To tell the two apart, each follower ran the failing job eight times, and then the leader did too.
+Testers (models) gave five writers a store that takes 400 kB a second, and 2.9 MB of rollups. The leader called its uploads stalled by a fixed rate of 4 MiB/s. The followers' runs then filled the store, and each match ended the leader's real upload.
+Nothing landed in 80 s, and 120 MB were sent. The search for a better leader was the load.
+
+## The two designs
+
+**Small checks.** A follower tries what the work needs: one read of 4 KiB, one write that cannot land, and one call to the executor on a file of up to 64 KiB. The leader must match each of them by itself.
+
+**Turns.** Nobody checks anything. A leader that has been behind for 3 s hands over, and that wait doubles with each turn that it has had in vain. [The patch](lead-by-turns.patch) has that rule and the script for this table. It only switches trials off, and some 700 lines could have gone with them.
+
+These are three seeds of the simulator each, with five writers. A fault of all lasts for a minute.
+
+| Fault | Small checks: terms; longest wait of a rollup | Turns |
+|---|---|---|
+| The leader's uploads are denied | 1; 0.8 s | 1; 3.0 s |
+| Its reads fail | 1; 0.9 s | 1; 3.0 s |
+| Its executor hangs | 1; 3.3 s | 1; 4.5 s |
+| It alone is refused seven requests in ten | 1; 2.1 to 5.6 s | 1; 0.8 to 3.6 s |
+| Every writer's uploads are denied, or reads fail | 0 | 11 |
+| Every executor hangs | 0 | 9 |
+| All are refused seven requests in ten | 0; 17 to 60 s | 6 to 8; 21 to 27 s |
+| Every upload takes 6 s | 0; 6 s | 5; 37 s |
+| A quarter of the keys time out | 0; 27 to 56 s | 7 or 8; 17 to 60 s |
+
+Turns are far simpler, and find every fault of a leader in the end. But each handover ends the uploads that are under way, so a store that is merely slow lands nothing until the wait has outgrown it. That is the collapse again, by another route. Small checks were kept.
+
+## What each change gains
+
+| Change | By itself |
+|---|---|
+| No trial runs a job, and a match ends no call that waits for the bucket | On the slow store the windows land after 15 s, and the followers send none of the 8.3 MB. The rest is the leader's own copies of its uploads. |
+| Requests are compared, and not runs with their repeats | A leader that is refused nine requests in ten, beside followers that are refused three, gives way in time. It had stayed for half a minute. The rule of the lead that stood in for this is gone. |
+| An upload goes by its bytes that leave, and by the store's last rate | Only the first uploads on a slow store count as stalled. |
+| A leader is behind until its failed work has landed | A lost match needs no timer to outlive the retry. |
+
+## What failed
+
+- **A long upload that decides by one stall.** A follower's got through by its repeats, and the leader's waited for its limiter. That moved the lead once or twice in five minutes on a store that throttles all. Each is now sent once, and counts only after a short one has worked.
+- **A body in the write of a key that waits for its seal.** The check of P3 rightly took that for an upload before the gate. Only keys beside the real ones get a body.
+- **All checks of the gate at once.** With a damaged head, each follower made ten requests a second. The gate is now passed once before it is measured.
+
+## What is left
+
+A fault of the leader alone that shows only late in a large job no longer moves the lead. A full run did show it. `status` names the job, and `keelson transfer` ends it.
+One handover with no evidence, after half a minute, would cure that. It was not built, since every damaged file would then cost a term.
+
+If only the leader's uploads of over 1 MiB hang, it gives way once they have timed out, after two to three minutes. That took 10 s while followers sent whole outputs.
