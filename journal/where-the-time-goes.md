@@ -95,7 +95,7 @@ About 25 s after the crash, one bucket machine lost 59% of its cores for half a 
 - Rollups read their minutes from the bucket again, failed on single reads, and were parked after five to nine attempts. Ingest went on meanwhile, at 20 to 160% of its rate.
 - `status` named the late rollups and the failing reads throughout.
 
-So a quarter of the keys being slow stops all rollups, where it should only slow them. The likely causes are that one failed read ends a whole job, that maintenance does not come before ingest, and that the lead moves on a fault which all share. None was tried alone.
+So a quarter of the keys being slow stops all rollups, where it should only slow them. The likely causes are that one failed read ends a whole job, that maintenance does not come before ingest, and that the lead moves on a fault which all share. None was tried alone there. [Two have since been reproduced and fixed](bugs/one-ailing-machine-of-the-bucket.md).
 
 ## Other finds
 

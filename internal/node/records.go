@@ -76,29 +76,34 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 		continue // The rest of the log may add writers.
 	}
+	others := otherKeys{writer: w}
 	for wrote := (time.Time{}); ctx.Err() == nil; {
 		began := w.cfg.Runtime.Now()
 		w.tell(func(c *voter.Core) { c.Lead.Calling() })
 		var ledger trust.Stored
 		var err error
+		endOthers := others.begin(ctx)
 		switch {
 		case began.Sub(wrote) >= timers.Witness:
 			if err = w.raiseWitness(ctx, &keeper); err == nil {
 				wrote = w.cfg.Runtime.Now()
-			} else if errors.Is(err, discovery.ErrTwin) || errors.Is(err, errOlderCopy) {
-				return err
 			}
 		case w.chores.Load().Doubted:
-			err = keeper.Try(ctx)
+			err = others.try(ctx, store)
 		default:
 			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
 		}
-		if ctx.Err() != nil {
+		reached := endOthers(err)
+		if errors.Is(err, discovery.ErrTwin) || errors.Is(err, errOlderCopy) {
+			return err
+		} else if ctx.Err() != nil {
 			break
 		}
 		w.bucketFails.Store(err != nil)
 		w.tell(func(c *voter.Core) {
-			c.Lead.Called(err)
+			if !reached {
+				c.Lead.Called(err)
+			}
 			c.LedgerRead(ledger)
 		})
 

@@ -101,10 +101,10 @@ func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket
 	})
 }
 
-// Try shows whether this writer could raise its witness, and changes nothing. It names another key, since
-// some stores take only one write of a key in a second.
-func (k *Keeper) Try(ctx context.Context) error {
-	return bucket.Offer(ctx, k.store, layout.WitnessKey(k.own.Writer)+bucket.TrialSuffix, []byte("{}"))
+// TryWitness shows whether a writer could raise its witness, and changes nothing. Each number names another key beside
+// it, since some stores take only one write of a key in a second.
+func TryWitness(ctx context.Context, store bucket.Store, writer, number uint64) error {
+	return bucket.Offer(ctx, store, fmt.Sprint(layout.WitnessKey(writer), ".", number, bucket.TrialSuffix), []byte("{}"))
 }
 
 // ReadRecords reads the ledger and the witnesses, for a writer that has restarted.

@@ -42,6 +42,8 @@ type mishap struct {
 	// The caller gets no answer if silent is set, and otherwise any error that is.
 	silent bool
 	answer error
+	// late is added to the time of that error.
+	late time.Duration
 }
 
 var (
@@ -57,6 +59,7 @@ var (
 		{name: "request that arrives after its failure", held: true, answer: errConnection},
 	}
 	unreachable = mishap{name: "unreachable", dropped: true, answer: errConnection}
+	timedOut    = mishap{name: "timed out", dropped: true, answer: errConnection, late: 2 * time.Second}
 )
 
 // serving is the bucket's work on a request that has arrived. It calls reply once, at any time.
@@ -82,6 +85,8 @@ func (b bucketClient) request(ctx context.Context, what string, serve serving) (
 		switch {
 		case n.BucketDown:
 			m = unreachable
+		case c.Manners.ails(what[strings.Index(what, " ")+1:]) && c.chance(ailingLoss):
+			m = timedOut
 		case c.chance(n.BucketThrottle):
 			m = throttled
 		case c.chance(n.BucketTrouble):
@@ -99,7 +104,7 @@ func (b bucketClient) request(ctx context.Context, what string, serve serving) (
 		case m.answer != nil && m.dropped && c.Manners.QuickErrors:
 			p.after(min(there+back, quickError), func() { done(m.answer) })
 		case m.answer != nil:
-			p.after(there+back, func() { done(m.answer) })
+			p.after(there+back+m.late, func() { done(m.answer) })
 		case m.silent:
 			p.after(bucketTimeout, func() { done(errConnection) })
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // These scripts give every writer a burden that no change of leader would lift. Each new leader starts cold.
@@ -118,4 +120,34 @@ func (s *Script) starveTheHost(chores *scenario) bool {
 	s.demandTerms(before, allowed)
 	s.demandTerms(afterOnset, 1)
 	return s.termsBeyond(before, 3) != nil || s.termsBeyond(afterOnset, 0) != nil
+}
+
+// A quarter of the keys time out, for every writer alike. Each writer has keys of its own, and each job needs several.
+func TestOneAilingMachineOfTheBucketMovesNothing(t *testing.T) {
+	need.Long(t)
+	inSeeds(t, 6, func(s *Script, chores *scenario) {
+		term := s.LastTerm().Term
+		for range 3 {
+			s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
+			chores.keepBusy(nil, 20*time.Second)
+		}
+		s.demandTerms(term, 0)
+	})
+}
+
+func TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles(t *testing.T) {
+	need.Long(t)
+	InSeeds(t, 8, func(t *testing.T, seed uint64) {
+		const files = 24
+		s := Start(t, Config{Writers: 5, Seed: seed})
+		closed := s.trueTime().Add(-2 * window)
+		for range files {
+			s.Send(s.Leader(), s.write(keptTable, s.trueTime().Sub(closed), 0)).Succeeds(time.Second)
+		}
+		s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
+		began := s.now
+		s.Send(s.Leader(), s.setPolicy(keptTable, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(keptTable), Window: int64(window)}))
+		s.Await("it lands", 3*time.Minute, func() bool { return len(s.data.landed) > 0 })
+		t.Log("it took", s.now-began)
+	})
 }

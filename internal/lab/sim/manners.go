@@ -2,8 +2,12 @@ package sim
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -25,8 +29,19 @@ type Manners struct {
 	Listing time.Duration
 	// QuickErrors turns a request away at once, however long a good one takes.
 	QuickErrors bool
+	// Ailing is the share of the keys that lie on a machine which loses most requests. Each Placement gives it other keys.
+	Ailing    float64
+	Placement int
 	// Even makes each round trip take just the node's BucketLatency, so that a tight limit does not depend on luck.
 	Even bool
+}
+
+// ailingLoss is the share of its requests that such a machine loses.
+const ailingLoss = 0.9
+
+// ails reports whether a key lies on that machine.
+func (m Manners) ails(key string) bool {
+	return m.Ailing > 0 && float64(xxhash.Sum64String(fmt.Sprint(m.Placement, key))) < m.Ailing*math.MaxUint64
 }
 
 // keyWrites is what the bucket knows of the writes of one key.

@@ -1,0 +1,19 @@
+# One ailing machine of the bucket stops all rollups
+
+**Found** in [the run at full size](../where-the-time-goes.md#past-the-limit), where no window became whole for seven minutes. It is fixed in the simulator, and that run was not repeated.
+
+**How it shows.** In the simulator, nine requests in ten time out for a quarter of the keys, for every writer alike. The lead moved one to five times in 90 s, and a rollup of 24 files did not land in three minutes in 11 seeds of 12.
+
+**Causes.** There were two, and each shows by itself.
+
+- The race for the bucket compared unlike keys. Each writer calls its own witness, and reads the ledger between. A leader that was waiting for a key on the ailing machine lost to followers that had turned to their own.
+  Its successor then met the ledger in its turn.
+- One read that failed four times ended its job, with all that it had read. The next attempt needed the same keys, and the waits between attempts grew to 30 s.
+
+**The fix.** A call that is slow to answer is joined by up to four calls of fresh keys, and the first answer counts for the writer's health. A job makes a failed read again while any of its others has succeeded within 30 s.
+
+**Not built.** Followers could call the leader's key too. All writers would then look sick for one key. On a store that takes one write of a key in a second, they would also hold the leader up.
+
+**What is left.** Rollups are still slow, by up to a minute in the simulator, since the head and each input have one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere.
+
+**Tests.** `TestOneAilingMachineOfTheBucketMovesNothing` and `TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles`.
