@@ -127,6 +127,31 @@ func TestALargeExpiryKeepsToTheBucketsRateThroughAChangeOfLeader(t *testing.T) {
 	})
 }
 
+func TestALargeExpiryIsHiddenAtOnceAndItsFilesLeaveWithoutTheBucket(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const hours = 5
+		for hour := range time.Duration(hours) {
+			files := make([]model.File, jobs.MaxFiles)
+			for i := range files {
+				files[i] = foreign("raw", (hour-48)*time.Hour, (hour-47)*time.Hour-1)
+			}
+			_, err := c.commit(files, nil)
+			c.check(err)
+		}
+		c.add(foreign("raw", -time.Minute, 0))
+		c.elect(latency(time.Second))
+		time.Sleep(10 * time.Second)
+
+		c.retain("raw", time.Hour)
+		c.until("the first entry", 5*time.Second, func() bool { return len(c.runs(jobs.Retention)) > 0 })
+		table, left := c.view().Jobs().Table("raw"), c.files("raw")
+		c.equal("files that are left", len(left), (hours-1)*jobs.MaxFiles+1)
+		c.equal("files that show rows", len(slices.DeleteFunc(left, func(f model.File) bool { return table.HidesAll(&f) })), 1)
+		c.equal("an empty hour has expired", table.HasExpiredAll(instant(at(-40*time.Hour))), false)
+		c.until("the others leave", 100*time.Millisecond, func() bool { return c.view().Catalog().Len() == 1 })
+	})
+}
+
 func TestAnObjectThatCannotBeDeletedBlocksNoOther(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		files := c.expiredFiles(2 * firstCollectRate)

@@ -98,7 +98,7 @@ func (l *leader) do(ctx context.Context, job *logpb.Job, prepare prepare) error 
 	if err != nil {
 		return err
 	}
-	return l.carryOut(ctx, view, job.Id, prepare)
+	return l.carryOut(ctx, view, job.Id, l.gate, prepare)
 }
 
 // intend opens jobs in one entry. The caller must carry out each of them, even one that was left out.
@@ -121,7 +121,7 @@ func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, 
 
 // carryOut gates, acts and lands a job that has been intended. It prepares during the gate, which
 // is safe because preparing writes nothing until the gate is passed.
-func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prepare prepare) error {
+func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, gate gate, prepare prepare) error {
 	defer l.disown(id)
 	job := view.Jobs().Job(id)
 	if job == nil {
@@ -130,7 +130,7 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 	var prepared effects
 	group := l.Runtime.NewGroup()
 	group.Go(func() { prepared = prepare(ctx, view, job) })
-	err := l.gate(ctx, job.Index)
+	err := gate(ctx, job.Index)
 	group.Wait()
 	if err != nil {
 		return err

@@ -104,8 +104,13 @@ func (s *scheduler) run(ctx context.Context, job *plan.Job, view *state.View, er
 	if err != nil {
 		return plan.Dropped
 	}
+	// A job that only tidies touches neither a row nor an object, so there is nothing to fence once this term is in the head.
+	gate := s.gate
+	if job.Tidies && s.fence.HasPassed(1) {
+		gate = noGate
+	}
 	var failure error
-	err = s.carryOut(ctx, view, job.Record.Id, func(ctx context.Context, view *state.View, record *logpb.Job) effects {
+	err = s.carryOut(ctx, view, job.Record.Id, gate, func(ctx context.Context, view *state.View, record *logpb.Job) effects {
 		if early := job.NotBefore - s.Runtime.Now().Sub(s.began); early > 0 {
 			_ = s.Runtime.Sleep(ctx, early) // prepare sees ctx end
 		}

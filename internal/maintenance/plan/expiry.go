@@ -17,8 +17,8 @@ const (
 	// searchRest is the least rest after a search that found nothing to expire, and searchLife the most.
 	searchRest = 100 * time.Millisecond
 	searchLife = time.Minute
-	// batchRest leaves the log to clients between the batches of a large expiry or delete.
-	batchRest = 20 * time.Millisecond
+	// batchRest leaves the log to clients between the batches of a large delete, and tidyRest between those of an expiry.
+	batchRest, tidyRest = 20 * time.Millisecond, 5 * time.Millisecond
 )
 
 // A file is dropped once all of it has expired. In one that reaches past the cutoff, the expired rows are
@@ -112,9 +112,10 @@ func (e *expiryTurn) jobIn(span model.Span) *Job {
 		return nil
 	}
 	job := e.newJob(expiring, e.table.Retention.Index)
-	if job.Drop, job.rest = drop, expiryRest; len(drop) == jobs.MaxFiles {
-		job.rest = batchRest
+	if job.Drop, job.rest = drop, expiryRest; len(drop) == jobs.MaxFiles { // It hides the rows of the files that later jobs will drop.
+		job.Record.MaxTime, job.rest = max(expiring.Max, tables.LastFiled(e.view, e.name, span)), tidyRest
 	}
+	job.Tidies = e.table.HasExpiredAll(spans.Of(job.Record))
 	return job
 }
 

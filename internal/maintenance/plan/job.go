@@ -22,6 +22,9 @@ type Job struct {
 	// Live is set on the jobs of a window that has just closed, and that has no fold.
 	Live bool
 
+	// Tidies is set on an expiry whose rows an earlier one has hidden.
+	Tidies bool
+
 	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to as many outputs as Parts says.
 	Drop, Rewrite []model.File
 	Parts         []int

@@ -57,6 +57,14 @@ func (v *View) Stranded(t *Table, now int64) iter.Seq[model.Span] {
 // HasExpired reports whether a retention has ever taken rows of the table.
 func (t *Table) HasExpired() bool { return t.expired.Len() > 0 }
 
+// HasExpiredAll reports whether a retention has taken every instant of a span.
+func (t *Table) HasExpiredAll(span model.Span) bool {
+	for range t.expired.Gaps(span, 1) {
+		return false
+	}
+	return true
+}
+
 // holders returns the rollups whose dirty windows keep a table's rows: those that have yet to read
 // them, and those that have yet to deliver more.
 func (v *View) holders(t *Table) []*Tier {

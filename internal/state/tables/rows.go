@@ -57,6 +57,11 @@ func filed(files jobs.Lister, table string, span model.Span) model.Span {
 	})
 }
 
+// LastFiled returns the last instant of a span that a file of the table reaches. There must be one.
+func LastFiled(files jobs.Lister, table string, span model.Span) int64 {
+	return filed(files, table, span).Max
+}
+
 // hullWithin finds the last of some files by halving, since they can only be listed from the first.
 func hullWithin(span model.Span, first func(model.Span) (model.Span, bool)) model.Span {
 	hull, found := first(span)
