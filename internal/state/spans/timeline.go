@@ -43,6 +43,8 @@ type Timeline struct {
 	// hot is the stretch that was put last, and overrides its entry in byEnd. Most changes mark the
 	// same window as the one before, and then the tree need not be copied. Its Index is zero for none.
 	hot Stretch
+	// last says where byEnd has lately changed, so that Diff need look nowhere else. It is nil while that is small.
+	last *change
 }
 
 // IsHot reports whether the stretch that was put last has just this span.
@@ -61,8 +63,8 @@ func (t *Timeline) current(s Stretch) Stretch {
 	return s
 }
 
-// own returns the tree, up to date and ready to be changed.
-func (t *Timeline) own() *btree.Map[int64, Stretch] {
+// own returns the tree, up to date and ready to be changed within a span.
+func (t *Timeline) own(span model.Span) *btree.Map[int64, Stretch] {
 	if t.byEnd == nil {
 		t.byEnd = btree.NewMap[int64, Stretch](treeDegree)
 	} else if t.shared {
@@ -71,8 +73,10 @@ func (t *Timeline) own() *btree.Map[int64, Stretch] {
 	t.shared = false
 	if t.hot.Index != 0 {
 		t.byEnd.Set(t.hot.Max, t.hot)
+		t.note(t.hot.Span)
 		t.hot = Stretch{}
 	}
+	t.note(span)
 	return t.byEnd
 }
 
@@ -161,7 +165,7 @@ func (t *Timeline) Put(s Stretch) {
 		if old, found := t.First(s.Span); found && old.Span != s.Span {
 			t.Cut(s.Span)
 		}
-		t.own().Set(s.Max, s)
+		t.own(s.Span).Set(s.Max, s)
 	}
 	t.hot = s
 }
@@ -219,14 +223,15 @@ func (t *Timeline) JoinNeighbours(span model.Span) model.Span {
 func (t *Timeline) Cut(span model.Span) []Stretch {
 	held := slices.Collect(t.Within(span))
 	for i, s := range held {
-		t.own().Delete(s.Max)
+		tree := t.own(s.Span)
+		tree.Delete(s.Max)
 		if before := s; s.Min < span.Min {
 			before.Max = span.Min - 1
-			t.own().Set(before.Max, before)
+			tree.Set(before.Max, before)
 		}
 		if after := s; s.Max > span.Max {
 			after.Min = span.Max + 1
-			t.own().Set(after.Max, after)
+			tree.Set(after.Max, after)
 		}
 		held[i].Span = Clip(s.Span, span)
 	}
