@@ -30,6 +30,8 @@ type Abilities struct {
 	// Carries says that a rollup's inputs may include files of its own target, whose rows it puts out unchanged. One task
 	// then takes many windows that lie apart.
 	Carries bool
+	// Grows says that it heeds a Budget's AsUsed, so that many of a backlog's jobs may run at once.
+	Grows bool
 	// Private says that only the database makes its files, so that the ingest right may commit none of them.
 	Private bool
 }

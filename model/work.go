@@ -79,6 +79,9 @@ type Budget struct {
 	// Provisional is set on a splittable rollup that would first be tried again with more memory. ErrTooLarge is then
 	// better than reading the inputs several times.
 	Provisional bool
+	// AsUsed is set on a provisional rollup for which no memory has been set aside, if the executor Grows. Memory is then
+	// only its limit, and ErrTooLarge is the answer if the node has no more to give.
+	AsUsed bool
 }
 
 // Output is a file to upload. One without a Body says that no row is left.

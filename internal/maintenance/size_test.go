@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,6 +106,66 @@ func TestARollupThatIsTooLargeIsSplitAndNeverFails(t *testing.T) {
 						t.Errorf("an output has %d rows", file.Rows)
 					}
 				}
+			})
+		})
+	}
+}
+
+// backlogWidth returns how many jobs of one table's backlog run at once, at first and in the end.
+func (c *cluster) backlogWidth(x streamingToy, answer func(model.Budget) error) (first, last int64) {
+	const windows = 200
+	c.rollUp("large", "sums", time.Minute)
+	for m := range windows {
+		c.add(heavy("large", -time.Duration(10+m)*time.Minute))
+	}
+	var running atomic.Int64
+	x.during = func([]model.File, model.Budget) {
+		running.Add(1)
+		defer running.Add(-1)
+		c.sleep(time.Second)
+	}
+	c.elect(using(answering{heavyToy{x}, answer}))
+	time.Sleep(time.Second / 2)
+	first = running.Load()
+	time.Sleep(5 * time.Second)
+	last = running.Load()
+	c.until("the backlog", windows*2*time.Second, func() bool { return c.late("large", jobs.Rollup) == 0 })
+	c.equal("setbacks", len(c.setbacks()), 0)
+	return first, last
+}
+
+// answering is an executor that may refuse a rollup for its budget.
+type answering struct {
+	heavyToy
+	answer func(model.Budget) error
+}
+
+func (x answering) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	return cmp.Or(x.heavyToy.StreamRollup(ctx, objects, task, sink), x.answer(task.Budget))
+}
+
+func TestABacklogThatTakesMemoryAsItUsesItRunsManyJobsAtOnce(t *testing.T) {
+	fits := func(model.Budget) error { return nil }
+	outgrows := func(budget model.Budget) error {
+		if budget.AsUsed {
+			return model.ErrTooLarge
+		}
+		return nil
+	}
+	for name, test := range map[string]struct {
+		grows      bool
+		answer     func(model.Budget) error
+		wideAtEach [2]bool
+	}{
+		"it fits":                  {true, fits, [2]bool{true, true}},
+		"it finds too little":      {true, outgrows, [2]bool{true, false}},
+		"the executor cannot grow": {false, fits, [2]bool{false, false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				first, last := c.backlogWidth(streamingToy{grows: test.grows}, test.answer)
+				t.Log(first, last)
+				c.equal("over two jobs ran at first, and later", [2]bool{first > 2, last > 2}, test.wideAtEach)
 			})
 		})
 	}

@@ -14,12 +14,13 @@ type streamingToy struct {
 	toy
 	// maxRows, unless it is zero, is the most rows that a rollup which may be split can make.
 	maxRows int
+	grows   bool
 	// during, if set, runs within each call.
 	during func(inputs []model.File, budget model.Budget)
 }
 
-func (streamingToy) Abilities() model.Abilities {
-	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true}
+func (x streamingToy) Abilities() model.Abilities {
+	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true, Grows: x.grows}
 }
 
 func (x streamingToy) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {

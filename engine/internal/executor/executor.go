@@ -2,6 +2,7 @@
 package executor
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -34,6 +35,8 @@ type Executor struct {
 	stripedBytes int64
 	// partBytes is reading.Reader.PartBytes. It never changes, since sums remember by number the groups that they have counted.
 	partBytes int64
+	// takenAsUsed is shared by every asUsed.
+	takenAsUsed atomic.Int64
 }
 
 // New returns an executor for the tables of a catalog.
@@ -55,7 +58,7 @@ func (*Executor) Owns(file model.File) bool { return host.Owns(file) }
 // Abilities implements model.Streamer. The files are private since only a writer makes one, from points that it
 // has parsed, and no reading of a stranger's Parquet is both cheap and sure.
 func (*Executor) Abilities() model.Abilities {
-	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true, Private: true}
+	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true, Grows: true, Private: true}
 }
 
 // Key implements model.Executor.

@@ -47,6 +47,9 @@ type rollup struct {
 	// held is the memory of the passes. inTurn is nil until one that is not the last has results.
 	held   model.Reservation
 	inTurn *outputsInTurn
+	reader reading.Reader
+	// affords is nil unless the task takes memory as it uses it.
+	affords func(bytes int64) bool
 }
 
 // rollupPass is the series for which the inputs are read once.
@@ -58,13 +61,12 @@ type rollupPass struct {
 // run writes what is ready, and the missing stripes. With none missing it takes no memory, and so waits for no backlog.
 func (r *rollup) run(ctx context.Context, missing tally.StripeSet) error {
 	if missing != 0 {
-		ahead := min(r.executor.readerFor(r.objects, r.task).Ahead, int64(bytesOf(r.task.Inputs)))
-		held, err := r.executor.resources.Memory(model.RollupMemory).Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead+outputMemory(r.task))
+		release, err := r.reserve(ctx)
 		if err != nil {
 			return err
 		}
-		defer held.Release()
-		r.held, r.passes = held, []rollupPass{{stripes: missing}}
+		defer release()
+		r.passes = []rollupPass{{stripes: missing}}
 	}
 	for len(r.passes) > 0 {
 		if err := r.nextPass(ctx); err != nil {
@@ -77,16 +79,36 @@ func (r *rollup) run(ctx context.Context, missing tally.StripeSet) error {
 	return r.out.writeAll(ctx, r.ready)
 }
 
+// reserve waits for the memory of the passes, or with AsUsed only for that of their first reads.
+func (r *rollup) reserve(ctx context.Context) (release func(), err error) {
+	memory, inputs := r.executor.resources.Memory(model.RollupMemory), int64(bytesOf(r.task.Inputs))
+	r.reader = r.executor.readerFor(r.objects, r.task)
+	ahead := min(r.reader.Ahead, inputs)
+	if !r.task.Budget.AsUsed {
+		r.held, err = memory.Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead+outputMemory(r.task))
+		return func() { r.held.Release() }, err
+	}
+	if r.held, err = memory.Reserve(ctx, r.task.Table, firstSums+min(leastAhead, inputs)); err != nil {
+		return nil, err
+	}
+	used := r.executor.newAsUsed(r.held)
+	r.reader.Ahead, r.affords = leastAhead+used.readAhead(ahead-leastAhead), used.affords
+	return func() {
+		used.end()
+		r.held.Release()
+	}, nil
+}
+
 // nextPass leaves to later passes whatever proves not to fit.
 func (r *rollup) nextPass(ctx context.Context) error {
 	p := r.passes[0]
 	r.passes = r.passes[1:]
 	config := tallyConfig(r.task)
 	config.Striping.Stripes, config.Share, config.EndsOf = model.Stripes(p.stripes), p.share, r.endsOf
-	config.Lease = r.executor.indexes.Lease(r.task)
+	config.Lease, config.Affords = r.executor.indexes.Lease(r.task), r.affords
 	defer config.Lease.Close()
 	s := newSumming(config, r.executor.stripedBytes)
-	err := s.complete(ctx, sumsReader{Reader: r.executor.readerFor(r.objects, r.task)}, r.task.Inputs, p.stripes)
+	err := s.complete(ctx, sumsReader{Reader: r.reader}, r.task.Inputs, p.stripes)
 	kept := p.stripes & s.tally().Kept()
 	if kept != p.stripes {
 		r.passes = append(r.passes, rollupPass{p.stripes &^ kept, p.share})

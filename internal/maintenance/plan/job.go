@@ -14,7 +14,7 @@ type Job struct {
 	Record *logpb.Job
 	// Outputs says for which files keys are to be reserved.
 	Outputs []Place
-	// Budget is for a rollup's call to the executor. Its Memory is charged for any job.
+	// Budget is for a rollup's call to the executor. Its Memory is charged for any job, unless it is AsUsed.
 	Budget model.Budget
 	// Fold, if set, has summed the rollup's window. The job may be opened early, and reads from NotBefore on.
 	Fold      Fold
@@ -34,7 +34,8 @@ type Job struct {
 
 	kind *kind
 	lane string
-	// charged is what it holds of its pool: the memory of its Budget, and that of the files which it drops.
+	// charged is what it holds of its pool: the memory of its Budget, and that of the files which it drops. With
+	// AsUsed it is only the least that the job needs.
 	charged int64
 	// began is when it was offered, and suspect is that of its lane then.
 	began   time.Duration
@@ -91,6 +92,12 @@ func (p Pool) MemoryFor(bytes uint64) int64 {
 	return min(leastMemory+expansion*int64(min(bytes, uint64(p))), p.jobMemory())
 }
 
+// leastFor returns what a job that takes memory as it uses it needs from the start, which is for its first reads.
+func (p Pool) leastFor(bytes uint64) int64 {
+	const firstReads = 8 << 20
+	return min(leastMemory+int64(min(bytes, firstReads)), p.jobMemory())
+}
+
 // share is what some running jobs hold.
 type share struct {
 	jobs   int
@@ -114,7 +121,9 @@ type pool struct {
 
 // admit takes a job's share, unless that is too much for a lane that has so many running.
 func (p *pool) admit(job *Job, running, maxOpen int, memory Pool) bool {
-	job.charged = max(job.Budget.Memory, min(job.Budget.Memory+droppedFileBytes*int64(len(job.Drop)), memory.jobMemory()))
+	if !job.Budget.AsUsed {
+		job.charged = max(job.Budget.Memory, min(job.Budget.Memory+droppedFileBytes*int64(len(job.Drop)), memory.jobMemory()))
+	}
 	all := p.all.with(job)
 	switch {
 	case job.suspect && p.suspects.with(job).overHalf(maxOpen, memory):

@@ -233,17 +233,24 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 	if memory >= r.memory.windowMemory() && !long {
 		files = r.memory.outputsInPasses(bytes)
 	}
+	// A backlog takes memory as it uses it, until one of its jobs has found too little.
+	asUsed := !r.live && r.lesson == lesson{} && r.executor.Abilities().Grows
+	if asUsed {
+		memory, job.charged = r.memory.jobMemory(), r.memory.leastFor(bytes)
+	}
 	job.setBudget(r.rollup.Into, memory, files)
 	most := r.memory.windowMemory()
 	if long {
 		most = r.memory.jobMemory()
 	}
-	cramped := job.Budget.Memory < most
-	job.Budget.Provisional, job.Budget.Splittable = cramped, cramped || long || stripesIn(series) > 1
+	cramped := asUsed || job.Budget.Memory < most
+	job.Budget.AsUsed, job.Budget.Provisional, job.Budget.Splittable = asUsed, cramped, cramped || long || stripesIn(series) > 1
 	lane, mayName := r.rollupLane, r.nameRoom > 0
 	job.ended = func(outcome Outcome, now time.Duration) {
 		if outcome == TooLarge {
 			lane.lesson.until = now + lessonLife
+		}
+		if outcome == TooLarge && !asUsed {
 			lane.lesson.outgrew(job.Budget.Memory, most)
 		}
 		switch tooLarge := outcome == TooLarge && !cramped; {
