@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 )
@@ -35,4 +36,20 @@ func EachAtMost[T any](runtime Runtime, items []T, width int, do func(int, T) er
 		return *err
 	}
 	return nil
+}
+
+// All runs some tasks at once, and waits for them. The first that fails ends the context of the others, and gives the error.
+func All(ctx context.Context, runtime Runtime, tasks []func(context.Context) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	group := runtime.NewGroup()
+	for _, task := range tasks {
+		group.Go(func() {
+			if err := task(ctx); err != nil {
+				fail(err)
+			}
+		})
+	}
+	group.Wait()
+	return context.Cause(ctx)
 }

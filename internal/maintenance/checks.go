@@ -45,6 +45,32 @@ func (w *Runner) newChecker(progress *progress) *checker {
 	return c
 }
 
+// passing returns a follower's checks. Each request must succeed so often, and tells how that went.
+func (c *checker) passing(n needs, wanted int, went func(tally)) (checks []task) {
+	for _, r := range n.requests {
+		checks = append(checks, func(ctx context.Context) error {
+			got, err := r.repeat(ctx, c.Runtime, wanted)
+			went(got)
+			return err
+		})
+	}
+	for _, t := range n.tasks {
+		checks = append(checks, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
+	}
+	return checks
+}
+
+// matching returns the leader's checks. One that fails loses the match.
+func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
+	for _, r := range n.requests {
+		checks = append(checks, func(ctx context.Context) error { return r.match(ctx, c.Runtime, pass) })
+	}
+	for _, t := range n.tasks {
+		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t) })
+	}
+	return checks
+}
+
 // A request is a check that may fail by chance, so writers are compared over many runs of it.
 type request func(ctx context.Context, run int) error
 
@@ -71,6 +97,8 @@ func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int
 	}
 	return got, nil
 }
+
+var errOutdone = errors.New("a follower does better")
 
 // match returns errOutdone if the request fails so much more often than it did in a pass that luck cannot explain it.
 func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.Pass) error {
@@ -138,7 +166,7 @@ func (t tally) fit() float64 {
 }
 
 // A task is a check of several steps, which one success passes.
-type task func(context.Context) error
+type task = func(context.Context) error
 
 // errNoEvidence marks the failure of a task that has not got as far as what it is to show.
 var errNoEvidence = errors.New("the check could not be made")
@@ -173,34 +201,4 @@ func (c *checker) match(ctx context.Context, t task) (err error) {
 		}
 	}
 	return err
-}
-
-// checks run side by side, until one fails.
-type checks struct {
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	group machine.Group
-}
-
-func newChecks(ctx context.Context, runtime machine.Runtime) checks {
-	ctx, fail := context.WithCancelCause(ctx)
-	return checks{ctx, fail, runtime.NewGroup()}
-}
-
-func (c checks) start(check func(context.Context) error) {
-	if c.ctx.Err() != nil {
-		return
-	}
-	c.group.Go(func() {
-		if err := check(c.ctx); err != nil {
-			c.fail(err)
-		}
-	})
-}
-
-// firstFailure waits for all checks to end.
-func (c checks) firstFailure() error {
-	defer c.fail(nil)
-	c.group.Wait()
-	return context.Cause(c.ctx)
 }

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -144,43 +145,31 @@ func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 	if err != nil {
 		return lead.Pass{}, err
 	}
-	began, gate := runtime.Now(), c.gateNeeds(view)
-	checks := newChecks(ctx, runtime)
-	for _, r := range gate.requests {
-		checks.start(func(ctx context.Context) error {
-			_, err := r.repeat(ctx, runtime, 1)
-			return err
-		})
-	}
-	checks.start(func(ctx context.Context) error { return c.unlessStalled(ctx, c.probe) })
-	if u.name == theGate { // Its trials follow each other closely, so one that fails must cost little.
-		checks.group.Wait()
-	}
-	tallies := make([]tally, len(work.requests)+1)
-	tallies[len(work.requests)].succeeded = passingRuns // for work that needs no request
-	for i, r := range work.requests {
-		checks.start(func(ctx context.Context) (err error) {
-			tallies[i], err = r.repeat(ctx, runtime, passingRuns)
-			return err
-		})
-	}
-	for _, t := range work.tasks {
-		checks.start(func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
-	}
-	if err := checks.firstFailure(); err != nil {
+	began, worst := runtime.Now(), tally{succeeded: passingRuns}
+	var mu sync.Mutex
+	// The leader is held only to the request that went worst, since that one may be as hard for every writer.
+	checks := c.passing(work, passingRuns, func(got tally) {
+		mu.Lock()
+		defer mu.Unlock()
+		if got.share() < worst.share() {
+			worst = got
+		}
+	})
+	gate := c.passing(c.gateNeeds(view), 1, func(tally) {})
+	if u.name != theGate {
+		checks = append(gate, checks...)
+	} else if err := machine.All(ctx, runtime, gate); err != nil { // Its trials follow each other closely, so one that fails must cost little.
 		return lead.Pass{}, err
 	}
-	// The leader is held only to the request that went worst, since that one may be as hard for every writer.
-	worst := slices.MinFunc(tallies, func(a, b tally) int { return cmp.Compare(a.share(), b.share()) })
+	if err := machine.All(ctx, runtime, checks); err != nil {
+		return lead.Pass{}, err
+	}
 	return lead.Pass{Work: u.exactly(), Succeeded: worst.succeeded, Failed: worst.failed, Took: runtime.Now().Sub(began)}, nil
 }
 
-// errOutdone ends a match that the leader has lost.
-var errOutdone = errors.New("a follower does better")
-
 // Match reports whether this leader has what a follower has shown by its pass.
 func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
-	runtime, view, leading := w.deps.Runtime, w.deps.Replica.View(), w.leading.Load()
+	view, leading := w.deps.Replica.View(), w.leading.Load()
 	all := append(undoneWork(view), undone{name: theGate})
 	i := slices.IndexFunc(all, func(u undone) bool { return u.exactly() == pass.Work })
 	if i < 0 || leading == nil {
@@ -191,14 +180,7 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	if err != nil {
 		return false, nil //nolint:nilerr // It cannot read files that the follower can.
 	}
-	checks := newChecks(ctx, runtime)
-	for _, r := range work.requests {
-		checks.start(func(ctx context.Context) error { return r.match(ctx, runtime, pass) })
-	}
-	for _, t := range work.tasks {
-		checks.start(func(ctx context.Context) error { return c.match(ctx, t) })
-	}
-	if err := checks.firstFailure(); err != nil {
+	if err := machine.All(ctx, w.deps.Runtime, c.matching(work, pass)); err != nil {
 		return ctx.Err() != nil, onlyUnfit(err)
 	}
 	if job := all[i].job; job != nil && stalledFirst(view, job) { // The executor answers, so a call that is still silent is lost.
