@@ -104,6 +104,7 @@ var errOutdone = errors.New("a follower does better")
 func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.Pass) error {
 	var mu sync.Mutex
 	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
+	denied := 0 // A pass has no denial, so these are weighed by themselves too. Among failures by chance they would take long to show.
 	asGood := func() bool {
 		mu.Lock()
 		defer mu.Unlock()
@@ -117,13 +118,15 @@ func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.P
 				err := r.within(ctx, runtime, stallAfter+pass.Took, round*beyondLuck+i)
 				mu.Lock()
 				defer mu.Unlock()
-				own.count(err)
+				if own.count(err); errors.Is(err, bucket.ErrDenied) {
+					denied++
+				}
 			})
 			_ = runtime.Sleep(ctx, runSpacing) // The loop sees ctx end.
 		}
 		if runs.Wait(); asGood() {
 			break
-		} else if own.worseThan(theirs) {
+		} else if own.worseThan(theirs) || (tally{own.succeeded, denied}).worseThan(tally{succeeded: theirs.succeeded}) {
 			return errOutdone
 		}
 	}

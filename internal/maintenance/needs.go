@@ -59,8 +59,10 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		return needs{tasks: []task{c.uploadLong}}, nil
 	}
 	job := u.job
-	for _, key := range job.Outputs[:min(len(job.Outputs), 2)] { // The first two show both of a checkpoint's folders.
-		n.requests = append(n.requests, c.offerBeside(key))
+	for i, key := range job.Outputs[:min(len(job.Outputs), 2)] {
+		if i == 0 || job.Kind == jobs.Checkpoint { // That has two folders.
+			n.requests = append(n.requests, c.offerBeside(key))
+		}
 	}
 	switch job.Kind {
 	case jobs.Rollup, jobs.Delete:
