@@ -30,7 +30,7 @@ func badLines() []badRequest {
 		{"bad timestamp", write, good + "wind power=1 yesterday\n", "line 2"},
 		{"open quote", write, good + "wind note=\"unfinished\n", "line 2"},
 		{"unknown precision", write + "&precision=fortnight", good, "precision"},
-		{"oversized body", write, strings.Repeat(good, 80<<20/len(good)), "large"},
+		{"oversized body", write, strings.Repeat(good, 257<<20/len(good)), "over 256 MiB"},
 	}
 }
 

@@ -105,7 +105,7 @@ func (s server) writeTo(parameters string, lines ...string) {
 	}
 }
 
-var busy = regexp.MustCompile("too busy to start|is overloaded|more files to upload than the bucket takes")
+var busy = regexp.MustCompile("too busy to start|is overloaded|as many points as it can save|more files to upload than the bucket takes")
 
 // offer sends a write again while the server is busy, as a client does. Any other failure is returned.
 func (s server) offer(path, body string) (r reply) {
