@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/influxdata/influxql"
+
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -123,9 +125,17 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 				steps := []time.Duration{90 * time.Second, 10 * time.Minute, time.Hour, 6 * time.Hour}
 				p := panel{d.oneOf(slices.Sorted(maps.Keys(modelFunctions))...), edges[0], edges[1], steps[d.IntN(len(steps))]}
 				got := c.ask(p.String())
-				if p.step%narrowest(p.from) != 0 || p.function == "median" && p.from.Before(rawFrom) {
+				asked, stated, unfit := p, "", p.step%narrowest(p.from) != 0
+				switch {
+				case p.function == "median" && p.from.Before(rawFrom):
+					p.from, stated = rawFrom, "the answer is for time >= "
+				case unfit && p.function != "count" && p.function != "sum":
+					p.step = narrowest(p.from)
+					stated = "the answer is for steps of " + influxql.FormatDuration(p.step)
+				}
+				if unfit && stated == "" || p.until.Before(p.from) {
 					if !strings.Contains(got.Error, "turbines_") {
-						t.Errorf("%s\ngot %.200s, want a refusal that names a rollup", p, spell(got))
+						t.Errorf("%s\ngot %.200s, want a refusal that names a rollup", asked, spell(got))
 					}
 					continue
 				}
@@ -136,18 +146,22 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 				if splits(p.until) {
 					rest.until = p.until.Truncate(p.step)
 				}
-				if rest != p && rest.of(readings).Series == nil && strings.Contains(got.Error, "cuts the window") {
+				if rest.of(readings).Series == nil && (rest != p && strings.Contains(got.Error, "cuts the window") || p != asked && strings.Contains(got.Error, "turbines_")) {
 					continue
 				}
-				if wrong := difference(got, rest.of(readings)); wrong != "" || (rest != p) != (len(got.Messages) > 0) {
-					t.Errorf("%s\n%s %v", p, wrong, got.Messages)
+				messages := fmt.Sprint(got.Messages)
+				warns := strings.Contains(messages, stated) && (rest != p) == strings.Contains(messages, "left out") && (rest != asked) == (len(got.Messages) > 0)
+				if wrong := difference(got, rest.of(readings)); wrong != "" || !warns {
+					t.Errorf("%s\n%s %v", asked, wrong, got.Messages)
 				}
 			}
-			for _, columns := range []string{"integral(power)", "power", "count(distinct(state))"} {
+			for _, columns := range []string{"integral(power)", "cumulative_sum(power)", "count(distinct(state))"} {
 				c.refuses("SELECT "+columns+" FROM turbines", "turbines_")
 			}
 			c.refuses("SELECT mean(power) FROM turbines WHERE wind > 3", "turbines_")
-			c.refuses("SELECT power FROM turbines LIMIT 1", "turbines_")
+			c.refuses(fmt.Sprintf("SELECT power FROM turbines WHERE time < %ds LIMIT 1", rawFrom.Unix()), "turbines_")
+			raw := slices.IndexFunc(readings, func(r reading) bool { return !r.at.Before(rawFrom) })
+			c.answers("SELECT power FROM turbines LIMIT 1", fmt.Sprintf("turbines [%d %v]", readings[raw].at.UnixMilli(), readings[raw].power))
 			highest := slices.MaxFunc(readings, func(a, b reading) int { return cmp.Compare(a.power, b.power) })
 			c.answers("SELECT max(power) FROM turbines", fmt.Sprintf("turbines [%d %v]", highest.at.Truncate(narrowest(highest.at)).UnixMilli(), highest.power))
 			latest := readings[len(readings)-1]

@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -37,6 +38,9 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 		slice := r.narrowed(selector, maps.Clone(lacking))
 		slice.Span = span
 		found, err := s.snapshot.Points(ctx, slice)
+		if model.ReasonOf(err) == query.Expired { // The refusal of the whole range says where its points begin.
+			return cmp.Or(s.snapshot.CheckUnexpired(ctx, selector), err)
+		}
 		if err != nil {
 			return err
 		}

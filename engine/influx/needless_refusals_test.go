@@ -2,6 +2,7 @@ package influx_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -29,7 +30,10 @@ func TestEachFieldNeedsOnlyItsOwnEnds(t *testing.T) {
 func TestTheLatestRowsReachBackToTheEdgeOfExpiry(t *testing.T) {
 	c := expiredByHour(t, "wind alarm=1 0", fmt.Sprint("wind alarm=2 ", hour(100).UnixMilli()))
 	c.answers("SELECT alarm FROM wind ORDER BY time DESC LIMIT 1", "wind [360000000 2]")
-	c.refuses("SELECT alarm FROM wind ORDER BY time DESC LIMIT 2", "have expired")
+	got := c.ask("SELECT alarm FROM wind ORDER BY time DESC LIMIT 2")
+	if spell(got) != "wind [360000000 2]" || !strings.Contains(fmt.Sprint(got.Messages), "the answer is for time >= '1970-01-05T00:00:00Z'") {
+		t.Errorf("with too few rows left it got %s, and %v", spell(got), got.Messages)
+	}
 }
 
 func TestNoSeriesIsRefusedForTheExpiredPointsOfOthers(t *testing.T) {

@@ -22,10 +22,11 @@ func (p *plan) isDivisible(ascending, takesTurns bool) bool {
 	if p.nested || testsRows || p.rows != (page{}) || p.series != (page{}) || !oneSeries && !takesTurns {
 		return false
 	}
-	if p.fill == influxql.PreviousFill || p.fill == influxql.LinearFill {
-		return false
-	}
-	return len(p.calls) == 0 || ascending && p.step.Every > 0 && !p.hasShape(comparing, accumulating, integrating, forecasting)
+	return p.hasRowsOfTheirOwnTime() && (ascending || len(p.calls) == 0)
+}
+
+func (p *plan) fillsFromNeighbours() bool {
+	return p.fill == influxql.PreviousFill || p.fill == influxql.LinearFill
 }
 
 // answerInParts gives the rows of a plan that has proved too large to read at once.

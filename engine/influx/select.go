@@ -29,6 +29,10 @@ type selection struct {
 	divisible bool
 	load      float64
 	presence  *presence
+	// moved is the refusal of the range and the step that were asked for, if others are answered.
+	moved error
+	// described is set once the answer has begun.
+	described bool
 	// seed lets sample pick the same points in each pass.
 	seed uint64
 }
@@ -57,7 +61,7 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 	if err != nil {
 		return err
 	}
-	return sel.answer(ctx, p, layout{
+	return sel.answerNearest(ctx, p, layout{
 		timeColumn: p.timeColumn, zone: cmp.Or(statement.Location, time.UTC),
 		columns: p.columnNames, tags: p.tags, namesTables: mayNameSeveral(statement.Sources),
 	})

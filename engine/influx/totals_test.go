@@ -33,6 +33,7 @@ func TestEachTotalOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 		}
 	}
 	c.write(lines...)
+	c.write(strings.ReplaceAll(strings.Join(lines, "\n"), "m,k", "kept,k"))
 	values := func(result client.InfluxResult) string { // A rollup does not record the time of a min or a max.
 		for _, series := range result.Series {
 			for _, row := range series.Values {
@@ -51,7 +52,13 @@ func TestEachTotalOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 	c.expire("m", hour(72), hour(48))
 	refused := 0
 	for statement, want := range before {
-		if got := c.ask(statement); strings.Contains(got.Error, "expired") {
+		got := c.ask(statement)
+		if bounds := statedRange.FindAllString(fmt.Sprint(got.Messages), -1); bounds != nil { // It counts as refused, and must be right for the range that it states.
+			refused++
+			stated := strings.Replace(statement, "FROM m WHERE ", "FROM kept WHERE "+strings.Join(bounds, " AND ")+" AND ", 1)
+			want = strings.ReplaceAll(values(c.ask(stated)), "kept", "m")
+		}
+		if strings.Contains(got.Error, "expired") {
 			refused++
 		} else if values(got) != want {
 			t.Errorf("%s\n got %s\nwant %s", statement, spell(got), want)

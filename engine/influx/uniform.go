@@ -211,12 +211,16 @@ func (s *selection) giveUniformly(p *plan, l layout, schema names.Schema, pass f
 	if s.cut != nil {
 		s.out.warn("rows at an end of the range are left out, because " + s.cut.Error())
 	}
+	s.described = true
 	if err := s.out.describe(l); err != nil {
 		return err
 	}
 	answer := &answerSink{rowSink: out}
-	if err := pass(answer); err != nil || s.cut == nil || answer.hasRows {
+	switch err := pass(answer); {
+	case err != nil || answer.hasRows:
 		return err
+	case s.cut != nil:
+		return s.cut
 	}
-	return s.cut
+	return s.moved // No row would show what was left out.
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -18,9 +19,11 @@ func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
 	if endless := lacking.intersect(tiers[0].Endless); len(endless) > 0 {
 		return model.Refuse(Expired, "table %q holds windows %v: %s", tiers[0].Table, endless, noEnds)
 	}
+	last := lacking[len(lacking)-1].Max
 	for i, parts := range sufficient(tiers) {
 		if needed := lacking.intersect(parts); len(needed) > 0 {
-			refusal, lacking = q.refuseUnfit(needed, tiers[i]), lacking.minus(needed)
+			refusal = &Unfit{error: q.refuseUnfit(needed, tiers[i]), NeedsPoints: q.Points, Grain: tiers[i].Grain, Last: last}
+			lacking = lacking.minus(needed)
 		}
 	}
 	for _, t := range tiers[1:] {
@@ -39,6 +42,17 @@ func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
 	}
 	return refusal
 }
+
+// Unfit refuses a query that needs single points, or finer windows than are left of them.
+type Unfit struct {
+	error
+	NeedsPoints bool
+	// Grain is the widest of the windows that are in its way, and Last the last instant that has no answer.
+	Grain time.Duration
+	Last  int64
+}
+
+func (u *Unfit) Unwrap() error { return u.error }
 
 func (q Query) refuseUnfit(windows spanSet, t Tier) error {
 	advice := "use a step that is a multiple of " + t.Grain.String() + ", with an offset and a time zone that cut no window"

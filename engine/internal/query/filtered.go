@@ -65,7 +65,7 @@ func (s *sifter) sift(ctx context.Context, selector *Selector, one SeriesPoints)
 
 // aggregateFiltered reads only the raw table, since a window cannot be tested.
 func (s *Snapshot) aggregateFiltered(ctx context.Context, selector Selector, how Aggregation) ([]Group, error) {
-	if err := s.checkUnexpired(ctx, selector); err != nil {
+	if err := s.CheckUnexpired(ctx, selector); err != nil {
 		return nil, err
 	}
 	how.GroupBy = slices.Compact(slices.Sorted(slices.Values(how.GroupBy)))

@@ -19,6 +19,9 @@ type Leg = planner.Leg
 // Cut refuses a range that cuts a window whose raw points have expired.
 type Cut = planner.Cut
 
+// Unfit refuses a query that needs more detail than is left of its expired points.
+type Unfit = planner.Unfit
+
 // plan returns legs that count just the selected points, together with some rows from windows that the span cuts. Where the catalog
 // cannot show that, it asks the files before it refuses. For only last values, the legs may also count points from before the span.
 func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) (legs []Leg, clipped []*partial, err error) {

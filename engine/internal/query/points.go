@@ -30,7 +30,7 @@ func (s *Snapshot) Points(ctx context.Context, selector Selector) ([]SeriesPoint
 
 // PointsOfPart is Points for one of some Parts. It also returns the part's load, and gives up on a divisible one that has too many.
 func (s *Snapshot) PointsOfPart(ctx context.Context, selector Selector, divisible bool) (found []SeriesPoints, load float64, err error) {
-	if err := s.checkUnexpired(ctx, selector); err != nil {
+	if err := s.CheckUnexpired(ctx, selector); err != nil {
 		return nil, 0, err
 	}
 	err = s.readTable(ctx, selector.Table, selector.within(selector.Span), func(ctx context.Context, l listed) (err error) {
@@ -60,8 +60,8 @@ func refuseWindows(table string) error {
 	return model.Refuse(Expired, "table %q holds the windows of a rollup, %s", table, noPoints)
 }
 
-// checkUnexpired refuses a selector some of whose points remain only in a rollup.
-func (s *Snapshot) checkUnexpired(ctx context.Context, selector Selector) error {
+// CheckUnexpired refuses a selector some of whose points remain only in a rollup.
+func (s *Snapshot) CheckUnexpired(ctx context.Context, selector Selector) error {
 	if source := s.state.Lineage(selector.Table).Source; source != "" {
 		return model.Refuse(Expired, "table %q is a rollup of %q, %s", selector.Table, source, noPoints)
 	}
