@@ -6,6 +6,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -168,12 +169,18 @@ func mostStepsBack(fields influxql.Fields) (most int) {
 }
 
 // reachBack widens a span by some steps, at the end at which its rows begin.
-func reachBack(span model.Span, every time.Duration, steps int, ascending bool) model.Span {
+func reachBack(span model.Span, step query.Step, steps int, ascending bool) model.Span {
+	every, byCalendar := int64(step.Every), step.Months() > 0
 	for range steps {
-		if ascending {
-			span.Min = max(span.Min, math.MinInt64+int64(every)) - int64(every)
-		} else {
-			span.Max = min(span.Max, math.MaxInt64-int64(every)) + int64(every)
+		switch {
+		case ascending && byCalendar:
+			span.Min = step.Of(max(step.Of(span.Min).Min, math.MinInt64+1) - 1).Min
+		case byCalendar:
+			span.Max = step.Of(min(step.Of(span.Max).Max, math.MaxInt64-1) + 1).Max
+		case ascending:
+			span.Min = max(span.Min, math.MinInt64+every) - every
+		default:
+			span.Max = min(span.Max, math.MaxInt64-every) + every
 		}
 	}
 	return span

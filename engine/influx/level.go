@@ -19,7 +19,8 @@ type level struct {
 	// depth is zero for the outermost statement.
 	depth int
 	// span is its own time range, and reach covers all that it or a subquery may read.
-	span, reach model.Span
+	span, reach    model.Span
+	movesWithClock bool
 	// condition is without the time range, and tested has the names in it.
 	condition influxql.Expr
 	tested    []string
@@ -72,7 +73,7 @@ func (s *selection) levelOf(ctx context.Context, statement *influxql.SelectState
 		return nil, invalid(err)
 	}
 	l.named = union(l.tested, namesIn(fields))
-	l.reach = reachBack(overlap(l.reach, l.span), l.step.Every, mostStepsBack(fields), s.ascending)
+	l.reach = reachBack(overlap(l.reach, l.span), l.step, mostStepsBack(fields), s.ascending)
 	if err := s.addSources(ctx, l, statement.Sources); err != nil {
 		return nil, err
 	}
@@ -82,7 +83,10 @@ func (s *selection) levelOf(ctx context.Context, statement *influxql.SelectState
 	if err := s.addTags(l, statement.Dimensions); err != nil {
 		return nil, err
 	}
-	return l, s.addColumns(l, fields, statement.HasDimensionWildcard())
+	if err := s.addColumns(l, fields, statement.HasDimensionWildcard()); err != nil {
+		return nil, err
+	}
+	return l, l.checkCalendar(statement.Dimensions)
 }
 
 // takeTimes sets the time range and the step, and keeps the rest of the condition.
@@ -93,6 +97,10 @@ func (l *level) takeTimes(statement *influxql.SelectStatement, now time.Time) (e
 		return err
 	}
 	l.tested = namesIn(l.condition)
+	influxql.WalkFunc(statement.Condition, func(n influxql.Node) {
+		c, isCall := n.(*influxql.Call)
+		l.movesWithClock = l.movesWithClock || isCall && c.Name == "now"
+	})
 	for _, d := range statement.Dimensions {
 		d.Expr = influxql.Reduce(d.Expr, clock)
 	}

@@ -56,7 +56,13 @@ func (p *plan) hasRowsOfTheirOwnTime() bool {
 	return !p.fillsFromNeighbours() && (len(p.calls) == 0 || p.step.Every > 0 && !p.hasShape(comparing, accumulating, integrating, forecasting))
 }
 
+// keepWholeWindows takes the cut windows off a range. Any total but a mean is refused just if those might hold its value,
+// so that goes only for a range whose ends nobody has chosen to the instant.
 func (l *level) keepWholeWindows(cut *query.Cut, now time.Time) bool {
+	onlyMeans := !slices.ContainsFunc(l.calls, func(c call) bool { return c.Name != "mean" })
+	if !l.movesWithClock && (!onlyMeans || l.span.Max == math.MaxInt64) {
+		return false
+	}
 	width := func(span model.Span) float64 { return float64(min(span.Max, now.UnixNano())) - float64(span.Min) }
 	kept := overlap(l.span, cut.Between)
 	if kept.Min > kept.Max || l.span.Min == math.MinInt64 || width(kept) < (1-mostLost)*width(l.span) {
@@ -67,7 +73,7 @@ func (l *level) keepWholeWindows(cut *query.Cut, now time.Time) bool {
 }
 
 func (l *level) widenStep(window time.Duration) bool {
-	if l.step.Every%window == 0 || l.step.Every+window > maxStep {
+	if l.step.Months() > 0 || l.step.Every%window == 0 || l.step.Every+window > maxStep {
 		return false
 	}
 	l.step.Every = l.step.Every.Truncate(window) + window

@@ -14,7 +14,7 @@ import (
 // and passing each value through its streams would be most of the cost of a refreshed panel.
 
 func (p *plan) isPlain() bool {
-	if len(p.reads) != 1 || p.step.Location != nil || len(p.refs) > 0 || p.fill > influxql.NoFill || p.rows != (page{}) || p.fillsNulls() && p.own.span.Min < 0 {
+	if len(p.reads) != 1 || p.step.Location != nil || p.step.Months() > 0 || len(p.refs) > 0 || p.fill > influxql.NoFill || p.rows != (page{}) || p.fillsNulls() && p.own.span.Min < 0 {
 		return false
 	}
 	in := p.inputs[0][0]

@@ -101,7 +101,7 @@ func (s *selection) planOf(l *level, asked scope) (*plan, error) {
 
 // spanOf returns the span of the values that a rate some steps further out is given.
 func (p *plan) spanOf(stepsBack int, ascending bool) model.Span {
-	return overlap(p.bounds, reachBack(p.own.span, p.step.Every, stepsBack, ascending))
+	return overlap(p.bounds, reachBack(p.own.span, p.step, stepsBack, ascending))
 }
 
 // stepOf returns the step in which a point counts. A subquery's first row may be timed before the range, at the start

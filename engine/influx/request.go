@@ -125,9 +125,7 @@ func parseStatements(text, parameters string, a allowance) (_ influxql.Statement
 	if err := a.admit(text, values); err != nil {
 		return nil, err
 	}
-	parser := influxql.NewParser(strings.NewReader(text))
-	parser.SetParams(values)
-	parsed, err := parser.ParseQuery()
+	parsed, err := parseWithCalendar(text, values)
 	switch {
 	case err != nil:
 		return nil, model.Refuse(model.Invalid, "error parsing query: %v", err)

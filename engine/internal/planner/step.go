@@ -11,7 +11,7 @@ import (
 
 // Step divides time into the rows of an answer. The zero value is one step for all time.
 type Step struct {
-	// Steps begin at multiples of Every, plus Offset.
+	// Steps begin at multiples of Every, plus Offset. If it is a multiple of Month, they follow the calendar.
 	Every, Offset time.Duration
 	// Location, if set, counts those multiples in local time, so that a day follows a change of the clocks.
 	Location *time.Location
@@ -21,6 +21,9 @@ type Step struct {
 func (s Step) Of(at int64) model.Span {
 	if s.Every == 0 {
 		return model.AllTime()
+	}
+	if s.Months() > 0 {
+		return s.monthsOf(at)
 	}
 	step := s.inZoneOf(at)
 	if s.Location == nil {
@@ -89,6 +92,9 @@ func (s Step) Changes(span model.Span) iter.Seq[int64] {
 func (s Step) fitting(window time.Duration, span model.Span) (parts spanSet) {
 	if s.Every == 0 {
 		return spanSet{span}
+	}
+	if s.Months() > 0 { // A month begins where a day does.
+		s.Every = day
 	}
 	if s.Every%window != 0 {
 		return nil

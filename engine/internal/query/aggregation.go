@@ -15,6 +15,9 @@ import (
 // Step divides time into the rows of an answer.
 type Step = planner.Step
 
+// Month stands for one of the calendar in a Step.
+const Month = planner.Month
+
 // Needs says which parts of a Row a query uses. The others may be incomplete.
 type Needs uint8
 
