@@ -48,6 +48,9 @@ type Config struct {
 	Bucket string
 	// S3Endpoint is the URL of a store other than Amazon S3.
 	S3Endpoint string
+	// BucketQuota is how many bytes the store lets Bucket hold, if it has such a limit. Objects.Upload then fails from nine
+	// tenths of it on, so that retention can still make room. A writer lists the bucket to find out.
+	BucketQuota int64
 	// Credentials is the directory that `keelson init` made for Role. It turns on TLS and access
 	// control, and is read again when it changes.
 	Credentials string
@@ -113,6 +116,8 @@ func (c Config) validate() error {
 		return errors.New("no data directory is given")
 	case c.Cores < 0:
 		return errors.New("the number of cores cannot be negative")
+	case c.BucketQuota < 0:
+		return errors.New("the bucket's quota cannot be negative")
 	case c.Memory != 0 && c.Memory < budget.LeastMemory:
 		return fmt.Errorf("a node needs at least %d MiB of memory, and is given %d bytes", budget.LeastMemory>>20, c.Memory)
 	case c.DeleteGrace < 0 || c.IDHorizon < 0:

@@ -25,6 +25,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/quota"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,6 +38,7 @@ type Node struct {
 	listener  net.Listener
 	store     *bucket.S3
 	transfers transfer.Store
+	quota     quota.Meter
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service
@@ -102,6 +104,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
+	n.quota.Quota = c.BucketQuota
 	n.service = service.New(service.Config{
 		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Applied: n.consensus.Applied, Pager: n.consensus.Pager(), Objects: n.Objects(),
 		Certify: n.consensus.Certify,
@@ -114,7 +117,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), SurveyBucket: n.transfers.As(transfer.Query),
-		Traffic: traffic{n.store, n.transfers}, Credentials: credentials, Logger: c.Logger,
+		Traffic: traffic{n.store, n.transfers, &n.quota}, Credentials: credentials, Logger: c.Logger,
 		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))
@@ -162,6 +165,10 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 				return nil
 			})
 		}
+		group.Go(func() error {
+			n.quota.Run(ctx, machine.System(), n.transfers.As(transfer.Maintenance).For("quota"))
+			return nil
+		})
 		group.Go(func() error {
 			discovery.KeepTryingLedger(member, machine.System(), n.transfers.Once(), n.config.Name, n.replica.Roster)
 			return nil

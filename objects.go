@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/quota"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
@@ -20,11 +21,12 @@ type Objects struct {
 	reads, uploads transfer.Store
 	confirmEpoch   func(context.Context) error
 	suspectBucket  func()
+	quota          *quota.Meter
 }
 
 // Objects returns the node's access to the bucket.
 func (n *Node) Objects() Objects {
-	return Objects{n.transfers.As(transfer.Query), n.transfers.As(transfer.Ingest), n.consensus.ConfirmEpoch, n.consensus.SuspectBucket}
+	return Objects{n.transfers.As(transfer.Query), n.transfers.As(transfer.Ingest), n.consensus.ConfirmEpoch, n.consensus.SuspectBucket, &n.quota}
 }
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone. An empty object counts as gone,
@@ -65,6 +67,9 @@ func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if _, err := model.KeyID(key); err != nil {
 		return err
 	}
+	if err := o.quota.Full(); err != nil {
+		return err
+	}
 	if err := o.confirmEpoch(ctx); err != nil {
 		return err
 	}
@@ -87,9 +92,11 @@ func UploadsAtOnce() int { return transfer.AtOnce(bucket.Connections()) }
 type traffic struct {
 	store *bucket.S3
 	queue transfer.Store
+	quota *quota.Meter
 }
 
 func (t traffic) Failure() error     { return t.store.Failure() }
+func (t traffic) Full() error        { return t.quota.Full() }
 func (t traffic) Throttling() string { return t.queue.Throttling() }
 
 func (t traffic) Collectors() []prometheus.Collector {

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -60,6 +61,31 @@ func TestRetentionGoesOnInAFullBucket(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestRetentionMakesRoomUnderAStatedQuota(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const quota = 8 << 20
+	c := start(t, local.Config{Writers: 3, Flags: []string{"--bucket-quota", "8MiB", "--delete-grace", "1s"}})
+	post := func(ctx context.Context, at time.Time, bytes int) error {
+		var lines []byte
+		for len(lines) < bytes {
+			lines = fmt.Appendf(lines, "wind note=%q %d\n", rand.Text(), at.UnixNano()+int64(len(lines)))
+		}
+		return c.postLines(ctx, c.leader(), string(lines))
+	}
+	var month time.Duration
+	c.eventually("points are refused", func(ctx context.Context) error {
+		month++ // Each write has its own, so none is merged.
+		if err := post(ctx, hoursAgo(month*32*24), quota/8); err == nil || !strings.Contains(err.Error(), "quota") {
+			return fmt.Errorf("a write got %w", err)
+		}
+		return c.try("status").is(3, "No point is written")
+	})
+	c.keelson("policy", "retention", "wind", "10d", "--yes")
+	c.eventually("points are saved again", func(ctx context.Context) error { return post(ctx, time.Now(), 1) })
+	c.eventually("status is green", func(context.Context) error { return c.try("status").is(0) })
 }
 
 func TestTheRunbookLeadsOutOfAFullBucket(t *testing.T) {

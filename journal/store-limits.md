@@ -20,6 +20,12 @@ It was weighed once more after the undo's deadline had become a promise, and tha
 A full bucket takes no segment. In one history the shorter retention was meant, and the objects must go. In the other it was a slip, the quota is raised a day later, and the undo must find them. The writers see the same in both.
 Only a new kind of order, which gives up its undo and the fence against a restore, could tell them apart. Nothing was built.
 
+### A stated quota
+
+With `--bucket-quota` the bucket never fills: the database's uploads stop at nine tenths, and the fence stays as it is. The count comes from listings. A total in the catalog would cost no request, but it would lack the objects
+that wait for their deletion, which after a merge are as many bytes again, and the orphans. A listing is slow only for a large bucket, which is also slow to fill, so each writer lists for a twentieth of its time.
+A cap on versions has no such cure, since no operator can keep the fixed keys from being rewritten.
+
 ### Making room with what no history needs
 
 A leader may delete the segments from before the oldest checkpoint with no fence, so that was tried next, from outside. Three real writers ran on a store that counts bytes exactly, with a grace of 20 s. The quota was reached, the retention was shortened, and the store was given 96 KB of room. That is the size of the whole log, and so more than a leader could free.

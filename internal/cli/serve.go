@@ -37,6 +37,7 @@ type serveCommand struct {
 	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms, which is the default, to 1s. Use 500ms on shared machines."`
 	Cores         int           `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
 	Memory        byteSize      `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes, and on a writer up to three eighths of a larger machine."`
+	BucketQuota   byteSize      `env:"KEELSON_BUCKET_QUOTA" placeholder:"SIZE" help:"What the store lets --bucket hold, such as 500GiB. A writer then refuses points from nine tenths of it on, so that retention can still make room."`
 	Convert       bool          `env:"KEELSON_CONVERT" help:"Convert a cluster that is too old to serve, for good. Stop every node first. It has no effect on a newer cluster."`
 	lifetimes
 	logging
@@ -50,7 +51,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	}
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
-		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
+		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, BucketQuota: int64(c.BucketQuota), Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
 		MinSilence: c.MinSilence, Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),

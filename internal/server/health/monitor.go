@@ -14,6 +14,8 @@ import (
 // Traffic tells how the node's calls to the bucket go.
 type Traffic interface {
 	Failure() error
+	// Full says why no file of the database is uploaded, if the bucket is near its quota.
+	Full() error
 	// Throttling says which requests the store refuses as too many, if any.
 	Throttling() string
 	Collectors() []prometheus.Collector

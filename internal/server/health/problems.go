@@ -45,6 +45,7 @@ const (
 	bucketDown       = "bucket_down"
 	bucketFails      = "bucket_fails"
 	bucketThrottled  = "bucket_throttled"
+	bucketQuota      = "bucket_quota"
 	archiveBehind    = "archive_behind"
 	standbyBehind    = "standby_behind"
 	readersLost      = "readers_lost"
@@ -70,7 +71,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, archiveBehind, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -102,6 +103,7 @@ func (p *problems) add(kind, format string, args ...any) {
 
 func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
 	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
+	status.Problems = append(status.Problems, m.quotaProblems()...)
 	if view := m.node.Replica().View(); view != nil {
 		if !view.Roster().Formed {
 			// Until it has formed, the cluster waits for its writers, and not for the bucket.

@@ -1,0 +1,59 @@
+package quota
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// filled lists objects of ten bytes, and takes a second for that.
+type filled struct {
+	mu                sync.Mutex
+	objects, listings int
+	failure           error
+}
+
+func (*filled) Time() time.Time { return time.Now() }
+
+func (f *filled) Do(context.Context, bucket.Request) (reply bucket.Reply, _ error) {
+	time.Sleep(time.Second)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.listings++
+	for i := range f.objects {
+		reply.Page = append(reply.Page, bucket.Object{Key: fmt.Sprint(i), Size: 10})
+	}
+	return reply, f.failure
+}
+
+func TestUploadsStopAtNineTenthsAndResumeOnlyOnEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, meter := new(filled), &Meter{Quota: 1000}
+		ctx, stop := context.WithCancel(t.Context())
+		go meter.Run(ctx, machine.System(), bucket.Methods{Client: store})
+		for _, step := range []struct {
+			objects int
+			failure error
+			full    bool
+		}{{89, nil, false}, {90, nil, true}, {0, errors.New("it is down"), true}, {50, nil, false}} {
+			store.mu.Lock()
+			store.objects, store.failure, store.listings = step.objects, step.failure, 0
+			store.mu.Unlock()
+			time.Sleep(2 * restFactor * time.Second)
+			store.mu.Lock()
+			if err := meter.Full(); (err != nil) != step.full || step.failure == nil && store.listings > 3 {
+				t.Errorf("with %d objects, after %d listings: %v", step.objects, store.listings, err)
+			}
+			store.mu.Unlock()
+		}
+		stop()
+		time.Sleep(time.Second)
+	})
+}
