@@ -107,7 +107,7 @@ func TestAComparisonOfLongSeriesKeepsToItsReservation(t *testing.T) {
 	}
 	defer held.Release()
 	piles := &largestPile{digestDestination: digestDestination{digest: newDigestKey().newDigest(bands{})}}
-	if err := r.copyTo(t.Context(), piles); err != nil || piles.cells != 40_000+1 || held.Bytes() <= int64(piles.bytes) {
+	if err := r.copyWithin(t.Context(), model.AllTime(), piles); err != nil || piles.cells != 40_000+1 || held.Bytes() <= int64(piles.bytes) {
 		t.Errorf("a pile of %d bytes was not reserved, or %d points are too few: %v", piles.bytes, piles.cells, err)
 	}
 }

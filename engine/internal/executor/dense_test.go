@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
@@ -54,7 +55,8 @@ func TestPartsThatShrankAreNotJoinedAtOnce(t *testing.T) {
 func TestTenDenseMinutesOfAStripeAreKeptByTheMinute(t *testing.T) {
 	const minute = int64(time.Minute)
 	task := model.RewriteTask{Inputs: []model.File{{Bytes: 10 << 20, Span: model.Span{Max: 10*minute - 1}}}}
-	cuts := newParts(task, 18e6, parquetfile.RewriteSchema(), nil, nil, nil).cuts([]int64{0, minute / 2, minute, 9 * minute})
+	pile := &points.Pile{Vectors: points.Vectors{Times: []int64{0, minute / 2, minute, 9 * minute}}}
+	cuts := newParts(task, 18e6, parquetfile.RewriteSchema(), nil, nil, nil).orderOf(pile, model.AllTime()).Cuts
 	if !slices.Contains(cuts, minute) || slices.Contains(cuts, minute/2) {
 		t.Errorf("they are cut at %v", cuts)
 	}

@@ -102,7 +102,7 @@ func TestTheTextsOfADictionaryArePiledInSteps(t *testing.T) {
 	for files := 1; files <= 2; files++ { // The second overwrites the first.
 		adopt(t, n, configs(rows, 7))
 		var got textPiles
-		if err := n.Executor.newRewrite(n, n.Files, model.Budget{Memory: memory}).copyTo(t.Context(), &got); err != nil {
+		if err := n.Executor.newRewrite(n, n.Files, model.Budget{Memory: memory}).copyWithin(t.Context(), model.AllTime(), &got); err != nil {
 			t.Fatal(err)
 		}
 		if got.bytes > 2*memory || got.rows != rows || got.text != rows*configBytes {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -28,13 +29,13 @@ const (
 
 // parts shares a rewrite's rows out among its outputs, each of which takes a run of stripes.
 type parts struct {
-	inputs []model.File
-	// inputPoints is how many those hold.
-	inputPoints uint64
-	groupRows   uint32
-	newFile     fileMaker
-	turn        *cores.Turn
-	sink        model.Sink
+	// Rows are kept together by slots of a width, of which there are up to so many pieces. With no width there is one.
+	width     time.Duration
+	pieces    int
+	groupRows uint32
+	newFile   fileMaker
+	turn      *cores.Turn
+	sink      model.Sink
 	// tag is left to the first rows if the task names none and allows several files.
 	tag   string
 	begun bool
@@ -69,10 +70,12 @@ func newParts(task model.RewriteTask, inputPoints uint64, schema parquetfile.Sch
 	if inTurn > 1 {
 		fullRows = inputRows/uint64(inTurn) + 1
 	}
-	return &parts{
-		inputs: task.Inputs, inputPoints: inputPoints, groupRows: uint32(min(uint64(rows), fullRows)), newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
+	p := &parts{
+		groupRows: uint32(min(uint64(rows), fullRows)), newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
 		block: b, outputs: make([]*output, min(atOnce, b.count, schema.MostAtOnce())), fullRows: fullRows,
 	}
+	p.width, p.pieces = piecesFor(task.Inputs, inputPoints, len(p.outputs))
+	return p
 }
 
 func (p *parts) orderOf(pile *points.Pile, within model.Span) points.Order {
@@ -83,37 +86,48 @@ func (p *parts) orderOf(pile *points.Pile, within model.Span) points.Order {
 		p.tag = pile.RichestTag(func(name string) bool { return model.ValidateStripeTag(name) == nil })
 	}
 	p.begun = true
-	return points.Order{Within: within, StripeTag: p.tag, Cuts: p.cuts(pile.Times)}
+	order := points.Order{Within: within, StripeTag: p.tag}
+	if p.width > 0 {
+		order.Cuts = points.WindowStarts(pile.Times, p.width, p.pieces)
+	}
+	return order
 }
 
-func (p *parts) cuts(times []int64) []int64 {
-	hull := hullOf(p.inputs)
-	pieces, widths := max(bytesOf(p.inputs)/pieceBytes, p.inputPoints/piecePoints), host.AllSlotWidths
-	if p.inputs[0].Shard == model.RollupShard {
+// piecesFor returns the width of the pieces in each of so many outputs, and how many there are at most.
+func piecesFor(inputs []model.File, inputPoints uint64, outputs int) (time.Duration, int) {
+	pieces, widths := max(bytesOf(inputs)/pieceBytes, inputPoints/piecePoints), host.AllSlotWidths
+	if len(inputs) > 0 && inputs[0].Shard == model.RollupShard {
 		var rows uint64
-		for i := range p.inputs {
-			rows += p.inputs[i].Rows
+		for i := range inputs {
+			rows += inputs[i].Rows
 		}
 		pieces, widths = min(pieces, rows/pieceRows), host.RollupSlotWidths
 	}
-	pieces /= uint64(len(p.outputs))
+	if pieces /= uint64(outputs); pieces <= 1 {
+		return 0, 1
+	}
+	hull := hullOf(inputs)
 	for _, width := range widths {
-		if pieces > 1 && uint64(hull.Max-hull.Min)/uint64(width) < pieces {
-			return points.WindowStarts(times, width, int(pieces)+1)
+		if uint64(hull.Max-hull.Min)/uint64(width) < pieces {
+			return width, int(pieces) + 1
 		}
 	}
-	return nil
+	return 0, 1
+}
+
+// placeOf returns the position of the output that takes the first of some stripes.
+func (p *parts) placeOf(stripes model.Stripes) int {
+	return p.block.share(firstOf(stripes), len(p.outputs))
 }
 
 func (p *parts) write(ctx context.Context, sorted *points.Sorted) error {
-	fileOf := func(stripes model.Stripes) int { return p.block.share(firstOf(stripes), len(p.outputs)) }
-	for part := range sorted.Stretches(fileOf) {
+	for part := range sorted.Stretches(p.placeOf) {
 		if p.tag != "" && !p.block.holds(part.Stripes) {
 			return errors.New("a file holds series outside of the stripes that it is listed with")
 		}
 		rows := part.To - part.From
 		for step := rows/(rows/p.groupRows+1) + 1; part.From < part.To; part.From += step {
-			if err := p.writeGroup(ctx, fileOf(part.Stripes), part.Stripes, sorted.Slice(points.Run{From: part.From, To: min(part.From+step, part.To)})); err != nil {
+			if err := p.writeGroup(ctx, p.placeOf(part.Stripes), part.Stripes, sorted.Slice(points.Run{From: part.From, To: min(part.From+step, part.To)})); err != nil {
 				return err
 			}
 		}

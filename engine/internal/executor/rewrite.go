@@ -55,7 +55,8 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 		return account, err
 	}
 	parts := newParts(task, found.points, schema, newFile, &r.turn, sink)
-	if err := r.copyTo(ctx, parts); err != nil {
+	t := r.newTransposition(task, found, schema, parts, held, memory.Size())
+	if err := t.writeWithin(ctx, model.AllTime(), parts.width); err != nil {
 		return account, err
 	}
 	if account.Merged = r.merged; task.StripeTag == "" {
@@ -87,10 +88,6 @@ func (e *Executor) newRewrite(objects model.Objects, inputs []model.File, budget
 type destination interface {
 	orderOf(pile *points.Pile, within model.Span) points.Order
 	write(context.Context, *points.Sorted) error
-}
-
-func (r *rewrite) copyTo(ctx context.Context, to destination) error {
-	return r.copyWithin(ctx, model.AllTime(), to)
 }
 
 func (r *rewrite) copyWithin(ctx context.Context, span model.Span, to destination) error {
@@ -148,11 +145,16 @@ type passing struct {
 	spelling []byte
 }
 
+func (r *rewrite) requestFor(span model.Span) reading.Request {
+	request := reading.Request{Selection: reading.Selection{Span: span}}
+	request.Files = slices.DeleteFunc(slices.Clone(r.files), func(f *model.File) bool { return !request.MayPick(f) })
+	return request
+}
+
 func (r *rewrite) makePass(ctx context.Context) error {
 	p := passing{rewrite: r, pass: r.passes[len(r.passes)-1], limit: r.memory}
 	r.passes, r.pile = r.passes[:len(r.passes)-1], r.newPile()
-	request := reading.Request{Selection: reading.Selection{Span: p.span}}
-	request.Files = slices.DeleteFunc(slices.Clone(r.files), func(f *model.File) bool { return !request.MayPick(f) })
+	request := r.requestFor(p.span)
 	p.oneFile = len(request.Files) == 1
 	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {

@@ -54,7 +54,7 @@ func TestAPileSpellsOutNoMoreSeriesThanItsMemoryHolds(t *testing.T) {
 		n.WriteLongSeries(t, c.at)
 		writeOtherTags(t, n, c.other)
 		var got scale
-		err := n.Executor.newRewrite(n, n.FilesOf("m", model.AllTime()), model.Budget{Memory: memory}).copyTo(t.Context(), &got)
+		err := n.Executor.newRewrite(n, n.FilesOf("m", model.AllTime()), model.Budget{Memory: memory}).copyWithin(t.Context(), model.AllTime(), &got)
 		if err != nil || got.rows != enginetest.LongSeries+1 || got.heaviest > 3*memory {
 			t.Errorf("%s: %d rows, with up to %d bytes of tags at once: %v", name, got.rows, got.heaviest, err)
 		}

@@ -36,12 +36,17 @@ func (w *Writer) Portions(v *points.Vectors) iter.Seq[*points.Vectors] {
 	}
 }
 
+// bareRowBytes returns what a row with no cells decodes to.
+func bareRowBytes(tags int) int {
+	const timeAndVersion = 2
+	return timeAndVersion*decodedCellBytes + tagEntryBytes*tags
+}
+
 // portionsByCells cuts rows evenly, so that no portion decodes to much over groupDecodedBytes. Summaries count for nothing,
 // since their writers weigh the size of a group against that of the footer.
 func portionsByCells(v *points.Vectors) iter.Seq[*points.Vectors] {
 	return func(yield func(*points.Vectors) bool) {
-		const timeAndVersion = 2
-		bare := timeAndVersion*decodedCellBytes + tagEntryBytes*len(v.Tags)
+		bare := bareRowBytes(len(v.Tags))
 		raw := slices.DeleteFunc(slices.Clone(v.Columns), func(c points.Column) bool { return c.Kind.Summarises() })
 		total := bare * len(v.Times)
 		for _, c := range raw {
