@@ -78,7 +78,11 @@ func (*digestDestination) orderOf(_ *points.Pile, within model.Span) points.Orde
 }
 
 func (d *digestDestination) write(_ context.Context, sorted *points.Sorted) error {
-	d.add(&sorted.Vectors, []reading.Run{{To: uint32(len(sorted.Times))}})
+	runs := make([]reading.Run, len(sorted.Times))
+	for row := range runs {
+		runs[row] = reading.Run{From: uint32(row), To: uint32(row + 1)}
+	}
+	d.add(&sorted.Vectors, runs)
 	return nil
 }
 

@@ -22,7 +22,7 @@ type digest struct {
 	products [1 << bandBits][lanes]uint64
 	bands    bands
 	cells    uint64
-	// For each row of the vectors that were last added, series holds a hash of its tags, and rows its share of
+	// Of the vectors that were last added, series holds a hash of each run's tags, and rows each row's share of
 	// its cells' factors or skippedRow. entries is scratch.
 	series, rows, entries []uint64
 	rowBands              []uint8
@@ -107,45 +107,60 @@ func (d *digest) product(band int) uint64 {
 	return product % prime
 }
 
-// add takes in the cells of some runs.
+// add takes in the cells of some runs, each of which is of one series.
 func (d *digest) add(v *points.Vectors, runs []reading.Run) {
-	d.hashSeries(v)
-	d.rows, d.rowBands = points.Resize(d.rows, len(v.Times)), points.Resize(d.rowBands, len(v.Times))
-	k, series, rows := d.key, d.series, d.rows
-	for row := range rows {
-		rows[row] = skippedRow
-	}
-	// A row with no version would outrank all that are there when its file lands.
-	version := uint64(math.MaxUint64)
-	ofVersion := multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
-	for _, run := range runs {
-		for row := run.From; row < run.To; row++ {
-			if len(v.Versions) > 0 && v.Versions[row] != version {
-				version = v.Versions[row]
-				ofVersion = multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
-			}
-			time := uint64(v.Times[row])
-			d.rowBands[row] = d.bands.of(v.Times[row])
-			rows[row] = reduce(reduce(series[row]) + ofVersion + multiply(time&lowMask, k.time) + k.timeTops[time>>lowBits])
-		}
-	}
+	d.hashSeries(v, runs)
+	d.shareRows(v, runs)
 	for i := range v.Columns {
 		d.addColumn(&v.Columns[i])
 	}
 }
 
+// shareRows sets rows and rowBands. The series of a flush share their time and version, which are then multiplied once.
+func (d *digest) shareRows(v *points.Vectors, runs []reading.Run) {
+	d.rows, d.rowBands = points.Resize(d.rows, len(v.Times)), points.Resize(d.rowBands, len(v.Times))
+	times, versions, rows, rowBands := v.Times, v.Versions, d.rows, d.rowBands
+	// A row with no version would outrank all that are there when its file lands.
+	time, version := int64(0), uint64(math.MaxUint64)
+	stamp, band, row := d.key.stamp(time, version), d.bands.of(time), uint32(0)
+	for i, run := range runs {
+		for ; row < run.From; row++ {
+			rows[row] = skippedRow
+		}
+		for series := reduce(d.series[i]); row < run.To; row++ {
+			own := version
+			if len(versions) > 0 {
+				own = versions[row]
+			}
+			if times[row] != time || own != version {
+				time, version = times[row], own
+				stamp, band = d.key.stamp(time, version), d.bands.of(time)
+			}
+			rows[row], rowBands[row] = reduce(series+stamp), band
+		}
+	}
+	for ; int(row) < len(rows); row++ {
+		rows[row] = skippedRow
+	}
+}
+
+// stamp returns the share of a time and a version, which is the sum of four reduced numbers.
+func (k *digestKey) stamp(time int64, version uint64) uint64 {
+	return multiply(uint64(time)&lowMask, k.time) + k.timeTops[uint64(time)>>lowBits] + multiply(version&lowMask, k.version) + k.versionTops[version>>lowBits]
+}
+
 // hashSeries hashes each entry of a dictionary once. The tags must be in order of name.
-func (d *digest) hashSeries(v *points.Vectors) {
-	d.series = points.Resize(d.series, len(v.Times))
+func (d *digest) hashSeries(v *points.Vectors, runs []reading.Run) {
+	d.series = points.Resize(d.series, len(runs))
 	clear(d.series)
 	for i, tag := range v.Tags {
 		if i > 0 && i%unreducedTags == 0 {
-			for row, sum := range d.series {
-				d.series[row] = reduce(sum)
+			for run, sum := range d.series {
+				d.series[run] = reduce(sum)
 			}
 		}
 		d.entries = points.Resize(d.entries, len(tag.Values))
-		series, entries := d.series[:len(tag.Of)], d.entries
+		series, entries := d.series[:len(runs)], d.entries
 		for entry, value := range tag.Values {
 			if v.Whole() || value == "" {
 				entries[entry] = d.key.hashSpelling(value)
@@ -153,8 +168,8 @@ func (d *digest) hashSeries(v *points.Vectors) {
 				entries[entry] = d.key.hashTag(tag.Name, value)
 			}
 		}
-		for row, entry := range tag.Of {
-			series[row] += entries[entry]
+		for j, run := range runs {
+			series[j] += entries[tag.Of[run.From]]
 		}
 	}
 }

@@ -41,7 +41,7 @@ func newDistinctProof(files []model.File, memory int) *distinctProof {
 	return p
 }
 
-// add takes the files' row groups in order, each with the hashes of its rows' series.
+// add takes the files' row groups in order, each with the hashes of its runs' series.
 func (p *distinctProof) add(g *reading.Group, series []uint64) {
 	raw := map[string][]*points.Column{}
 	for i := range g.Columns {
@@ -62,8 +62,8 @@ func (p *distinctProof) add(g *reading.Group, series []uint64) {
 	if p.failed = p.failed || !p.makeRoom(len(g.Runs)); p.failed {
 		return
 	}
-	for _, run := range g.Runs {
-		key := series[run.From] % prime
+	for i, run := range g.Runs {
+		key := series[i] % prime
 		if p.next >= len(p.series) || p.series[p.next].key != key {
 			slot := p.find(key)
 			if *slot == 0 {

@@ -2,6 +2,7 @@ package parquetfile
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -122,27 +123,43 @@ func appendByteDeltas(into []byte, numbers []int64) []byte {
 	var block [deltaBlock]int64
 	for len(numbers) > 1 {
 		deltas := block[:min(deltaBlock, len(numbers)-1)]
-		for i := range deltas {
-			deltas[i] = numbers[i+1] - numbers[i]
-		}
-		into, numbers = appendDeltaBlock(into, deltas), numbers[len(deltas):]
+		least, most := subtract(deltas, numbers)
+		into, numbers = appendDeltaBlock(into, deltas, least, most), numbers[len(deltas):]
 	}
 	return into
 }
 
-func appendDeltaBlock(into []byte, deltas []int64) []byte {
-	base, width := deltaBase(slices.Min(deltas), slices.Max(deltas))
+// subtract fills deltas with the differences of the first numbers, and returns their bounds.
+func subtract(deltas, numbers []int64) (least, most int64) {
+	previous := numbers[0]
+	least, most = math.MaxInt64, math.MinInt64
+	for i, number := range numbers[1:][:len(deltas)] {
+		delta := number - previous
+		deltas[i], previous = delta, number
+		least, most = min(least, delta), max(most, delta)
+	}
+	return least, most
+}
+
+func appendDeltaBlock(into []byte, deltas []int64, least, most int64) []byte {
+	base, width := deltaBase(least, most)
 	into = binary.AppendVarint(into, base)
 	miniblocks := (len(deltas) + deltaMiniblock - 1) / deltaMiniblock
 	var widths [deltaBlock / deltaMiniblock]byte
 	for i := range miniblocks {
 		widths[i] = byte(8 * width)
 	}
-	var packed [8 * (deltaBlock + 1)]byte
+	into = append(into, widths[:]...)
+	// Each is stored as a whole word, of which the next overwrites the excess.
+	const wordBytes = 8
+	length := miniblocks * deltaMiniblock * width
+	into = slices.Grow(into, length+wordBytes)
+	packed := into[len(into):][:length+wordBytes]
 	for i, delta := range deltas {
 		binary.LittleEndian.PutUint64(packed[i*width:], uint64(delta-base))
 	}
-	return append(append(into, widths[:]...), packed[:miniblocks*deltaMiniblock*width]...)
+	clear(packed[len(deltas)*width:])
+	return into[:len(into)+length]
 }
 
 // deltaBase returns a base under which a difference of zero is all bytes of 0x80, so that a small one changes only the

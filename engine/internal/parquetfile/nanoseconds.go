@@ -7,6 +7,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 // DuckDB reads a time in UTC only to the microsecond, so it cannot tell a point that overwrites another from its near
@@ -36,15 +38,16 @@ func hasNanoseconds(time int64) bool { return time%nanosecondsPerMicrosecond != 
 func (w *Writer) encodeNanoseconds(e *encoder, times []int64) {
 	e.begin(w.layout.storageOf(nanosecondsColumn), w.nanoseconds)
 	e.pages(format.DeltaBinaryPacked, nil, e.rows, func(into []byte, from, to int) ([]byte, error) {
-		e.scaled = e.scaled[:0]
-		for row := from; row < to; row++ {
-			var digits int64
-			if times != nil {
-				digits = times[row] % nanosecondsPerMicrosecond
-			}
-			e.scaled = append(e.scaled, digits)
+		e.scaled = points.Resize(e.scaled, to-from)
+		digits := e.scaled
+		if times == nil {
+			clear(digits)
+			return e.appendDeltas(into, digits)
 		}
-		return e.appendDeltas(into, e.scaled)
+		for i, time := range times[from:to] {
+			digits[i] = time % nanosecondsPerMicrosecond
+		}
+		return e.appendDeltas(into, digits)
 	})
 }
 
