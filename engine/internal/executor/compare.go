@@ -15,51 +15,65 @@ import (
 // Compare passes outputs that hold just the cells that a merge of the inputs would. So one that kept an overwritten
 // point is refused too: a read takes a file to hold each point once.
 //
-// Mostly nothing was overwritten, which shows as both sides stream by: the outputs hold no point twice, and have every
-// cell of the inputs. Only the times at which that is in doubt are merged again, as far as a digest.
+// Row groups that were copied are compared as bytes. Of the rest, mostly nothing was overwritten, which shows as both sides stream
+// by: the outputs hold no point twice, and have every cell of the inputs. Only the times at which that is in doubt are merged
+// again, as far as a digest. That is always by sorting, so it shares no mistake with a transposition.
 func (e *Executor) Compare(ctx context.Context, objects model.Objects, inputs, outputs []model.File) error {
 	r := e.newRewrite(objects, inputs, model.Budget{})
-	held, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
+	held, outlines, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
 	if err != nil {
 		return err
 	}
 	defer held.Release()
-	key, bands := newDigestKey(), bandsOver(inputs)
-	stored, given, merged := key.newDigest(bands), key.newDigest(bands), key.newDigest(bands)
-	distinct, err := e.digestOutputs(ctx, r, outputs, stored)
+	ofInputs, ofOutputs := outlines[:len(inputs)], outlines[len(inputs):]
+	copied, copies, err := copiedSlabs(ctx, r.reader.Objects, ofInputs, ofOutputs)
 	if err != nil {
 		return err
 	}
-	first, last := uint8(0), uint8(len(stored.products)-1) // the bands that are in doubt
-	if distinct {
-		err := digestInputs(ctx, r.reader, inputs, given)
-		differing := stored.differences(given)
-		if err != nil || len(differing) == 0 {
-			return err
-		}
-		first, last = differing[0], differing[len(differing)-1]
-	}
-	if err := r.copyWithin(ctx, bands.span(first, last), &digestDestination{merged}); err != nil {
+	key, bands := newDigestKey(), bandsOver(inputs)
+	stored, given, merged := key.newDigest(bands), key.newDigest(bands), key.newDigest(bands)
+	distinct, err := e.digestOutputs(ctx, r, outputs, outside(ofOutputs, copies), stored)
+	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(stored.differences(merged), func(band uint8) bool { return first <= band && band <= last }) {
-		return fmt.Errorf("its %d points differ from those of its inputs", stored.cells)
+	doubted := []bandRange{everyBand}
+	if distinct {
+		if err := digestInputs(ctx, r.reader, inputs, outside(ofInputs, copied), given); err != nil {
+			return err
+		}
+		doubted = bands.ranges(stored.differences(given), widestOf(inputs))
+	}
+	for _, some := range doubted {
+		for _, span := range gapsBetween(bands.span(some), copied) {
+			if err := r.copyWithin(ctx, span, &digestDestination{merged}); err != nil {
+				return err
+			}
+		}
+		if slices.ContainsFunc(stored.differences(merged), some.holds) {
+			return fmt.Errorf("its %d points differ from those of its inputs", stored.cells)
+		}
 	}
 	return nil
 }
 
 // reserveComparison reads the footers of both sides, and keeps their tails.
-func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []model.File) (model.Reservation, error) {
+func (e *Executor) reserveComparison(ctx context.Context, r *rewrite, files []model.File) (model.Reservation, []outline, error) {
 	var x extent
+	var outlines []outline
 	request := everyRowOf(files)
-	request.Wants, request.Opened = func(int, int) bool { return false }, x.include
+	request.Wants = func(int, int) bool { return false }
+	request.Opened = func(footer *parquetfile.Reader) {
+		x.include(footer)
+		outlines = append(outlines, outlineOf(&files[len(outlines)], footer))
+	}
 	memory := e.resources.Memory(model.CheckMemory)
 	kept := newTails(r.reader.Objects, files, memory.Size()/8)
 	r.reader.Objects = kept
 	if err := r.reader.Each(ctx, request, nil); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return r.reserve(ctx, memory, x, max(kept.bytes, min(bytesOf(files)/2, uint64(memory.Size()/4))))
+	held, err := r.reserve(ctx, memory, x, max(kept.bytes, min(bytesOf(files)/2, uint64(memory.Size()/4))))
+	return held, outlines, err
 }
 
 func everyRowOf(files []model.File) reading.Request {
@@ -87,8 +101,10 @@ func (d *digestDestination) write(_ context.Context, sorted *points.Sorted) erro
 }
 
 // digestInputs adds every visible cell, whether or not another overwrites it.
-func digestInputs(ctx context.Context, reader reading.Reader, files []model.File, d *digest) error {
-	return reader.Each(ctx, everyRowOf(files), func(g *reading.Group) error {
+func digestInputs(ctx context.Context, reader reading.Reader, files []model.File, wants func(file, group int) bool, d *digest) error {
+	request := everyRowOf(files)
+	request.Wants = wants
+	return reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
@@ -102,13 +118,11 @@ func digestInputs(ctx context.Context, reader reading.Reader, files []model.File
 
 // digestOutputs checks the files' bounds too, and reports whether they are proved to hold no point twice. The proof
 // has the memory of the rewrite's piles, which are not in use yet.
-func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.File, d *digest) (distinct bool, _ error) {
+func (e *Executor) digestOutputs(ctx context.Context, r *rewrite, files []model.File, wants func(file, group int) bool, d *digest) (distinct bool, _ error) {
 	request, proof := everyRowOf(files), newDistinctProof(files, rowCopies*r.memory)
 	footers, opened := make([]*parquetfile.Reader, len(files)), 0
-	var dense bool
-	request.Opened = func(footer *parquetfile.Reader) {
-		footers[opened], opened, dense = footer, opened+1, dense || footer.Dense()
-	}
+	request.Wants = wants
+	request.Opened = func(footer *parquetfile.Reader) { footers[opened], opened = footer, opened+1 }
 	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err

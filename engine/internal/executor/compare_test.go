@@ -101,7 +101,7 @@ func TestAComparisonOfLongSeriesKeepsToItsReservation(t *testing.T) {
 		n.MustWrite(t, lines.String())
 	}
 	r := n.Executor.newRewrite(n, n.Files, model.Budget{})
-	held, err := n.Executor.reserveComparison(t.Context(), r, n.Files)
+	held, _, err := n.Executor.reserveComparison(t.Context(), r, n.Files)
 	if err != nil {
 		t.Fatal(err)
 	}

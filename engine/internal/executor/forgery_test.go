@@ -207,7 +207,7 @@ func TestTheSpanOfSomeBandsHoldsJustTheirTimes(t *testing.T) {
 		times := rapid.SliceOfN(rapid.Int64(), 5, 5).Draw(t, "times")
 		b := bandsOver([]model.File{{Span: model.Span{Min: slices.Min(times[:2]), Max: slices.Max(times[:2])}}})
 		first, last := b.of(slices.Min(times[2:4])), b.of(slices.Max(times[2:4]))
-		span := b.span(first, last)
+		span := b.span(bandRange{first, last})
 		for _, time := range append(times, span.Min-1, span.Min, span.Max, span.Max+1) {
 			if band := b.of(time); band >= 1<<bandBits || span.Holds(time) != (first <= band && band <= last) {
 				t.Fatalf("%d is in band %d, and bands %d to %d are %v", time, band, first, last, span)

@@ -12,7 +12,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var firstSeconds = flag.Int("first-seconds", 60, "how many seconds of flushes BenchmarkMerges merges at once")
+var (
+	firstSeconds = flag.Int("first-seconds", 60, "how many seconds of flushes BenchmarkMerges merges at once")
+	firstFiles   = flag.Int("first-files", model.StripeCount, "into how many files; with 1, two gateways stand for a stripe of the full feed")
+)
 
 // BenchmarkMerges splits each shape into its stripes, and then merges each stripe. It reports the processor's ns a point for
 // each merge and its check, and the bytes a point after it.
@@ -22,10 +25,10 @@ func BenchmarkMerges(b *testing.B) {
 			n, count := shapedNode(b, shape, *shapeGateways, *shapeSeconds)
 			first, second := mergeStage{b: b, n: n, name: "first"}, mergeStage{b: b, n: n, name: "second"}
 			for _, flushes := range bySeconds(n.Files, int64(*firstSeconds)) {
-				first.merge(flushes, model.StripeCount)
+				first.merge(flushes, *firstFiles)
 			}
-			for stripe := range model.StripeCount {
-				isOther := func(f model.File) bool { return f.Striping.Stripes != 1<<stripe }
+			for place := range *firstFiles {
+				isOther := func(f model.File) bool { return allStripes.share(firstOf(f.Striping.Stripes), *firstFiles) != place }
 				if own := slices.DeleteFunc(slices.Clone(first.outputs), isOther); len(own) > 0 {
 					second.merge(own, 1)
 				}

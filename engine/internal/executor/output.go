@@ -41,6 +41,17 @@ func (o *output) writeGroup(ctx context.Context, rows *points.Vectors) error {
 	return o.turn.Begin(ctx)
 }
 
+// append adds row groups that are encoded already.
+func (o *output) append(ctx context.Context, groups []parquetfile.Encoded) error {
+	if err := o.turn.Begin(ctx); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		o.file.Append(group)
+	}
+	return o.spill()
+}
+
 func (o *output) spill() error {
 	if o.file.Held() < spillBytes {
 		return nil

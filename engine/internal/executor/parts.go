@@ -135,15 +135,24 @@ func (p *parts) write(ctx context.Context, sorted *points.Sorted) error {
 	return nil
 }
 
-func (p *parts) writeGroup(ctx context.Context, place int, stripes model.Stripes, rows *points.Vectors) error {
+func (p *parts) hasOneOutput() bool { return len(p.outputs) == 1 && p.fullRows == math.MaxUint64 }
+
+func (p *parts) outputAt(place int) (*output, error) {
 	if p.outputs[place] == nil {
 		file, err := p.newFile()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		p.outputs[place] = &output{file: file, turn: p.turn, sink: p.sink}
 	}
-	out := p.outputs[place]
+	return p.outputs[place], nil
+}
+
+func (p *parts) writeGroup(ctx context.Context, place int, stripes model.Stripes, rows *points.Vectors) error {
+	out, err := p.outputAt(place)
+	if err != nil {
+		return err
+	}
 	out.stripes, out.rows = out.stripes|stripes, out.rows+uint64(len(rows.Times))
 	if err := out.write(ctx, rows); err != nil || out.rows < p.fullRows {
 		return err

@@ -56,7 +56,7 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	}
 	parts := newParts(task, found.points, schema, newFile, &r.turn, sink)
 	t := r.newTransposition(task, found, schema, parts, held, memory.Size())
-	if err := t.writeWithin(ctx, model.AllTime(), parts.width); err != nil {
+	if err := t.writeAll(ctx, found.outlines); err != nil {
 		return account, err
 	}
 	if account.Merged = r.merged; task.StripeTag == "" {

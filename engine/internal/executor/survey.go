@@ -18,8 +18,7 @@ type survey struct {
 	rows, cells, points uint64
 	account             model.Rewritten
 	extent              extent
-	// groups has those of each file.
-	groups [][]parquetfile.GroupSize
+	outlines            []outline
 }
 
 // surveyOf reads the footers, and the tags and times of the files in which something may be hidden.
@@ -37,7 +36,7 @@ func surveyOf(ctx context.Context, reader reading.Reader, files []model.File) (s
 		s.schema.Grow(func() { s.schema.Include(file) })
 		s.rows, s.cells, s.points = s.rows+file.Rows(), s.cells+file.Cells(), s.points+file.Points()
 		s.extent.include(file)
-		s.groups = append(s.groups, file.GroupSizes())
+		s.outlines = append(s.outlines, outlineOf(&files[len(s.outlines)], file))
 	}
 	err := reader.Each(ctx, request, func(g *reading.Group) error {
 		s.countHidden(g, &files[g.File], hiders[g.File])

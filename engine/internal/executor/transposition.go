@@ -36,21 +36,23 @@ var (
 const batchShare = 2
 
 func (r *rewrite) newTransposition(task model.RewriteTask, found survey, schema parquetfile.Schema, to *parts, held model.Reservation, memory int64) *transposition {
-	t := &transposition{rewrite: r, to: to, tags: schema.Tags(), groups: slices.Concat(found.groups...), held: held}
+	t := &transposition{rewrite: r, to: to, tags: schema.Tags(), held: held}
+	for _, input := range found.outlines {
+		t.groups = append(t.groups, input.groups...)
+	}
 	t.room = rowCopies*r.memory - r.memory/batchShare
 	if t.mostRoom = t.room; task.Budget.Memory == 0 {
 		t.mostRoom = max(t.room, int(memory/2))
 	}
-	// An original may hold a point twice. Its rows are in any order too.
-	adopted := slices.ContainsFunc(task.Inputs, func(f model.File) bool { return string(f.Meta) != parquetfile.Meta || model.IsAlias(f.Key) })
+	adopted := slices.ContainsFunc(task.Inputs, func(f model.File) bool { return isOriginal(&f) })
 	t.unsuited = adopted || task.StripeTag == "" || !schema.OnlyNumbers() || len(t.tags) > transpose.MaxTags
 	return t
 }
 
-// writeWithin writes all rows of a span, in pieces of a width. With no width it is one piece.
-func (t *transposition) writeWithin(ctx context.Context, span model.Span, width time.Duration) error {
-	pieces := t.piecesOf(span, width)
-	if t.unsuited || !t.divides(pieces) {
+// writeWithin writes all rows of a span.
+func (t *transposition) writeWithin(ctx context.Context, span model.Span) error {
+	pieces := t.piecesOf(span, t.to.width)
+	if len(pieces) > 0 && (t.unsuited || !t.divides(pieces)) {
 		return t.copyWithin(ctx, span, t.to)
 	}
 	for _, piece := range pieces {
@@ -61,7 +63,7 @@ func (t *transposition) writeWithin(ctx context.Context, span model.Span, width 
 	return nil
 }
 
-// piecesOf returns the parts of a span that lie in one window each, and that a row group reaches.
+// piecesOf returns the parts of a span that lie in one window each, and that a row group reaches. With no width there is one.
 func (t *transposition) piecesOf(span model.Span, width time.Duration) (pieces []model.Span) {
 	for rest := span; ; {
 		reached, found := t.reached(rest)
@@ -106,7 +108,7 @@ func (t *transposition) divides(spans []model.Span) bool {
 	for _, span := range spans {
 		decoded += t.pointsIn(span)
 	}
-	return len(spans) == 0 || 2*decoded <= 3*t.pointsIn(model.Span{Min: spans[0].Min, Max: spans[len(spans)-1].Max})
+	return 2*decoded <= 3*t.pointsIn(model.Span{Min: spans[0].Min, Max: spans[len(spans)-1].Max})
 }
 
 // writePiece halves a piece that does not fit.

@@ -10,6 +10,8 @@ type GroupSize struct {
 	Span model.Span
 	// Points counts the values of its fields.
 	Rows, Points int
+	// Bytes are the stored ones that a read of all columns needs.
+	Bytes int64
 }
 
 // GroupSizes returns that of each.
@@ -18,6 +20,7 @@ func (r *Reader) GroupSizes() []GroupSize {
 	for number, group := range r.groups {
 		sizes[number] = GroupSize{Span: group.span, Rows: group.rows}
 		for i, c := range r.columns {
+			sizes[number].Bytes += group.chunks[i].bytes.end - group.chunks[i].bytes.start
 			if c.holdsCells() {
 				sizes[number].Points += group.chunks[i].values
 			}
