@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	firstSeconds = flag.Int("first-seconds", 60, "how many seconds of flushes BenchmarkMerges merges at once")
-	firstFiles   = flag.Int("first-files", model.StripeCount, "into how many files; with 1, two gateways stand for a stripe of the full feed")
+	mergeGateways = flag.Int("merge-gateways", 14, "how many gateways BenchmarkMerges is fed by")
+	firstSeconds  = flag.Int("first-seconds", 60, "how many seconds of flushes BenchmarkMerges merges at once")
+	firstFiles    = flag.Int("first-files", model.StripeCount, "into how many files; with 1, two gateways stand for a stripe of the full feed")
 )
 
 // BenchmarkMerges splits each shape into its stripes, and then merges each stripe. It reports the processor's ns a point for
@@ -22,7 +23,7 @@ var (
 func BenchmarkMerges(b *testing.B) {
 	for _, shape := range shapes {
 		b.Run(shape, func(b *testing.B) {
-			n, count := shapedNode(b, shape, *shapeGateways, *shapeSeconds)
+			n, count := shapedNode(b, shape, *mergeGateways, *shapeSeconds)
 			first, second := mergeStage{b: b, n: n, name: "first"}, mergeStage{b: b, n: n, name: "second"}
 			for _, flushes := range bySeconds(n.Files, int64(*firstSeconds)) {
 				first.merge(flushes, *firstFiles)

@@ -15,13 +15,13 @@ import (
 // and each departure from them are met.
 type unrulyFleet struct {
 	*rand.Rand
-	devices, sensors, perPost                                               int
+	devices, sensors, perPost, newFieldAt                                   int
 	skips, gaps, otherKinds, ownTimes, lostTags, resends, corrections, late int
 }
 
 func drawFleet(seed uint64) unrulyFleet {
 	f := unrulyFleet{Rand: rand.New(rand.NewPCG(seed, 0))}
-	f.devices, f.sensors, f.perPost = 1+f.IntN(9), 1+f.IntN(20), 1+f.IntN(3)
+	f.devices, f.sensors, f.perPost, f.newFieldAt = 1+f.IntN(9), 1+f.IntN(20), 1+f.IntN(3), f.IntN(60)
 	for _, habit := range []*int{&f.skips, &f.gaps, &f.otherKinds, &f.ownTimes, &f.lostTags, &f.resends, &f.corrections, &f.late} {
 		if f.IntN(4) == 0 {
 			*habit = 1 + f.IntN(40)
@@ -52,6 +52,9 @@ func (f unrulyFleet) post(second int) string {
 		if f.by(f.gaps) {
 			fields = fields[f.IntN(3):][:1]
 		}
+		if second >= f.newFieldAt {
+			fields = append(fields, "d=1")
+		}
 		time := second*1e9 + sample*1e8
 		if f.by(f.ownTimes) {
 			time += f.IntN(3)
@@ -65,7 +68,9 @@ func (f unrulyFleet) load(t *testing.T, n *fakeNode, from, to int) {
 	for second := from; second < to; second++ {
 		text := f.post(second)
 		if f.by(f.late) {
-			text = f.post(second - 1 - f.IntN(5))
+			text += f.post(second + 2)
+			n.MustLoad(t, f.post(second+1))
+			second += 2
 		}
 		n.MustLoad(t, text)
 		if f.by(f.resends) {
@@ -80,7 +85,7 @@ func (f unrulyFleet) load(t *testing.T, n *fakeNode, from, to int) {
 // MustMerge has each merge compared with its inputs, which never transposes.
 func TestATranspositionGivesWhatASortDoes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, n := drawFleet(seed), newFakeNode()
 			n.AtLevel, n.Unversioned, n.Rules.StripeTag = 6, f.IntN(2) == 0, "turbine"

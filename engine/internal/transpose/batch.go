@@ -42,15 +42,30 @@ type Batch struct {
 	v    points.Vectors
 	// filled says, for each sparse field, which rows have a cell.
 	filled [][]bool
-	// members are those of the current device, in order of first sight. next has the place of each one's next row, and
+	// byName holds all members in order of name, and ranks the position of each in that.
+	byName, ranks []uint32
+	// members are those of the current device, in order of name. next has the place of each one's next row, and
 	// is zero for any other member. places has the place of each row of the current stretch.
 	members, next, places []uint32
-	byTime                []stretch
+	// The rest is scratch.
+	byTime     []stretch
+	spareTimes []int64
+	spareWords []uint64
+	spareMarks []bool
 }
 
 // NewBatch must follow the last Add.
 func (r *Rows) NewBatch() *Batch {
-	return &Batch{rows: r, filled: make([][]bool, len(r.fields)), next: make([]uint32, r.names.count)}
+	count := r.names.count
+	b := &Batch{rows: r, filled: make([][]bool, len(r.fields)), byName: make([]uint32, count), ranks: make([]uint32, count), next: make([]uint32, count)}
+	for member := range count {
+		b.byName[member] = member
+	}
+	slices.SortFunc(b.byName, r.names.compare)
+	for rank, member := range b.byName {
+		b.ranks[member] = uint32(rank)
+	}
+	return b
 }
 
 // Arrange returns the rows of some devices, with each point once. They are valid until the next call.
@@ -71,10 +86,10 @@ func (b *Batch) Arrange(devices []Device) *points.Sorted {
 	return pile.Sort(points.Order{Within: model.AllTime(), StripeTag: b.rows.names.lead.name})
 }
 
-// fill gives the vectors the rows that a function picks of each device, and reports whether the times of each series rise.
-func (b *Batch) fill(devices []Device, most int, pick func([]stretch) []stretch) (rising bool) {
+// fill gives the vectors the rows that a function picks of each device, and reports whether no series has a time twice.
+func (b *Batch) fill(devices []Device, most int, pick func([]stretch) []stretch) (distinct bool) {
 	b.reset(most)
-	end, rising := uint32(0), true
+	end, distinct := uint32(0), true
 	for _, d := range devices {
 		from, stretches := end, pick(b.rows.devices[d.number].stretches)
 		end = b.allot(stretches, from, d.number)
@@ -82,12 +97,12 @@ func (b *Batch) fill(devices []Device, most int, pick func([]stretch) []stretch)
 			b.place(&stretches[i])
 		}
 		for _, member := range b.members {
-			rising = rising && rises(b.v.Times[from:b.next[member]])
+			distinct = distinct && (rises(b.v.Times[from:b.next[member]]) || b.sortSeries(from, b.next[member]))
 			from, b.next[member] = b.next[member], 0
 		}
 	}
 	b.v.Times, b.v.Versions = b.v.Times[:end], b.v.Versions[:end]
-	return rising
+	return distinct
 }
 
 func rises(times []int64) bool {
@@ -97,6 +112,35 @@ func rises(times []int64) bool {
 		}
 	}
 	return true
+}
+
+// sortSeries is for a series whose stretches interleave, as when a late post has shared a flush with a later one. It reports
+// whether its times then rise. Rows of one time keep their order.
+func (b *Batch) sortSeries(from, to uint32) bool {
+	times := b.v.Times[from:to]
+	b.places = points.Resize(b.places, len(times))
+	order := b.places
+	for i := range order {
+		order[i] = uint32(i)
+	}
+	slices.SortStableFunc(order, func(x, y uint32) int { return cmp.Compare(times[x], times[y]) })
+	b.spareTimes = gather(times, order, b.spareTimes)
+	b.spareWords = gather(b.v.Versions[from:to], order, b.spareWords)
+	for number, f := range b.rows.fields {
+		if b.spareWords = gather(b.v.Columns[number].Bits[from:to], order, b.spareWords); f.sparse {
+			b.spareMarks = gather(b.filled[number][from:to], order, b.spareMarks)
+		}
+	}
+	return rises(times)
+}
+
+// gather puts some words into an order, and returns the spare that it has used.
+func gather[T any](words []T, order []uint32, spare []T) []T {
+	spare = append(spare[:0], words...)
+	for i, from := range order {
+		words[i] = spare[from]
+	}
+	return spare
 }
 
 // reset makes room for some rows. The stripe tag comes last, and each column has a cell for every row, until result.
@@ -145,10 +189,14 @@ func (b *Batch) allot(stretches []stretch, from uint32, device int32) (end uint3
 	for i := range stretches {
 		for _, run := range stretches[i].series {
 			if next[run.member] == 0 {
-				b.members = append(b.members, run.member)
+				b.members = append(b.members, b.ranks[run.member])
 			}
 			next[run.member] += run.rows
 		}
+	}
+	slices.Sort(b.members)
+	for i, rank := range b.members {
+		b.members[i] = b.byName[rank]
 	}
 	end = from
 	for _, member := range b.members {

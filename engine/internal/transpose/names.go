@@ -97,11 +97,19 @@ func (n *names) sameDevice(runs []reading.Run) int {
 	return len(runs)
 }
 
+// A guess misses if it finds under fewFollowers. After mostMisses in one stretch, each of its series is looked up.
+const fewFollowers, mostMisses = 8, 4
+
 // appendSeries appends the member and the length of each run.
 func (n *names) appendSeries(series []seriesRun, runs []reading.Run) []seriesRun {
-	for len(runs) > 0 {
-		first := n.find(runs[0].From)
-		count := 1 + n.follow(first+1, runs[1:])
+	for misses := 0; len(runs) > 0; {
+		first, count := n.find(runs[0].From), 1
+		if misses < mostMisses {
+			count += n.follow(first+1, runs[1:])
+		}
+		if count < fewFollowers {
+			misses++
+		}
 		for i, run := range runs[:count] {
 			series = append(series, seriesRun{first + uint32(i), run.To - run.From})
 		}
@@ -182,4 +190,15 @@ func (n *names) entryOf(key []int32) *uint32 {
 
 func (n *names) valuesOf(member uint32) []int32 {
 	return n.members[int(member)*len(n.others):][:len(n.others)]
+}
+
+// compare orders members by their tags' values, as a sort of the rows would.
+func (n *names) compare(a, b uint32) int {
+	others := n.valuesOf(b)
+	for i, number := range n.valuesOf(a) {
+		if number != others[i] {
+			return strings.Compare(n.others[i].values[number], n.others[i].values[others[i]])
+		}
+	}
+	return 0
 }
