@@ -89,3 +89,14 @@ func TestDuckDBReadsFilesOfFineAndWholeTimesTogether(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestDuckDBReadsCopiedRowGroups(t *testing.T) {
+	need.Program(t, "duckdb")
+	n, fine := nodeAtLevel6(), fullPiece(1)
+	fine.start += 7
+	n.MustMerge(t, model.Merge{Inputs: []model.File{fullPiece(0).store(t, n), fine.store(t, n)}}, "turbine")
+	got, err := askDuckDB(t, n, "select _nanoseconds, count(distinct turbine), sum(t.numerator / t.denominator) from read_parquet(getvariable('paths')) f group by 1 order by 1")
+	if err != nil || got != "0,560,2856000.0\n7,560,2856000.0\n" {
+		t.Errorf("got %s and %v", got, err)
+	}
+}
