@@ -33,6 +33,7 @@ Turns are far simpler, and find every fault of a leader in the end. But each han
 | Change | By itself |
 |---|---|
 | No trial runs a job, and a match ends no call that waits for the bucket | On the slow store the windows land after 15 s, and the followers send none of the 8.3 MB. The rest is the leader's own copies of its uploads. |
+| A job's large uploads earn their copies | With that too, they land after 10 s, and 3.9 MB are sent. |
 | Requests are compared, and not runs with their repeats | A leader that is refused nine requests in ten, beside followers that are refused three, gives way in time. It had stayed for half a minute. The rule of the lead that stood in for this is gone. |
 | An upload goes by its bytes that leave, and by the store's last rate | Only the first uploads on a slow store count as stalled. |
 | A leader is behind until its failed work has landed | A lost match needs no timer to outlive the retry. |
@@ -42,6 +43,8 @@ Turns are far simpler, and find every fault of a leader in the end. But each han
 - **A long upload that decides by one stall.** A follower's got through by its repeats, and the leader's waited for its limiter. That moved the lead once or twice in five minutes on a store that throttles all. Each is now sent once, and counts only after a short one has worked.
 - **A body in the write of a key that waits for its seal.** The check of P3 rightly took that for an upload before the gate. Only keys beside the real ones get a body.
 - **All checks of the gate at once.** With a damaged head, each follower made ten requests a second. The gate is now passed once before it is measured.
+
+- **No copy of a large upload at all** was not built. One lost request would hold a live window for 24 s, and so would the end of an outage.
 
 ## What is left
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // never is how long a call waits that only another task can wake.
@@ -127,6 +128,8 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 			continue
 		case c.attempts.silent():
 			return now, false
+		case len(c.underWay) > 0 && c.waiting == nil && !c.mayCopy():
+			return now.Add(timers.Retry), true
 		}
 		if wake, goesOn = c.queueUp(now); !wake.IsZero() || !goesOn {
 			return wake, goesOn
@@ -280,7 +283,9 @@ func (c *call) finish(ctx context.Context, t *ticket, err error, took, waited, b
 	}
 	c.update(func(q *queue, now time.Time) {
 		q.remove(t)
-		q.learn(now, t, o)
+		if q.learn(now, t, o); c.isLargeOutput() {
+			q.largeCopies.earn(o)
+		}
 	})
 }
 

@@ -22,6 +22,7 @@ type queue struct {
 	lanes           [classes][directions]lane
 	limiters        [directions]limiter
 	budget          budget
+	largeCopies     largeCopies
 	// last is the class that was last served in each direction, of those that take turns.
 	last [directions]Class
 }
