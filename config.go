@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -27,6 +28,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// NoUndoWindow stands for a Config.UndoWindow of zero.
+const NoUndoWindow time.Duration = math.MinInt64
 
 // Config describes a node. Name, Role, Listen, Dir and Bucket are required.
 type Config struct {
@@ -68,6 +72,9 @@ type Config struct {
 	// IDHorizon is how long an id stays usable. Both default to 15 minutes. The cluster has the
 	// longest that any voter was started with.
 	DeleteGrace, IDHorizon time.Duration
+	// UndoWindow is how long a delete, a drop, a reopen or a change of policy can be undone. No row that it hides is removed
+	// meanwhile. It defaults to 72 hours, and NoUndoWindow makes each order final at once. The longest of any voter applies.
+	UndoWindow time.Duration
 	// ArchiveCommits makes every commit wait for the archive, as if it had asked for model.Archived. Then no confirmed
 	// change is lost with the writers' disks. It is off by default, because each commit then takes one or two writes
 	// to the bucket, and none is confirmed while that is down. It holds if any voter was started with it.
@@ -122,6 +129,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("a node needs at least %d MiB of memory, and is given %d bytes", budget.LeastMemory>>20, c.Memory)
 	case c.DeleteGrace < 0 || c.IDHorizon < 0:
 		return errors.New("the delete grace and the id horizon cannot be negative")
+	case c.UndoWindow < 0 && c.UndoWindow != NoUndoWindow:
+		return errors.New("the undo window cannot be negative")
 	case c.MinSilence != 0 && (c.MinSilence < timers.MinSilence || c.MinSilence > timers.RaisedSilence):
 		return fmt.Errorf("the least silence before an election must be from %v to %v, and is %v", timers.MinSilence, timers.RaisedSilence, c.MinSilence)
 	}
@@ -153,7 +162,7 @@ func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica
 	return node.Config{
 		Name: c.Name, Role: c.Role, Zone: c.Zone, Dir: c.Dir, FullDir: fullDir, ExpectWriters: c.ExpectWriters, MinSilence: c.MinSilence, Convert: c.Convert,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
-		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits},
+		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits, UndoWindow: max(0, cmp.Or(c.UndoWindow, roster.DefaultUndoWindow))},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
 		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Place: store.Place(), BucketFaults: store.Faults,
 	}

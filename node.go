@@ -20,7 +20,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -106,7 +105,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	n.quota.Quota = c.BucketQuota
 	n.service = service.New(service.Config{
-		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Applied: n.consensus.Applied, Pager: n.consensus.Pager(), Objects: n.Objects(),
+		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Pager: n.consensus.Pager(), Objects: n.Objects(),
 		Certify: n.consensus.Certify,
 	})
 	if credentials != nil && c.Role != model.Writer {
@@ -116,7 +115,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.deadlines = &deadlines{now: n.service.Now, wall: n.Wall}
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
-		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive), SurveyBucket: n.transfers.As(transfer.Query),
+		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive),
 		Traffic: traffic{n.store, n.transfers, &n.quota}, Credentials: credentials, Logger: c.Logger,
 		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
 	})
@@ -145,12 +144,6 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return n.consensus.Run(member, node.Database{Resources: n.budget, Executor: streamer, Fenced: n.service.CountFencedWrite, Warmth: n.service.RecordWarmth})
 	})
 	go n.arrivals.Watch(member)
-	if n.config.Role == model.Writer {
-		go recovery.ReadWatch{
-			Runtime: machine.System(), Store: n.transfers.As(transfer.Archive), Logger: n.config.Logger, View: n.replica.View,
-			Report: n.consensus.NoteUnreadable, Share: n.consensus.NoteCannotUndo,
-		}.Run(member)
-	}
 	go n.budget.Follow(member, n.countFiles)
 	if n.warmer != nil {
 		group.Go(func() error {

@@ -315,7 +315,9 @@ type PendingDelete struct {
 	// Only in a rollup's table: it hides no row of the other series.
 	Striping *Striping `protobuf:"bytes,6,opt,name=striping,proto3" json:"striping,omitempty"`
 	// If set, it applies to no file of another shard.
-	Shard         *string `protobuf:"bytes,7,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Shard *string `protobuf:"bytes,7,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// As of the listing, it can still be undone. No change may remove a file that it is pending on.
+	Revocable     bool `protobuf:"varint,8,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *PendingDelete) GetShard() string {
 		return *x.Shard
 	}
 	return ""
+}
+
+func (x *PendingDelete) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
 }
 
 // Striping picks the series whose value of a tag hashes to one of 64 stripes.
@@ -1644,7 +1653,7 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x06_alias\"t\n" +
 	"\x04Span\x125\n" +
 	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xec\x02\n" +
+	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\x8a\x03\n" +
 	"\rPendingDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
@@ -1652,7 +1661,8 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x04tags\x18\x04 \x03(\v2#.keelson.v1.PendingDelete.TagsEntryR\x04tags\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x120\n" +
 	"\bstriping\x18\x06 \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x19\n" +
-	"\x05shard\x18\a \x01(\tH\x00R\x05shard\x88\x01\x01\x1a7\n" +
+	"\x05shard\x18\a \x01(\tH\x00R\x05shard\x88\x01\x01\x12\x1c\n" +
+	"\trevocable\x18\b \x01(\bR\trevocable\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +

@@ -339,7 +339,8 @@ type Settings struct {
 	DeleteGrace *durationpb.Duration   `protobuf:"bytes,1,opt,name=delete_grace,json=deleteGrace,proto3" json:"delete_grace,omitempty"`
 	IdHorizon   *durationpb.Duration   `protobuf:"bytes,2,opt,name=id_horizon,json=idHorizon,proto3" json:"id_horizon,omitempty"`
 	// Every commit is confirmed only once it is archived.
-	ArchiveCommits bool `protobuf:"varint,3,opt,name=archive_commits,json=archiveCommits,proto3" json:"archive_commits,omitempty"`
+	ArchiveCommits bool                 `protobuf:"varint,3,opt,name=archive_commits,json=archiveCommits,proto3" json:"archive_commits,omitempty"`
+	UndoWindow     *durationpb.Duration `protobuf:"bytes,4,opt,name=undo_window,json=undoWindow,proto3" json:"undo_window,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *Settings) GetArchiveCommits() bool {
 		return x.ArchiveCommits
 	}
 	return false
+}
+
+func (x *Settings) GetUndoWindow() *durationpb.Duration {
+	if x != nil {
+		return x.UndoWindow
+	}
+	return nil
 }
 
 // Archive is what a writer knows of the copy of the log in the bucket.
@@ -1806,12 +1814,14 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"reads_fail\x18\x1e \x01(\bR\treadsFail\x12#\n" +
 	"\rbacklog_files\x18\x1f \x01(\x04R\fbacklogFiles\x12#\n" +
 	"\rbacklog_grows\x18  \x01(\bR\fbacklogGrows\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xab\x01\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xe7\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +
 	"id_horizon\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tidHorizon\x12'\n" +
-	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\"f\n" +
+	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\x12:\n" +
+	"\vundo_window\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"undoWindow\"f\n" +
 	"\aArchive\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x03lag\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
@@ -1973,48 +1983,49 @@ var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
 	22, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
 	22, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	22, // 8: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
-	23, // 9: keelson.v1.Standby.added:type_name -> google.protobuf.Timestamp
-	22, // 10: keelson.v1.Standby.lag:type_name -> google.protobuf.Duration
-	23, // 11: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	23, // 12: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
-	9,  // 13: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
-	23, // 14: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	23, // 15: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0,  // 16: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	8,  // 17: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	22, // 18: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	7,  // 19: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	24, // 20: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	25, // 21: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	26, // 22: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	23, // 23: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 24: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	3,  // 25: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
-	4,  // 26: keelson.v1.GetStatusResponse.standbys:type_name -> keelson.v1.Standby
-	23, // 27: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	12, // 28: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	23, // 29: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	23, // 30: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	20, // 31: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
-	23, // 32: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
-	23, // 33: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
-	0,  // 34: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	10, // 35: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	13, // 36: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	16, // 37: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	15, // 38: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	18, // 39: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	11, // 40: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	14, // 41: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	17, // 42: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	27, // 43: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	19, // 44: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	40, // [40:45] is the sub-list for method output_type
-	35, // [35:40] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 8: keelson.v1.Settings.undo_window:type_name -> google.protobuf.Duration
+	22, // 9: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
+	23, // 10: keelson.v1.Standby.added:type_name -> google.protobuf.Timestamp
+	22, // 11: keelson.v1.Standby.lag:type_name -> google.protobuf.Duration
+	23, // 12: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	23, // 13: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	9,  // 14: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
+	23, // 15: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	23, // 16: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 17: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	8,  // 18: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	22, // 19: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	7,  // 20: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	24, // 21: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	25, // 22: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	26, // 23: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	23, // 24: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 25: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	3,  // 26: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
+	4,  // 27: keelson.v1.GetStatusResponse.standbys:type_name -> keelson.v1.Standby
+	23, // 28: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	12, // 29: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	23, // 30: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	23, // 31: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	20, // 32: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
+	23, // 33: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
+	23, // 34: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
+	0,  // 35: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	10, // 36: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	13, // 37: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	16, // 38: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	15, // 39: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	18, // 40: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	11, // 41: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	14, // 42: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	17, // 43: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	27, // 44: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	19, // 45: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	41, // [41:46] is the sub-list for method output_type
+	36, // [36:41] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }

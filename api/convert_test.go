@@ -35,8 +35,10 @@ func TestAChangeSurvivesJSON(t *testing.T) {
 func fill(v reflect.Value, next *int) {
 	switch *next++; v.Kind() {
 	case reflect.Struct:
-		for _, field := range v.Fields() {
-			fill(field, next)
+		for declared, field := range v.Fields() {
+			if declared.Name != "Cleaned" { // which never leaves the catalog
+				fill(field, next)
+			}
 		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
@@ -51,6 +53,8 @@ func fill(v reflect.Value, next *int) {
 		fill(value, next)
 		v.Set(reflect.MakeMap(v.Type()))
 		v.SetMapIndex(reflect.ValueOf("key"), value)
+	case reflect.Bool:
+		v.SetBool(true)
 	case reflect.String:
 		v.SetString(strconv.Itoa(*next))
 	default:

@@ -40,7 +40,7 @@ func FilesOf(files []model.File) []*File {
 // SizeOf returns no less than the bytes that a file takes in a message, without converting it.
 func SizeOf(f *model.File) int {
 	// The most that the ids, times, numbers, tags and lengths of each kind of message take.
-	const file, pendingDelete, tag, span = 132, 80, 9, 40
+	const file, pendingDelete, tag, span = 132, 82, 9, 40
 	size := file + len(f.Key) + len(f.Table) + len(f.Shard) + len(f.Meta) + pendingDelete*len(f.PendingDeletes) + span*len(f.Expired)
 	if model.IsAlias(f.Key) {
 		size += tag + len(f.Key)
@@ -66,7 +66,7 @@ func SizeOf(f *model.File) int {
 func PendingDeleteOf(d model.Delete) *PendingDelete {
 	return &PendingDelete{
 		Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max),
-		Tags: d.Tags, Index: d.Index, Shard: d.Shard, Striping: StripingOf(d.Striping),
+		Tags: d.Tags, Index: d.Index, Shard: d.Shard, Striping: StripingOf(d.Striping), Revocable: d.Revocable,
 	}
 }
 
@@ -157,7 +157,7 @@ func (d *PendingDelete) Model() (model.Delete, error) {
 		return model.Delete{}, err
 	}
 	span, err := ParseSpan(d.MinTime, d.MaxTime)
-	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: d.Striping.Model()}, err
+	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: d.Striping.Model(), Revocable: d.Revocable}, err
 }
 
 // CommitRequestOf converts a change.

@@ -64,6 +64,9 @@ const (
 	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
 	// MaintenanceServiceUndoProcedure is the fully-qualified name of the MaintenanceService's Undo RPC.
 	MaintenanceServiceUndoProcedure = "/keelson.v1.MaintenanceService/Undo"
+	// MaintenanceServiceEraseProcedure is the fully-qualified name of the MaintenanceService's Erase
+	// RPC.
+	MaintenanceServiceEraseProcedure = "/keelson.v1.MaintenanceService/Erase"
 	// MaintenanceServiceDropLostFileProcedure is the fully-qualified name of the MaintenanceService's
 	// DropLostFile RPC.
 	MaintenanceServiceDropLostFileProcedure = "/keelson.v1.MaintenanceService/DropLostFile"
@@ -133,6 +136,8 @@ type MaintenanceServiceClient interface {
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
 	// write. It works within the delete grace. A caller that hangs up before the end stops it.
 	Undo(context.Context, *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error)
+	// Makes an order final before its undo window has ended, so that its rows are removed.
+	Erase(context.Context, *connect.Request[EraseRequest]) (*connect.Response[OrderResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
 	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)
 	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
@@ -236,6 +241,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("Undo")),
 			connect.WithClientOptions(opts...),
 		),
+		erase: connect.NewClient[EraseRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceEraseProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("Erase")),
+			connect.WithClientOptions(opts...),
+		),
 		dropLostFile: connect.NewClient[DropLostFileRequest, OrderResponse](
 			httpClient,
 			baseURL+MaintenanceServiceDropLostFileProcedure,
@@ -330,6 +341,7 @@ type maintenanceServiceClient struct {
 	declareWindow   *connect.Client[DeclareWindowRequest, OrderResponse]
 	dropTable       *connect.Client[DropTableRequest, DropTableResponse]
 	undo            *connect.Client[UndoRequest, UndoResponse]
+	erase           *connect.Client[EraseRequest, OrderResponse]
 	dropLostFile    *connect.Client[DropLostFileRequest, OrderResponse]
 	getReadable     *connect.Client[GetReadableRequest, GetReadableResponse]
 	listRuns        *connect.Client[ListRunsRequest, ListRunsResponse]
@@ -398,6 +410,11 @@ func (c *maintenanceServiceClient) DropTable(ctx context.Context, req *connect.R
 // Undo calls keelson.v1.MaintenanceService.Undo.
 func (c *maintenanceServiceClient) Undo(ctx context.Context, req *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error) {
 	return c.undo.CallUnary(ctx, req)
+}
+
+// Erase calls keelson.v1.MaintenanceService.Erase.
+func (c *maintenanceServiceClient) Erase(ctx context.Context, req *connect.Request[EraseRequest]) (*connect.Response[OrderResponse], error) {
+	return c.erase.CallUnary(ctx, req)
 }
 
 // DropLostFile calls keelson.v1.MaintenanceService.DropLostFile.
@@ -493,6 +510,8 @@ type MaintenanceServiceHandler interface {
 	// Undo takes back deletes, drops, reopens or changes of policy, in the rollups too, and keeps every later
 	// write. It works within the delete grace. A caller that hangs up before the end stops it.
 	Undo(context.Context, *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error)
+	// Makes an order final before its undo window has ended, so that its rows are removed.
+	Erase(context.Context, *connect.Request[EraseRequest]) (*connect.Response[OrderResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
 	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)
 	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
@@ -590,6 +609,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceUndoProcedure,
 		svc.Undo,
 		connect.WithSchema(maintenanceServiceMethods.ByName("Undo")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceEraseHandler := connect.NewUnaryHandler(
+		MaintenanceServiceEraseProcedure,
+		svc.Erase,
+		connect.WithSchema(maintenanceServiceMethods.ByName("Erase")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceDropLostFileHandler := connect.NewUnaryHandler(
@@ -694,6 +719,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceUndoProcedure:
 			maintenanceServiceUndoHandler.ServeHTTP(w, r)
+		case MaintenanceServiceEraseProcedure:
+			maintenanceServiceEraseHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropLostFileProcedure:
 			maintenanceServiceDropLostFileHandler.ServeHTTP(w, r)
 		case MaintenanceServiceGetReadableProcedure:
@@ -771,6 +798,10 @@ func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connec
 
 func (UnimplementedMaintenanceServiceHandler) Undo(context.Context, *connect.Request[UndoRequest]) (*connect.Response[UndoResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Undo is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) Erase(context.Context, *connect.Request[EraseRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Erase is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error) {

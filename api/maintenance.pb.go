@@ -31,7 +31,9 @@ type SetRetentionRequest struct {
 	// Refuses the change unless the policy was last set at this index. Zero means that there is none.
 	IfIndex *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
 	// Changes nothing and reports the impact. It needs no id.
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,6,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *SetRetentionRequest) GetIfIndex() uint64 {
 func (x *SetRetentionRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *SetRetentionRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
 	}
 	return false
 }
@@ -171,7 +180,9 @@ type Impact struct {
 	TableRows uint64 `protobuf:"varint,8,opt,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
 	Table     string `protobuf:"bytes,9,opt,name=table,proto3" json:"table,omitempty"`
 	// Of a delete: the rows that match it. Absent if the node cannot read the table's files.
-	Match         *Match `protobuf:"bytes,10,opt,name=match,proto3" json:"match,omitempty"`
+	Match *Match `protobuf:"bytes,10,opt,name=match,proto3" json:"match,omitempty"`
+	// How long the order could be undone. It is absent until the upgrade has been finished.
+	UndoWindow    *durationpb.Duration `protobuf:"bytes,30,opt,name=undo_window,json=undoWindow,proto3" json:"undo_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +283,13 @@ func (x *Impact) GetTable() string {
 func (x *Impact) GetMatch() *Match {
 	if x != nil {
 		return x.Match
+	}
+	return nil
+}
+
+func (x *Impact) GetUndoWindow() *durationpb.Duration {
+	if x != nil {
+		return x.UndoWindow
 	}
 	return nil
 }
@@ -719,7 +737,9 @@ type DeleteRequest struct {
 	// What becomes of a rollup's window that the range takes only a part of, and that cannot be made again.
 	// "widen": the matching series go from that whole window. "keep": the window stays as it is. Without a
 	// choice, such a delete is refused.
-	CutWindows    string `protobuf:"bytes,8,opt,name=cut_windows,json=cutWindows,proto3" json:"cut_windows,omitempty"`
+	CutWindows string `protobuf:"bytes,8,opt,name=cut_windows,json=cutWindows,proto3" json:"cut_windows,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,9,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +828,13 @@ func (x *DeleteRequest) GetCutWindows() string {
 		return x.CutWindows
 	}
 	return ""
+}
+
+func (x *DeleteRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
+	}
+	return false
 }
 
 type DeleteResponse struct {
@@ -946,7 +973,7 @@ func (x *ListDeletesRequest) GetIndex() uint64 {
 
 type ListDeletesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that are pending and the latest 1,000 others, oldest first.
+	// Those that are pending or hidden, and the latest 1,000 others, oldest first.
 	Deletes       []*Deletion `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
 	Read          *Read       `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1004,7 +1031,8 @@ type Deletion struct {
 	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// What it takes, such as `from 2027-01-01T00:00:00Z to 2027-01-02T00:00:00Z, "turbine"="t7"`.
 	Selects string `protobuf:"bytes,3,opt,name=selects,proto3" json:"selects,omitempty"`
-	// "pending": its rows are hidden, and live files still hold them. "removed": no live file does, but
+	// "pending": reads omit its rows, but a rollup has yet to make again a window that it cuts, or it was final at once.
+	// "hidden": no answer counts them, and live files hold them, as they do until it is final. "removed": no live file does, but
 	// old or orphaned objects may. "erased": no object that the cluster listed or sweeps does.
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// What it waits for, unless it is erased.
@@ -1012,11 +1040,13 @@ type Deletion struct {
 	// The table that it names, and then each rollup that it reaches.
 	Tables []*Removal             `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	Saved  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=saved,proto3" json:"saved,omitempty"`
-	// When it left the state "pending".
+	// When it reached the state "removed".
 	Finished *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=finished,proto3" json:"finished,omitempty"`
 	// The kept originals that may now be deleted for it, each as KEY or KEY?versionId=ID: up to 10,000 if it was asked for by
 	// its index, and otherwise the first. There are none while an undo or a backup may need them.
-	Originals     []string `protobuf:"bytes,20,rep,name=originals,proto3" json:"originals,omitempty"`
+	Originals []string `protobuf:"bytes,20,rep,name=originals,proto3" json:"originals,omitempty"`
+	// Set until it is final. It will not be before this time.
+	UndoUntil     *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=undo_until,json=undoUntil,proto3" json:"undo_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1144,13 @@ func (x *Deletion) GetOriginals() []string {
 	return nil
 }
 
+func (x *Deletion) GetUndoUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UndoUntil
+	}
+	return nil
+}
+
 // Removal is what a delete has taken from one table.
 type Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1238,9 @@ type ReopenRequest struct {
 	MinTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
 	MaxTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	// Changes nothing and reports the impact. It needs no id.
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,6,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1306,13 @@ func (x *ReopenRequest) GetMaxTime() *timestamppb.Timestamp {
 func (x *ReopenRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *ReopenRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
 	}
 	return false
 }
@@ -1527,7 +1573,9 @@ type DropTableRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// Changes nothing and reports the impact. It needs no id.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,4,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1627,13 @@ func (x *DropTableRequest) GetTable() string {
 func (x *DropTableRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *DropTableRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
 	}
 	return false
 }
@@ -1636,23 +1691,73 @@ func (x *DropTableResponse) GetImpact() *Impact {
 	return nil
 }
 
+type EraseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// That of the order, as ListOrders gives it.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *EraseRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EraseRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type UndoRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Those of the orders, as ListOrders gives them.
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// Changes nothing and reports what would return. It needs no id.
-	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// For a dry run that is shown before the undo is confirmed. The grace stands still during it, and
-	// at least a minute of it is left afterwards.
-	StopGrace     bool `protobuf:"varint,4,opt,name=stop_grace,json=stopGrace,proto3" json:"stop_grace,omitempty"`
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1769,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1782,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndoRequest) GetId() string {
@@ -1701,28 +1806,20 @@ func (x *UndoRequest) GetDryRun() bool {
 	return false
 }
 
-func (x *UndoRequest) GetStopGrace() bool {
-	if x != nil {
-		return x.StopGrace
-	}
-	return false
-}
-
 type UndoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Reads from this index on show the history without the orders. It is zero in a dry run.
 	Index  uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Orders []*Order `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The tables that the orders name, and all that rollups join to them. No other changes.
-	Tables        []*UndoneTable    `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	Overtaken     []*OvertakenWrite `protobuf:"bytes,4,rep,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Tables        []*UndoneTable `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoResponse) Reset() {
 	*x = UndoResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1831,7 @@ func (x *UndoResponse) String() string {
 func (*UndoResponse) ProtoMessage() {}
 
 func (x *UndoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1844,7 @@ func (x *UndoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResponse.ProtoReflect.Descriptor instead.
 func (*UndoResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndoResponse) GetIndex() uint64 {
@@ -1771,22 +1868,11 @@ func (x *UndoResponse) GetTables() []*UndoneTable {
 	return nil
 }
 
-func (x *UndoResponse) GetOvertaken() []*OvertakenWrite {
-	if x != nil {
-		return x.Overtaken
-	}
-	return nil
-}
-
 // UndoneTable is what an undo does to one table.
 type UndoneTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// The files that are listed again.
-	Returned *FileTotal `protobuf:"bytes,2,opt,name=returned,proto3" json:"returned,omitempty"`
-	// The files that maintenance has made since the orders. Those that return take their place.
-	Withdrawn *FileTotal `protobuf:"bytes,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// The files that stay, and in which the orders no longer hide rows.
+	// Only of a dry run: the files in which the orders hide rows.
 	Uncovered *FileTotal `protobuf:"bytes,4,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
 	// Its retention afterwards, if it has one.
 	Keep *durationpb.Duration `protobuf:"bytes,5,opt,name=keep,proto3" json:"keep,omitempty"`
@@ -1798,7 +1884,7 @@ type UndoneTable struct {
 
 func (x *UndoneTable) Reset() {
 	*x = UndoneTable{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1896,7 @@ func (x *UndoneTable) String() string {
 func (*UndoneTable) ProtoMessage() {}
 
 func (x *UndoneTable) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1909,7 @@ func (x *UndoneTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneTable.ProtoReflect.Descriptor instead.
 func (*UndoneTable) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UndoneTable) GetTable() string {
@@ -1831,20 +1917,6 @@ func (x *UndoneTable) GetTable() string {
 		return x.Table
 	}
 	return ""
-}
-
-func (x *UndoneTable) GetReturned() *FileTotal {
-	if x != nil {
-		return x.Returned
-	}
-	return nil
-}
-
-func (x *UndoneTable) GetWithdrawn() *FileTotal {
-	if x != nil {
-		return x.Withdrawn
-	}
-	return nil
 }
 
 func (x *UndoneTable) GetUncovered() *FileTotal {
@@ -1880,7 +1952,7 @@ type FileTotal struct {
 
 func (x *FileTotal) Reset() {
 	*x = FileTotal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1964,7 @@ func (x *FileTotal) String() string {
 func (*FileTotal) ProtoMessage() {}
 
 func (x *FileTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1977,7 @@ func (x *FileTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileTotal.ProtoReflect.Descriptor instead.
 func (*FileTotal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FileTotal) GetFiles() uint64 {
@@ -1927,85 +1999,6 @@ func (x *FileTotal) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
-}
-
-// OvertakenWrite is one table's part of a commit that an undone delete had refused. If its sender left out the
-// matching rows by itself, the undo cannot bring those back.
-type OvertakenWrite struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	// Its points lie between these.
-	MinTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OvertakenWrite) Reset() {
-	*x = OvertakenWrite{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OvertakenWrite) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OvertakenWrite) ProtoMessage() {}
-
-func (x *OvertakenWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OvertakenWrite.ProtoReflect.Descriptor instead.
-func (*OvertakenWrite) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *OvertakenWrite) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *OvertakenWrite) GetTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Time
-	}
-	return nil
-}
-
-func (x *OvertakenWrite) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *OvertakenWrite) GetMinTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.MinTime
-	}
-	return nil
-}
-
-func (x *OvertakenWrite) GetMaxTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.MaxTime
-	}
-	return nil
 }
 
 // Run is one maintenance effect that landed.
@@ -2645,7 +2638,9 @@ type PolicyRequest struct {
 	Kind    string  `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	IfIndex *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
 	// Of a rollup: its target. It may be left out if the table has one rollup.
-	Into          string `protobuf:"bytes,5,opt,name=into,proto3" json:"into,omitempty"`
+	Into string `protobuf:"bytes,5,opt,name=into,proto3" json:"into,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,6,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,6 +2708,13 @@ func (x *PolicyRequest) GetInto() string {
 		return x.Into
 	}
 	return ""
+}
+
+func (x *PolicyRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
+	}
+	return false
 }
 
 type OrderResponse struct {
@@ -3408,17 +3410,18 @@ var File_keelson_v1_maintenance_proto protoreflect.FileDescriptor
 const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1ckeelson/v1/maintenance.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xb0\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xc6\x01\n" +
 	"\x13SetRetentionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
 	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x1e\n" +
 	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRunB\v\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05erase\x18\x06 \x01(\bR\x05eraseB\v\n" +
 	"\t_if_index\"X\n" +
 	"\x14SetRetentionResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
-	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xa3\x02\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xdf\x02\n" +
 	"\x06Impact\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12#\n" +
@@ -3433,7 +3436,9 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"table_rows\x18\b \x01(\x04R\ttableRows\x12\x14\n" +
 	"\x05table\x18\t \x01(\tR\x05table\x12'\n" +
 	"\x05match\x18\n" +
-	" \x01(\v2\x11.keelson.v1.MatchR\x05match\"O\n" +
+	" \x01(\v2\x11.keelson.v1.MatchR\x05match\x12:\n" +
+	"\vundo_window\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"undoWindow\"O\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
@@ -3464,7 +3469,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x16TrustCompactorsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
-	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\xf4\x02\n" +
+	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\x8a\x03\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
@@ -3474,7 +3479,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x04tags\x18\x06 \x03(\v2#.keelson.v1.DeleteRequest.TagsEntryR\x04tags\x12\x17\n" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vcut_windows\x18\b \x01(\tR\n" +
-	"cutWindows\x1a7\n" +
+	"cutWindows\x12\x14\n" +
+	"\x05erase\x18\t \x01(\bR\x05erase\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -3490,7 +3496,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"k\n" +
 	"\x13ListDeletesResponse\x12.\n" +
 	"\adeletes\x18\x01 \x03(\v2\x14.keelson.v1.DeletionR\adeletes\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xb8\x02\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xf3\x02\n" +
 	"\bDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
@@ -3500,19 +3506,22 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06tables\x18\x06 \x03(\v2\x13.keelson.v1.RemovalR\x06tables\x120\n" +
 	"\x05saved\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05saved\x126\n" +
 	"\bfinished\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bfinished\x12\x1c\n" +
-	"\toriginals\x18\x14 \x03(\tR\toriginals\"s\n" +
+	"\toriginals\x18\x14 \x03(\tR\toriginals\x129\n" +
+	"\n" +
+	"undo_until\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tundoUntil\"s\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"\xbc\x01\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\xd2\x01\n" +
 	"\rReopenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
 	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\x80\x01\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05erase\x18\x06 \x01(\bR\x05erase\"\x80\x01\n" +
 	"\x0eReopenResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12,\n" +
@@ -3529,42 +3538,35 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x13DropLostFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.keelson.v1.FileR\x04file\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\bR\adamaged\"Q\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"g\n" +
 	"\x10DropTableRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"U\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05erase\x18\x04 \x01(\bR\x05erase\"U\n" +
 	"\x11DropTableResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
-	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"o\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"4\n" +
+	"\fEraseRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"V\n" +
 	"\vUndoRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1d\n" +
-	"\n" +
-	"stop_grace\x18\x04 \x01(\bR\tstopGrace\"\xba\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRunJ\x04\b\x04\x10\x05\"\x86\x01\n" +
 	"\fUndoResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
 	"\x06orders\x18\x02 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12/\n" +
-	"\x06tables\x18\x03 \x03(\v2\x17.keelson.v1.UndoneTableR\x06tables\x128\n" +
-	"\tovertaken\x18\x04 \x03(\v2\x1a.keelson.v1.OvertakenWriteR\tovertaken\"\xa2\x02\n" +
+	"\x06tables\x18\x03 \x03(\v2\x17.keelson.v1.UndoneTableR\x06tablesJ\x04\b\x04\x10\x05\"\xc6\x01\n" +
 	"\vUndoneTable\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
-	"\breturned\x18\x02 \x01(\v2\x15.keelson.v1.FileTotalR\breturned\x123\n" +
-	"\twithdrawn\x18\x03 \x01(\v2\x15.keelson.v1.FileTotalR\twithdrawn\x123\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x123\n" +
 	"\tuncovered\x18\x04 \x01(\v2\x15.keelson.v1.FileTotalR\tuncovered\x12-\n" +
 	"\x04keep\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x121\n" +
-	"\bexpiring\x18\x06 \x01(\v2\x15.keelson.v1.FileTotalR\bexpiring\"K\n" +
+	"\bexpiring\x18\x06 \x01(\v2\x15.keelson.v1.FileTotalR\bexpiringJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"K\n" +
 	"\tFileTotal\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xda\x01\n" +
-	"\x0eOvertakenWrite\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\x125\n" +
-	"\bmin_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xde\x03\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xde\x03\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
@@ -3625,13 +3627,14 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x12trusted_compactors\x18\x05 \x03(\tR\x11trustedCompactors\x1a:\n" +
 	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x01\n" +
 	"\rPolicyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x1e\n" +
 	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12\x12\n" +
-	"\x04into\x18\x05 \x01(\tR\x04intoB\v\n" +
+	"\x04into\x18\x05 \x01(\tR\x04into\x12\x14\n" +
+	"\x05erase\x18\x06 \x01(\bR\x05eraseB\v\n" +
 	"\t_if_index\"%\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd6\x03\n" +
@@ -3686,7 +3689,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xdd\r\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x9b\x0e\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
@@ -3698,7 +3701,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05Vouch\x12\x18.keelson.v1.VouchRequest\x1a\x19.keelson.v1.OrderResponse\x12L\n" +
 	"\rDeclareWindow\x12 .keelson.v1.DeclareWindowRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x129\n" +
-	"\x04Undo\x12\x17.keelson.v1.UndoRequest\x1a\x18.keelson.v1.UndoResponse\x12J\n" +
+	"\x04Undo\x12\x17.keelson.v1.UndoRequest\x1a\x18.keelson.v1.UndoResponse\x12<\n" +
+	"\x05Erase\x12\x18.keelson.v1.EraseRequest\x1a\x19.keelson.v1.OrderResponse\x12J\n" +
 	"\fDropLostFile\x12\x1f.keelson.v1.DropLostFileRequest\x1a\x19.keelson.v1.OrderResponse\x12N\n" +
 	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
 	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponse\x12Q\n" +
@@ -3751,11 +3755,11 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*DropLostFileRequest)(nil),    // 20: keelson.v1.DropLostFileRequest
 	(*DropTableRequest)(nil),       // 21: keelson.v1.DropTableRequest
 	(*DropTableResponse)(nil),      // 22: keelson.v1.DropTableResponse
-	(*UndoRequest)(nil),            // 23: keelson.v1.UndoRequest
-	(*UndoResponse)(nil),           // 24: keelson.v1.UndoResponse
-	(*UndoneTable)(nil),            // 25: keelson.v1.UndoneTable
-	(*FileTotal)(nil),              // 26: keelson.v1.FileTotal
-	(*OvertakenWrite)(nil),         // 27: keelson.v1.OvertakenWrite
+	(*EraseRequest)(nil),           // 23: keelson.v1.EraseRequest
+	(*UndoRequest)(nil),            // 24: keelson.v1.UndoRequest
+	(*UndoResponse)(nil),           // 25: keelson.v1.UndoResponse
+	(*UndoneTable)(nil),            // 26: keelson.v1.UndoneTable
+	(*FileTotal)(nil),              // 27: keelson.v1.FileTotal
 	(*Run)(nil),                    // 28: keelson.v1.Run
 	(*ListRunsRequest)(nil),        // 29: keelson.v1.ListRunsRequest
 	(*ListRunsResponse)(nil),       // 30: keelson.v1.ListRunsResponse
@@ -3786,124 +3790,122 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	48, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	48, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	48, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	49, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	49, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	46, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
-	14, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	50, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
-	15, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	49, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	49, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	49, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
-	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	49, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	48, // 23: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
-	51, // 24: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 25: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	43, // 26: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
-	25, // 27: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
-	27, // 28: keelson.v1.UndoResponse.overtaken:type_name -> keelson.v1.OvertakenWrite
-	26, // 29: keelson.v1.UndoneTable.returned:type_name -> keelson.v1.FileTotal
-	26, // 30: keelson.v1.UndoneTable.withdrawn:type_name -> keelson.v1.FileTotal
-	26, // 31: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
-	48, // 32: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
-	26, // 33: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	49, // 34: keelson.v1.OvertakenWrite.time:type_name -> google.protobuf.Timestamp
-	49, // 35: keelson.v1.OvertakenWrite.min_time:type_name -> google.protobuf.Timestamp
-	49, // 36: keelson.v1.OvertakenWrite.max_time:type_name -> google.protobuf.Timestamp
-	49, // 37: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	49, // 38: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	49, // 39: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	52, // 40: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	28, // 41: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	50, // 42: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	48, // 43: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	48, // 44: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	48, // 45: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	48, // 46: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	49, // 47: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	49, // 48: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	48, // 49: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	31, // 50: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	50, // 51: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	32, // 52: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	47, // 53: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	49, // 54: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	49, // 55: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	49, // 56: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	49, // 57: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	48, // 58: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	37, // 59: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	48, // 60: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	48, // 61: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	50, // 62: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	49, // 63: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	49, // 64: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	49, // 65: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	43, // 66: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	50, // 67: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 68: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 69: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 70: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 71: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	10, // 72: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	12, // 73: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	16, // 74: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	18, // 75: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	19, // 76: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
-	21, // 77: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	23, // 78: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	20, // 79: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 80: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	29, // 81: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	33, // 82: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	35, // 83: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 84: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 85: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	38, // 86: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	40, // 87: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	41, // 88: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	41, // 89: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	42, // 90: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	44, // 91: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 92: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 93: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	36, // 94: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	36, // 95: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	11, // 96: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	13, // 97: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	17, // 98: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	36, // 99: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	36, // 100: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
-	22, // 101: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	24, // 102: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	36, // 103: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 104: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	30, // 105: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	34, // 106: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	36, // 107: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	36, // 108: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	36, // 109: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	39, // 110: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	36, // 111: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	36, // 112: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	36, // 113: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	36, // 114: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	45, // 115: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	92, // [92:116] is the sub-list for method output_type
-	68, // [68:92] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	48, // 3: keelson.v1.Impact.undo_window:type_name -> google.protobuf.Duration
+	48, // 4: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	48, // 5: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	49, // 6: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	49, // 7: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 8: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 9: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	46, // 10: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 11: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 12: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
+	14, // 13: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
+	50, // 14: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	15, // 15: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	49, // 16: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	49, // 17: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	49, // 18: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
+	49, // 19: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 20: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 21: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 22: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
+	49, // 23: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	49, // 24: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	48, // 25: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
+	51, // 26: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 27: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	43, // 28: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
+	26, // 29: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
+	27, // 30: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
+	48, // 31: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
+	27, // 32: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
+	49, // 33: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	49, // 34: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	49, // 35: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	52, // 36: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	28, // 37: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	50, // 38: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	48, // 39: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	48, // 40: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	48, // 41: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	48, // 42: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	49, // 43: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	49, // 44: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	48, // 45: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	31, // 46: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	50, // 47: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	32, // 48: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	47, // 49: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	49, // 50: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	49, // 51: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	49, // 52: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	49, // 53: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	48, // 54: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	37, // 55: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	48, // 56: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	48, // 57: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	50, // 58: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	49, // 59: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	49, // 60: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	49, // 61: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	43, // 62: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	50, // 63: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 64: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 65: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 66: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 67: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	10, // 68: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	12, // 69: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	16, // 70: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	18, // 71: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	19, // 72: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	21, // 73: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	24, // 74: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	23, // 75: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
+	20, // 76: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 77: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	29, // 78: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	33, // 79: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	35, // 80: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 81: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 82: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	38, // 83: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	40, // 84: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	41, // 85: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	41, // 86: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	42, // 87: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	44, // 88: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 89: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 90: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	36, // 91: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	36, // 92: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	11, // 93: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	13, // 94: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	17, // 95: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	36, // 96: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	36, // 97: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	22, // 98: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	25, // 99: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	36, // 100: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
+	36, // 101: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 102: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	30, // 103: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	34, // 104: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	36, // 105: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	36, // 106: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	36, // 107: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	39, // 108: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	36, // 109: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	36, // 110: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	36, // 111: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	36, // 112: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	45, // 113: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	89, // [89:114] is the sub-list for method output_type
+	64, // [64:89] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }

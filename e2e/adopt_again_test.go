@@ -20,19 +20,18 @@ import (
 func TestAnAdoptionAfterAMistakenDropUndoesNoErasureAndNoCorrection(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 3, Readers: 1})
+	c := start(t, local.Config{Writers: 3, Readers: 1, Flags: withUndoWindow})
 	points := readings(hoursAgo(3), 60)
 	c.upload("old/f.parquet", c.parquetOf(points))
 	c.adopt("wind", "old", "--yes").expect(t, 0)
-	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(1)), "is removed")
+	c.awaitDelete(c.deleteTurbine("north", hoursAgo(4), hoursAgo(1), "--erase"), "is removed")
 	want := without(points, isNorth)
 	want[0].power += 1000
 	c.write("wind", want[:1])
 	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")
 
 	drop := c.dropWind()
-	c.awaitDelete(drop, "is removed")
-	c.adopt("wind", "old", "--yes").expect(t, 3, "would return", "Adopted 0 files")
+	c.adopt("wind", "old", "--yes").expect(t, 1, "can be undone", "--erase "+drop)
 	c.keelson("undo", drop, "--yes")
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
 	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted before: 1")

@@ -68,9 +68,9 @@ func (c cluster) awaitDelete(index string, phrases ...string) {
 	c.eventually("the delete has come that far", func(context.Context) error { return c.try("job", "deletes", index).is(0, phrases...) })
 }
 
-func (c cluster) deleteTurbine(turbine string, from, before time.Time) (index string) {
+func (c cluster) deleteTurbine(turbine string, from, before time.Time, flags ...string) (index string) {
 	c.t.Helper()
-	return c.delete(append([]string{"wind", "--tag", "turbine=" + turbine}, between(from, before)...)...)
+	return c.delete(slices.Concat([]string{"wind", "--tag", "turbine=" + turbine}, between(from, before), flags)...)
 }
 
 func isNorth(p point) bool { return p.turbine == "north" }
@@ -222,32 +222,27 @@ func TestALargeOriginalIsCopiedInPieces(t *testing.T) {
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, without(points, isNorth)))
 }
 
-func TestADropOfKeptOriginalsIsUndoneUnlessTheyWereAdoptedAgain(t *testing.T) {
+func TestADropHoldsItsKeptOriginalsUntilItIsFinal(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1})
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
 	points := readings(hoursAgo(3), 60)
 	c.upload("old/f.parquet", c.parquetOf(points))
 	c.adopt("wind", "old", "--yes").expect(t, 0)
-	drop := func() (index string) {
-		index = c.dropWind()
-		c.awaitDelete(index, "old/f.parquet", "Leave those until then")
-		return index
-	}
 
-	index := drop()
-	c.check(c.objects().Delete(c.ctx(), []string{"old/f.parquet"}))
-	c.try("undo", index, "--yes").expect(t, 1, "put them back first")
-	c.upload("old/f.parquet", c.parquetOf(points))
+	index := c.dropWind()
+	c.adopt("other", "old", "--yes").expect(t, 3, "another table")
 	c.keelson("undo", index, "--yes")
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 	c.adopt("other", "old", "--yes", "--delete-originals").expect(t, 3, "another table")
 
 	c.keelson("backup", t.TempDir()+"/backup")
-	index = drop()
+	index = c.dropWind()
+	c.keelson("job", "deletes", "--erase", index, "--yes")
+	c.awaitDelete(index, "old/f.parquet", "Leave those until then")
 	c.adopt("other", "old", "--yes", "--delete-originals").expect(t, 3, "a backup lists it")
 	c.adopt("other", "old", "--yes").expect(t, 0, "Adopted 1 file")
-	c.try("undo", index, "--yes").expect(t, 1, `it adopts "old/f.parquet" again`)
+	c.try("undo", index, "--yes").expect(t, 1, "too late")
 }
 
 func TestDropFileDeletesNoNewUploadToAKeyThatWasHandedOver(t *testing.T) {

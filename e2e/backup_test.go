@@ -102,7 +102,7 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 func TestRunbookUndoAMistakeAndKeepAllThatCameLater(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1})
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	from, sold, mistaken := hoursAgo(2), turbineNames[0], turbineNames[1]
 	second := func(i time.Duration) []point { return readings(from.Add(i*time.Second), 1) }
@@ -114,7 +114,7 @@ func TestRunbookUndoAMistakeAndKeepAllThatCameLater(t *testing.T) {
 	corrected, again := slices.Concat(second(1), second(2)), second(4)
 	c.write("wind", second(2))
 	c.write("wind", corrected)
-	c.erase(sold)
+	c.keelson("job", "deletes", "--erase", fmt.Sprint(c.erase(sold)), "--yes")
 	c.write("wind", again)
 	c.killWriters()
 	c.restore()
@@ -122,9 +122,10 @@ func TestRunbookUndoAMistakeAndKeepAllThatCameLater(t *testing.T) {
 	newest := second(3)
 	c.write("wind", newest)
 	c.killWriters()
-	if report := c.restore("--undo", fmt.Sprint(mistake), "--confirm-time", "now"); !report.Lossless || report.ConfirmedTime.IsZero() {
+	if report := c.restore("--confirm-time", "now"); !report.Lossless || report.ConfirmedTime.IsZero() {
 		t.Fatalf("the report is %+v", report)
 	}
+	c.keelson("undo", fmt.Sprint(mistake), "--yes")
 	want := slices.Concat(except(sold, slices.Concat(kept, corrected)), newest, again)
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))
 	c.awaitRollups(c.client(), "wind_1m", want)

@@ -38,7 +38,7 @@ func (c cluster) copyAround(backup, table, into string, meanwhile func()) outcom
 func TestACopyNamesTheDeletesAndUndosThatComeWhileItRuns(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1})
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
 	all := readings(hoursAgo(2), 10)
 	c.write("wind", all)
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")

@@ -235,16 +235,10 @@ func (c cluster) checkPresent(files []model.File) {
 // checkRunsOnce fails the test if a rollup landed twice for the same inputs, or off a writer.
 func (c cluster) checkRunsOnce() {
 	c.t.Helper()
-	c.checkRunsOnceAfter(0)
-}
-
-// checkRunsOnceAfter is checkRunsOnce for what landed after an index.
-func (c cluster) checkRunsOnceAfter(index uint64) {
-	c.t.Helper()
 	landed, err := c.client(c.leader()).Maintenance.ListRuns(c.ctx(), connect.NewRequest(&api.ListRunsRequest{}))
 	c.check(err)
 	seen := map[string]bool{}
-	for _, r := range slices.DeleteFunc(landed.Msg.Runs, func(r *api.Run) bool { return r.Index <= index }) {
+	for _, r := range landed.Msg.Runs {
 		effect := fmt.Sprint(r.Kind, r.Table, r.WindowStart.AsTime(), r.InputIndex)
 		if seen[effect] || c.Node(r.Node).Role != model.Writer {
 			c.t.Errorf("landed twice, or off a writer: %v", r)

@@ -217,7 +217,7 @@ func (s *stage) perform(scene func(*stage)) {
 
 // layOut points a shell at a cluster that has yet to start.
 func (s *stage) layOut(config local.Config) {
-	s.cluster = cluster{localtest.New(s.t, config), s.t, new(atomic.Int64)}
+	s.cluster = cluster{localtest.NewAsShipped(s.t, config), s.t, new(atomic.Int64)}
 	urls := local.URLs(s.Nodes())
 	s.actual = []string{"http://127.0.0.1:7401", urls[0], "https://127.0.0.1:7401", urls[0], "s3://example-bucket/keelson", s.Store.Location()}
 	s.shell = newShell(s.t, append(s.Environ(),

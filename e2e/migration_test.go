@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,7 +120,7 @@ func TestWhatDuckDBWroteIsAdoptedErasedAndUndoneWhileLeadersDie(t *testing.T) {
 	need.Long(t)
 	need.Program(t, "duckdb")
 	t.Parallel()
-	c, proxy := startBehindProxy(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
+	c, proxy := startBehindProxy(t, local.Config{Flags: withUndoWindow, Writers: 3, Readers: 1, Compactors: 1})
 	m, today := migration{c, filepath.Join(t.TempDir(), "wind.duckdb")}, firstHour.Truncate(24*time.Hour)
 	// No row is within days of the wrong retention's cutoff, which moves.
 	first, cutoff := today.AddDate(0, 0, -40), today.AddDate(0, 0, -20)
@@ -135,7 +135,7 @@ func TestWhatDuckDBWroteIsAdoptedErasedAndUndoneWhileLeadersDie(t *testing.T) {
 	m.killLeader()
 	m.expectAll()
 
-	m.deleteTurbine("t14", first, today)
+	m.deleteTurbine("t14", first, today, "--erase")
 	m.duckDB("delete from wind where turbine = 't14'")
 	m.killLeader()
 	m.expectAll()
@@ -154,17 +154,16 @@ func TestWhatDuckDBWroteIsAdoptedErasedAndUndoneWhileLeadersDie(t *testing.T) {
 	m.checkRunsOnce()
 
 	undo := []string{"undo", fmt.Sprint(mistake.Index), "--yes", "--id", model.NewID().String()}
-	m.interrupt(proxy, func(r fault.Request) bool {
-		return r.Method == http.MethodGet && strings.HasPrefix(r.Key, "_keelson/checkpoints/")
-	}, undo...)
+	var operator sync.WaitGroup
+	operator.Go(func() { m.try(undo...) })
+	m.killLeader()
+	operator.Wait()
 	m.eventually("the retention is undone", func(context.Context) error { return m.try(undo...).is(0) })
-	var undone api.UndoResponse
-	m.check(protojson.Unmarshal([]byte(m.keelson(append(undo, "--json")...)), &undone))
 	m.killLeader()
 	m.expectAll()
 
 	m.try("adopt", "wind", "old/wind/", "--time", "time", "--tag", "site", "--tag", "turbine", "--delete-originals", "--yes").expect(t, 0, "Adopted 0 files")
 	m.expectAll()
-	m.checkRunsOnceAfter(undone.Index) // The undo has discarded what landed in these tables since the mistake.
+	m.checkRunsOnce()
 	m.keelson("audit")
 }

@@ -2,7 +2,7 @@ package e2e_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net/http"
 	"path"
 	"regexp"
@@ -18,7 +18,6 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -30,8 +29,24 @@ var undoOffer = regexp.MustCompile(`run .keelson undo (\d+)`)
 func (c cluster) mistake(args ...string) string {
 	c.t.Helper()
 	offer := c.try(append(args, "--yes")...).expect(c.t, 0, "If that was a mistake")
-	c.awaitFileCount("logs", 0)
+	c.awaitShownLogs(0)
 	return undoOffer.FindStringSubmatch(offer.err)[1]
+}
+
+// withUndoWindow gives a test's cluster the window that any other has by default.
+var withUndoWindow = []string{"--undo-window", "72h"}
+
+// awaitShownLogs waits until the table logs has so many files in which nothing is hidden.
+func (c cluster) awaitShownLogs(want int) {
+	c.t.Helper()
+	c.eventually("the logs show or are hidden", func(ctx context.Context) error {
+		listing, err := c.client().List(ctx, model.Selection{Table: "logs", Span: model.AllTime()}, model.Freshness{Linearizable: true})
+		shown := slices.DeleteFunc(listing.Files, func(f model.File) bool { return len(f.PendingDeletes)+len(f.Expired) > 0 })
+		if err == nil && len(shown) != want {
+			err = fmt.Errorf("%d files show, want %d", len(shown), want)
+		}
+		return err
+	})
 }
 
 func (c cluster) addOldLog() {
@@ -42,7 +57,7 @@ func (c cluster) addOldLog() {
 func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1, Readers: 1})
+	c := start(t, local.Config{Writers: 1, Readers: 1, Flags: withUndoWindow})
 	c.addOldLog()
 	reader := c.Nodes(model.Reader)[0].URL()
 	for _, args := range [][]string{{"delete", "logs", "--from", "now-9d", "--to", "now"}, {"drop", "logs"}, {"policy", "retention", "logs", "1h"}} {
@@ -50,20 +65,21 @@ func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
 		c.try("history").expect(t, 0, "until 20")
 		c.try("undo", index, "--dry-run", "--url", reader).expect(t, 0, "would undo index "+index, "1 file of")
 		c.try("undo", index).expect(t, 1, "nothing was changed", "--yes")
-		c.awaitFileCount("logs", 0)
+		c.awaitShownLogs(0)
 
 		undo := []string{"undo", index, "--yes", "--url", reader, "--id", model.NewID().String()}
 		first := c.keelson(undo...)
-		c.awaitFileCount("logs", 1)
+		c.awaitShownLogs(1)
 		c.try(undo...).expect(t, 0, first)
 		c.try("undo", index, "--yes").expect(t, 1, "undone already")
 		c.try("history").expect(t, 0, "undo "+index, "undone at")
 		c.try("job", "deletes", index).expect(t, 1, "was undone")
 	}
 	c.keelson("policy", "retention", "logs", "30d")
-	pause := regexp.MustCompile(`\d+`).FindString(c.keelson("policy", "pause", "retention", "logs"))
 	shorter := undoOffer.FindStringSubmatch(c.try("policy", "retention", "logs", "1h", "--yes").err)[1]
+	pause := regexp.MustCompile(`\d+`).FindString(c.keelson("policy", "pause", "retention", "logs"))
 	c.try("undo", pause).expect(t, 1, "logs then keeps 1h", "will expire", "--yes")
+	c.try("undo", shorter, "--yes").expect(t, 1, "keelson undo "+shorter+" "+pause)
 	if both := c.keelson("undo", pause+","+shorter, "-n"); strings.Contains(both, "expire") {
 		t.Errorf("an undo that destroys nothing says:\n%s", both)
 	}
@@ -78,7 +94,7 @@ func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
 
 func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true, Flags: withUndoWindow})
 	c.addOldLog()
 	reader, token := c.Nodes(model.Reader)[0], c.issue("token", "alice", "--right", "admin")
 	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: c.outsider(), ForceAttemptHTTP2: true}}
@@ -96,10 +112,10 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 		if protocol != nil {
 			caller, request = api.NewMaintenanceServiceClient(outsider, reader.URL(), protocol), withToken(token, message)
 		}
-		if undone, err := caller.Undo(c.ctx(), request); err != nil || undone.Msg.Index <= index || undone.Msg.Tables[0].Returned.Files != 1 {
+		if undone, err := caller.Undo(c.ctx(), request); err != nil || undone.Msg.Index <= index || undone.Msg.Tables[0].Table != "logs" {
 			t.Fatalf("%s got %v, %v", name, undone, err)
 		}
-		c.awaitFileCount("logs", 1)
+		c.awaitShownLogs(1)
 	}
 	c.try("history").expect(t, 0, "alice")
 }
@@ -107,7 +123,7 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 // An undo leaves no data object, so only its receipt would tell a restore that the bucket has lost its segment.
 func TestAnUndoHasLeftAReceiptWhenItIsAnswered(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1})
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
 	c.addOldLog()
 	index, err := strconv.ParseUint(c.mistake("drop", "logs"), 10, 64)
 	c.check(err)
@@ -124,25 +140,53 @@ func TestAnUndoHasLeftAReceiptWhenItIsAnswered(t *testing.T) {
 	}
 }
 
-func TestAnUndoThroughAReaderOutlastsItsLeader(t *testing.T) {
+func TestAnUndoThroughAReaderOutlastsTheBucketAndItsLeader(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 3, Readers: 1})
+	c := start(t, local.Config{Writers: 3, Readers: 1, Flags: withUndoWindow})
 	c.addOldLog()
 	index := c.mistake("drop", "logs")
 	leader := c.leader()
-	c.Bucket.Freeze() // It keeps the undo on the leader.
+	c.Bucket.Freeze() // It keeps the undo from being confirmed.
 	var operator sync.WaitGroup
 	defer operator.Wait()
 	defer leader.Thaw()
+	defer c.Bucket.Thaw()
 	operator.Go(func() { c.try("undo", index, "--yes", "--url", c.Nodes(model.Reader)[0].URL()) })
-	localtest.Eventually(t, "the undo has begun", func(context.Context) error {
-		if !strings.Contains(c.try("job").out, "undo") {
-			return errors.New("it is not listed")
-		}
-		return nil
-	})
+	c.awaitShownLogs(1)
 	leader.Freeze()
 	c.Bucket.Thaw()
+	c.awaitShownLogs(1)
+}
+
+func TestEraseMakesAnOrderFinal(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
+	c.addOldLog()
+	erase := []string{"delete", "logs", "--from", "now-9d", "--to", "now", "--wait"}
+	index := c.mistake(erase...)
+	c.try("job", "deletes", index).expect(t, 0, "is hidden", "can be undone until")
+	c.try("job", "deletes", "--erase", index).expect(t, 1, "final at once", "--yes")
 	c.awaitFileCount("logs", 1)
+	c.keelson("job", "deletes", "--erase", index, "--yes")
+	c.awaitFileCount("logs", 0)
+	c.try("undo", index, "--yes").expect(t, 1, "too late")
+
+	c.addOldLog()
+	c.try(append(erase, "--erase")...).expect(t, 1, "final at once", "--yes")
+	erased := c.try(append(erase, "--erase", "--yes")...).expect(t, 0, "is removed")
+	if c.awaitFileCount("logs", 0); undoOffer.MatchString(erased.err) {
+		t.Errorf("it offers an undo:\n%s", erased.err)
+	}
+}
+
+func TestAnOrderIsFinalOnceItsWindowHasPassed(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: []string{"--undo-window", "1s"}})
+	c.addOldLog()
+	began := time.Now()
+	c.keelson("drop", "logs", "--yes")
+	if c.awaitFileCount("logs", 0); time.Since(began) < time.Second {
+		t.Errorf("its file went after %v", time.Since(began))
+	}
 }

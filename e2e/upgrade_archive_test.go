@@ -12,7 +12,7 @@ import (
 )
 
 // Before the finish, each build must read the segments, witnesses, reports and copies of orders that the other writes.
-func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
+func TestTheReleaseUndoesAndEitherBuildRestoresFromAnArchiveOfBoth(t *testing.T) {
 	need.Long(t)
 	b := fromTheLastRelease(t)
 	t.Parallel()
@@ -44,12 +44,15 @@ func TestEitherBuildUndoesAndRestoresFromAnArchiveOfBoth(t *testing.T) {
 		c.check(c.Start(c.ctx()))
 	}
 
-	// Each undoes a delete that the other has archived.
+	// The release undoes a delete that either has archived, and this build goes on from that.
 	writeAndCheck()
-	for _, other := range []string{b.current, b.released, b.current} {
-		mistake := c.erase(turbineNames[0])
-		c.switchTo(other, writers...)
-		c.keelson("undo", fmt.Sprint(mistake), "--yes")
+	for range 2 {
+		mistake := fmt.Sprint(c.erase(turbineNames[0]))
+		c.switchTo(b.current, writers...)
+		c.try("undo", mistake, "--yes").expect(t, 1, "Only the last release can undo")
+		c.switchTo(b.released, writers...)
+		c.keelson("undo", mistake, "--yes")
+		c.switchTo(b.current, writers...)
 		writeAndCheck()
 	}
 	backup, _ := c.backUp()

@@ -13,9 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
@@ -95,20 +92,13 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 func TestAnUndoBringsBackNoWrongFooterAfterTheFinish(t *testing.T) {
 	o := startAtLevel(t, level.Five)
 	o.adoptWithWrongFooter()
-	sound := readings(hoursAgo(3), 60)
-	o.upload("other/f.parquet", o.parquetOf(sound))
-	o.old("adopt", "sound", "other", "--time", "at", "--tag", "turbine", "--yes")
 	o.convertWriter()
 	o.awaitCheckpoint(level.Six)
-	var soundDrop api.DropTableResponse
-	o.check(protojson.Unmarshal([]byte(o.keelson("drop", "sound", "--yes", "--json")), &soundDrop))
 	wrongDrop := o.dropWind()
-	o.awaitFileCount("sound", 0)
 	o.awaitFileCount("wind", 0)
 	o.finish().expect(t, 0, "is at level 7")
-	o.try("undo", wrongDrop, "--yes").expect(t, 1, "outside the bounds that its footer states")
-	o.keelson("undo", fmt.Sprint(soundDrop.Index), "--yes")
-	o.check(holdsExactly(o.ctx(), o.client(), "sound", time.Second, sound))
+	o.try("undo", wrongDrop, "--yes").expect(t, 1, "nothing was changed", "too late")
+	o.awaitFileCount("wind", 0)
 }
 
 // copyHours has level 5 make the table copy from an hourly rollup.
@@ -276,5 +266,5 @@ func TestARestoreUndoesNoDropOfAnOriginalThatTheFinishDidNotRead(t *testing.T) {
 	drop := o.dropWind()
 	o.finish().expect(t, 0, "is at level 7")
 	o.killWriters()
-	o.tryRestore("--undo", drop, "--dry-run").expect(t, 1, `table "wind"`, "has not checked")
+	o.tryRestore("--undo", drop, "--dry-run").expect(t, 1, "has obeyed the command at index "+drop+" for good")
 }

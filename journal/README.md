@@ -86,8 +86,9 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Restoring a cluster](restore.md): How did restores work before the archive? The next entry replaces much of it.
 - [The survivors' logs](survivors.md): How does a restore get the last plain commits, and when does it need no watch?
 - [Restore by replay](replay.md): Why does a restore no longer guess from the objects?
-- [Undo on a live cluster](live-undo.md): How does a running cluster switch to another history?
-- [What an undo promises](undo-promises.md): How does its deadline outlast faults, and how does an overtaken write come back?
+- [An order destroys nothing until it is final](undo-window.md): How can a mistake be undone for three days, by one entry?
+- [Undo on a live cluster](live-undo.md): How did a running cluster switch to another history, before that?
+- [What an undo promises](undo-promises.md): How did its deadline outlast faults, and how did an overtaken write come back?
 
 ## Overload
 

@@ -1,5 +1,7 @@
 # Undo on a live cluster
 
+[The undo window](undo-window.md) has replaced this design.
+
 ## The problem
 
 Ten seconds after a wrong delete its objects are all still in the bucket. Yet the only way back was `restore --undo`, which stops every writer for over 45 s.
@@ -10,7 +12,7 @@ how a running cluster moves to that state, when it may differ by millions of fil
 
 ## The design
 
-[The internals](../docs/internals/undo.md) have the steps. The design was written here first, and a reviewing model challenged it before most of it was built. Four choices carry it.
+The design was written here first, and a reviewing model challenged it before most of it was built. Four choices carry it.
 
 **The log carries the redo's result, and not the redo.** One writer runs the same `state.Redo` as a restore. Applying an undo therefore reads nothing but the log, and a later replay passes it like any other entry.
 

@@ -12,7 +12,6 @@ None shows a loss or a wrong answer. They are delays, refusals, peaks of memory 
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
 | The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. So were three more, each with eight paused leaders and denied uploads of rollups. | `audit` exits with 3 if a member does not answer, which fits a cluster that has not recovered. But it also does if a file is missing. |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
-| Undo | A write once took 10 s during an undo, under faults on overloaded cores. In 20 more undos on such cores, 15 of them while a writer froze for 3 s, the slowest write to another writer took 3.2 s, against 2.2 s with no undo. On a store that allows 100 requests a second it took 1.7 s. | The redo reads hundreds of segments, and so slows a weak store for all. To queue its reads as maintenance changed nothing. |
 | Ingest | With 10.7 million points a second offered to a writer of two cores, one refusal in a hundred took 1.5 s, where the aim is 1 s. | The wait for a core begins only once the body has arrived. The sender may also have lacked cores. |
 | Readers | For 20 s after a restore, learners moved between writers and zones, in three runs on busy cores. Two once followed another zone for 7 s at a load of 250. | Not traced |
 | The lead | Nothing was saved for 68 s after a zone was wiped, in one run. A lighter run had 0.7 s. | Calls to the bucket timed out for want of cores. |
@@ -24,9 +23,6 @@ None shows a loss or a wrong answer. They are delays, refusals, peaks of memory 
 | Status | `keelson_maintenance_late_seconds` was under 10 s while `wholeUntil` of a one-minute rollup was 87 s old. | That may be right for the width. |
 | Status | Read only: nothing names readers that keep crashing and return within 10 s, or a compactor that always dies before its first claim. | [A member that a namesake replaces is not lost](bugs/compactor-that-dies-at-each-merge.md) |
 | Memory | A writer with `--memory 384MiB` once peaked at 385 MiB, with 240,000 series. | Not traced |
-| Undo | `keelson undo --yes --timeout 8s` under denied reads once ran for over 120 s. It failed promptly in later runs. | The host stalled meanwhile. |
 | Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and `TestTheMainJobSurvivesTheLeadersDeath` once waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The last failure was not traced; calls to the bucket had timed out. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
-| Undo | With three clients undoing at once on full cores, undos took over 15 s. A client that hung up at 15 s did not get its undo through in 100 s, in three runs. | Each loser begins its redo again. |
-| Undo | A plain `keelson undo` that is already too late still stops every grace for 10 s. | Its dry run takes the lease first. |
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |

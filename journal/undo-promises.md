@@ -1,5 +1,7 @@
 # What an undo promises
 
+[The undo window](undo-window.md) has replaced these mechanisms.
+
 ## The problem
 
 Testers (models) lost rows in nine ways although they asked for the undo before the time that had been printed. The options below were argued, and only the chosen ones were built.

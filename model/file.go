@@ -52,6 +52,9 @@ type File struct {
 	// AsOf is the log index up to which its rows reflect deletes and expiries, or zero if that is
 	// Index. It is lower for a job's output, and higher once the file was found to hide no row.
 	AsOf uint64
+	// Cleaned is zero unless a job has kept, in this file, the rows of a delete that could still be undone. AsOf then
+	// precedes that delete, and the file reflects all deletes and expiries that were final at this later index.
+	Cleaned uint64
 	// PendingDeletes must be honoured by every read of the file. Listings set it.
 	PendingDeletes []Delete
 	// Expired holds the spans in which retention has dropped other files. Reads must hide this
@@ -93,6 +96,8 @@ type Delete struct {
 	Shard *string
 	// Striping narrows it further. Only a rollup by stripes makes such a delete, in its target.
 	Striping Striping
+	// Revocable is set if, as of the listing, the delete can still be undone. No change may remove a file that it is pending on.
+	Revocable bool
 }
 
 // Hides reports whether the delete takes a row of a file in its shard. The row is given as to File.Hides.

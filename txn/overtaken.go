@@ -8,8 +8,8 @@ import (
 
 // saveOvertaken follows a Conflict. It saves the writes without the rows of the deletes that have overtaken them.
 //
-// An undo of such a delete must bring those rows back. So the trimmed change names a refusal of the whole one, which lists
-// their objects. That refusal comes after each of the deletes, since an undo reads the log only from its delete on.
+// A delete that can still be undone is pending on the whole change, and refuses it only beside one that is final. No row may
+// be left out for it, so the writes then fail. The trimmed change names the refused one, for an undo by a writer of level 6.
 func (b batch) saveOvertaken(ctx context.Context, at place, whole model.Change, members []member) (err error) {
 	// A round with no news may still have met the undo of another delete. After two, the conflict has another cause.
 	for quiet := 0; quiet < 2; {
@@ -24,6 +24,9 @@ func (b batch) saveOvertaken(ctx context.Context, at place, whole model.Change, 
 		err = b.commit(ctx, &whole, members, at.took)
 		if model.ReasonOf(err) != model.Conflict || len(at.deletes) == 0 {
 			return err
+		}
+		if at.mayTrimRevocably(whole) {
+			return ErrOvertaken
 		}
 		err = b.saveTrimmed(ctx, at, whole, members)
 		if model.ReasonOf(err) != model.Conflict {

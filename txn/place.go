@@ -44,3 +44,10 @@ func (p place) hasDeletesOf(other place) bool {
 		return slices.EqualFunc(a, b, func(a, b model.Delete) bool { return a.Index == b.Index })
 	})
 }
+
+// mayTrimRevocably reports whether a delete that can still be undone may take rows of a change.
+func (p place) mayTrimRevocably(change model.Change) bool {
+	return slices.ContainsFunc(change.Add, func(f model.File) bool {
+		return slices.ContainsFunc(p.deletes[f.Table], func(d model.Delete) bool { return d.Revocable && d.Span.Overlaps(f.Span) })
+	})
+}

@@ -36,6 +36,8 @@ var (
 	ErrTooLate = fmt.Errorf("nothing was written: the write could not be saved within %v", Timeout)
 	// ErrHeldUp says that the write has waited through a pause of its node. It may be sent again.
 	ErrHeldUp = errors.New("nothing was written: the write has waited through a pause of this node, so send it again")
+	// ErrOvertaken says that both a final delete and one that can be undone have come during the write. It may be sent again.
+	ErrOvertaken = errors.New("nothing was written: deletes have overtaken the write, so send it again")
 	// ErrNotTogether is for a Build to say that its writes cannot share a change. They are then tried in halves.
 	ErrNotTogether = errors.New("the writes cannot share a change")
 )

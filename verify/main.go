@@ -46,6 +46,7 @@ type options struct {
 	seed                      uint64
 	urls, credentials, bucket string
 	grace, skew               time.Duration
+	erase                     bool
 }
 
 func main() {
@@ -94,6 +95,7 @@ func parse(mode string, args []string) (o options, err error) {
 		flags.StringVar(&o.credentials, "credentials", "", "the admin `directory` from keelson init")
 		flags.StringVar(&o.bucket, "bucket", "", "the `URL` ENDPOINT/BUCKET/PREFIX, with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 		flags.DurationVar(&o.grace, "grace", 0, "the writers' --delete-grace; needed with -bucket")
+		flags.BoolVar(&o.erase, "erase", true, "make each order final at once; earlier releases need false")
 		flags.DurationVar(&o.skew, "skew", 0, "how far a majority of the writers' clocks may be ahead of this machine's")
 	}
 	switch err = flags.Parse(args); {
@@ -147,7 +149,7 @@ func runRemote(ctx context.Context, o options) error {
 	setup := load.Tables("verify_" + strings.ToLower(rand.Text()[:6]) + "_") // which no earlier run has used
 	setup.Horizon, setup.Grace, setup.Skew = horizon, o.grace, o.skew
 	recorder := record.NewRecorder(setup, nil)
-	l := load.New(ctx, load.Config{Client: client, Bucket: bucket, Record: recorder, Rate: o.rate, Keep: keep, Settle: o.settle}, urls)
+	l := load.New(ctx, load.Config{Client: client, Bucket: bucket, Record: recorder, Rate: o.rate, Keep: keep, Settle: o.settle, Erase: o.erase}, urls)
 	// A record that cannot be saved is better found out now.
 	if err := recorder.Snapshot().Save(o.record); err != nil {
 		return err

@@ -64,8 +64,8 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if err != nil {
 		return err
 	}
-	if isBeingEmptied(view, a.Table) {
-		return model.Refuse(model.Overloaded, "table %q is still being emptied by a drop or a delete: see `keelson job deletes`", a.Table)
+	if err := checkNotBeingEmptied(view, a.Table); err != nil {
+		return err
 	}
 	r := a.newRun(view)
 	objects, err := r.survey(ctx)

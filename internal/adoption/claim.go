@@ -79,7 +79,7 @@ func (c claim) judge(o sighting) verdict {
 	case c.standing == freed, !o.same && (c.standing == held || c.standing == dropped):
 		return verdict{}
 	case c.standing == dropped:
-		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: `keelson undo` the drop now, or copy it to another key")
+		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: copy it to another key now")
 	case c.standing == held:
 		return refusal("a backup lists it as kept, so it cannot be handed over until that backup has ended or been released")
 	case c.standing == condemnedKey && !o.same, c.standing == condemnedVersion && !o.versioned:

@@ -22,6 +22,7 @@ func (r *rig) maintain(command *logpb.JobsCommand) uint64 {
 	return at.Index
 }
 
+// A writer of the last release makes the undo.
 func TestARunThatAnUndoOvertakesAddsNothingTwice(t *testing.T) {
 	r := newRig(t, 1)
 	r.expect(false, 1, 0)
@@ -35,7 +36,7 @@ func TestARunThatAnUndoOvertakesAddsNothingTwice(t *testing.T) {
 	r.beforeCommit = func() {
 		began := r.view().Position().Index + 1
 		files := catalog.EncodeDifferences(slices.Collect(r.view().Catalog().DifferencesTo(before.Catalog(), "t")))
-		to := before.Jobs().SwitchTo([]string{"t"}, drop)
+		to := &logpb.UndoStep_Switch{First: drop}
 		to.Through, to.Order = began+1, &logpb.Order{Action: &logpb.Order_Undo{Undo: &logpb.Undone{}}}
 		for _, step := range []*logpb.UndoStep{
 			{Step: &logpb.UndoStep_Begin{Begin: true}},

@@ -27,7 +27,7 @@ type deleteCommand struct {
 	Shard *string `help:"Only this shard."`
 	tagFlags
 	CutWindows string `enum:"refuse,widen,keep" default:"refuse" help:"If the range takes a part of a rollup's window that cannot be made again: refuse, widen the delete to that whole window of the rollup, or keep the window as it is."`
-	Wait       bool   `help:"Wait until no live file holds the rows, and say how many were removed."`
+	Wait       bool   `help:"Wait until no answer counts the rows. If the delete is final, wait until no live file holds them, and say how many were removed."`
 	guard
 	retriable
 	remote
@@ -43,7 +43,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	}
 	from, to, span := c.resolve(&c.retriable)
 	request := func(dryRun bool) *api.DeleteRequest {
-		return &api.DeleteRequest{Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, MinTime: from, MaxTime: to, CutWindows: c.CutWindows, DryRun: dryRun}
+		return &api.DeleteRequest{Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, MinTime: from, MaxTime: to, CutWindows: c.CutWindows, DryRun: dryRun, Erase: c.Erase}
 	}
 	matchless := false
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Deleting "+span, func() (rehearsal, error) {

@@ -17,10 +17,16 @@ const ownCopies = "Erasure covers every standby. A copy from `keelson mirror --o
 
 type jobDeletes struct {
 	Index uint64 `arg:"" optional:"" help:"Only the delete that was saved at this index."`
+	Erase bool   `help:"Make the order at that index final now, so that it cannot be undone, and its rows are removed. It may be any order that keelson history offers to undo."`
+	Yes   bool   `short:"y" help:"Do not ask."`
 	anyTable
+	retriable
 }
 
 func (c *jobDeletes) Run(ctx context.Context, s *session) error {
+	if c.Erase {
+		return c.erase(ctx, s)
+	}
 	listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Table: c.Table, Index: c.Index})
 	if err != nil {
 		return err
@@ -41,6 +47,25 @@ func (c *jobDeletes) Run(ctx context.Context, s *session) error {
 	})
 }
 
+func (c *jobDeletes) erase(ctx context.Context, s *session) error {
+	if c.Index == 0 {
+		return usageError("--erase needs the index of an order; `keelson history` shows that of each")
+	}
+	listed, err := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: c.Index})
+	if err != nil {
+		return unchanged(err)
+	}
+	warning := fmt.Sprintf("This makes index %d final at once, so that it cannot be undone.", c.Index)
+	for _, o := range listed.Orders {
+		warning = fmt.Sprintf("Index %d is on %s: %s. This makes it final at once, so that it cannot be undone.", o.Index, printable(o.Table), o.Action)
+	}
+	if err := s.confirm(ctx, c.Yes, warning, "erase"); err != nil {
+		return unchanged(err)
+	}
+	return order(ctx, s, &c.retriable, s.Maintenance.Erase, &api.EraseRequest{Id: c.id(), Index: c.Index}, fmt.Sprintf("Made index %d final", c.Index))
+}
+
+// awaitDelete waits until the delete is hidden, or if it is final until it is removed.
 func awaitDelete(ctx context.Context, s *session, index uint64) error {
 	for told := ""; ; {
 		listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Index: index})
@@ -48,7 +73,7 @@ func awaitDelete(ctx context.Context, s *session, index uint64) error {
 			return fmt.Errorf("the delete is saved, but its progress is unknown: %w", err)
 		}
 		d := listed.Deletes[0]
-		if d.Finished != nil {
+		if d.Finished != nil || d.State == "hidden" && d.UndoUntil != nil {
 			return s.show(d, func() { printDeletion(s.Out, d) })
 		}
 		if d.WaitsFor != told {
@@ -62,10 +87,15 @@ func awaitDelete(ctx context.Context, s *session, index uint64) error {
 func printDeletion(out io.Writer, d *api.Deletion) {
 	fmt.Fprintf(out, "The delete at index %d, %s, is %s.\n", d.Index, printable(d.Selects), d.State)
 	for _, t := range d.Tables {
-		fmt.Fprintf(out, "It has removed %s from %s.\n", count(t.Rows, "row"), printable(t.Table))
+		if d.UndoUntil == nil {
+			fmt.Fprintf(out, "It has removed %s from %s.\n", count(t.Rows, "row"), printable(t.Table))
+		}
 		if t.Kept {
 			fmt.Fprintf(out, "Windows of %s that it cut were kept, and still count deleted rows.\n", printable(t.Table))
 		}
+	}
+	if d.UndoUntil != nil {
+		fmt.Fprintf(out, "It can be undone until %s.\n", formatCell(d.UndoUntil.AsTime().Truncate(time.Second)))
 	}
 	if d.WaitsFor == "" {
 		fmt.Fprintln(out, "No object in the bucket holds its rows.")

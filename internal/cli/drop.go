@@ -19,7 +19,7 @@ func (dropCommand) Help() string {
 
 func (c *dropCommand) Run(ctx context.Context, s *session) error {
 	drop := func(dryRun bool) (*api.DropTableResponse, error) {
-		return call(ctx, s, s.Maintenance.DropTable, &api.DropTableRequest{Id: c.id(), Table: c.Table, DryRun: dryRun})
+		return call(ctx, s, s.Maintenance.DropTable, &api.DropTableRequest{Id: c.id(), Table: c.Table, DryRun: dryRun, Erase: c.Erase})
 	}
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Dropping "+c.Table, func() (rehearsal, error) { return drop(true) }); !ok {
 		return err

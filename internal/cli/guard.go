@@ -17,6 +17,7 @@ import (
 type guard struct {
 	DryRun bool `short:"n" help:"Report the tables, files and rows that would be affected, and change nothing."`
 	Yes    bool `short:"y" help:"Do not ask, even if much data is affected."`
+	Erase  bool `help:"Make it final at once, so that it cannot be undone, and its rows are removed without waiting for the undo window."`
 }
 
 // rehearsal is the answer to a dry run.
@@ -35,7 +36,7 @@ func impactsOf(answer rehearsal) []*api.Impact {
 }
 
 // allows reports whether a change to a table is to go ahead. It rehearses the change, and asks
-// before a large one, or one whose size is not known.
+// before one that is large, of a size that is not known, or to be final at once.
 func (g guard) allows(ctx context.Context, s *session, r *retriable, table, change string, rehearse func() (rehearsal, error)) (bool, error) {
 	answer, err := rehearse()
 	if !g.DryRun && r.mayHaveCaused(err) {
@@ -55,15 +56,25 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 	for _, rollup := range impacts[1:] {
 		summary += fmt.Sprintf("\nIt reaches the rollup %s, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
 	}
+	window := answer.GetImpact().GetUndoWindow()
+	if window == nil {
+		fmt.Fprintln(s.Err, "Note: this build can undo no order that is given before `keelson upgrade finish`.")
+	}
+	outlook := fmt.Sprintf("It can be undone for %s.", formatDuration(window.AsDuration()))
+	if g.Erase || window.AsDuration() == 0 {
+		outlook = "It is final at once, and cannot be undone."
+	}
 	switch {
 	case g.DryRun:
 		return false, s.showf(answer, "%s Nothing was changed.", summary)
-	case g.Yes || !answer.GetImpact().GetLarge():
+	case g.Yes || !answer.GetImpact().GetLarge() && !g.Erase:
 		return true, nil
+	case !s.Interactive && g.Erase:
+		return false, unchanged(fmt.Errorf("%s %s Confirm it with --yes", summary, outlook))
 	case !s.Interactive:
 		return false, unchanged(fmt.Errorf("%s That is a large change: confirm it with --yes", summary))
 	}
-	fmt.Fprintf(s.Err, "%s\nIt can be undone only within the delete grace. Type the table's name to go ahead: ", summary)
+	fmt.Fprintf(s.Err, "%s\n%s Type the table's name to go ahead: ", summary, outlook)
 	if readLine(ctx, s.Console) != table {
 		return false, unchanged(errors.New("it was not confirmed"))
 	}

@@ -47,7 +47,7 @@ type policyRetention struct {
 func (c *policyRetention) Run(ctx context.Context, s *session) error {
 	set := func(dryRun bool) (*api.SetRetentionResponse, error) {
 		return call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{
-			Id: c.id(), Table: c.Table, Keep: durationpb.New(c.Keep), IfIndex: c.IfIndex, DryRun: dryRun,
+			Id: c.id(), Table: c.Table, Keep: durationpb.New(c.Keep), IfIndex: c.IfIndex, DryRun: dryRun, Erase: c.Erase,
 		})
 	}
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Keeping "+formatDuration(c.Keep), func() (rehearsal, error) { return set(true) }); !ok {
@@ -135,8 +135,8 @@ type policyName struct {
 	policyChange
 }
 
-func (p *policyName) order(ctx context.Context, s *session, method rpc[api.PolicyRequest, api.OrderResponse], done string) error {
-	request := &api.PolicyRequest{Id: p.id(), Kind: p.Kind, Table: p.Table, Into: p.Into, IfIndex: p.IfIndex}
+func (p *policyName) order(ctx context.Context, s *session, method rpc[api.PolicyRequest, api.OrderResponse], done string, erase bool) error {
+	request := &api.PolicyRequest{Id: p.id(), Kind: p.Kind, Table: p.Table, Into: p.Into, IfIndex: p.IfIndex, Erase: erase}
 	done = fmt.Sprintf("%s the %s of %s", done, p.Kind, p.Table)
 	if p.Into != "" {
 		done += " into " + p.Into
@@ -154,7 +154,7 @@ type (
 )
 
 func (c *policyPause) Run(ctx context.Context, s *session) error {
-	return c.order(ctx, s, s.Maintenance.PausePolicy, "Paused")
+	return c.order(ctx, s, s.Maintenance.PausePolicy, "Paused", false)
 }
 
 func (c *policyResume) Run(ctx context.Context, s *session) error {
@@ -165,7 +165,7 @@ func (c *policyResume) Run(ctx context.Context, s *session) error {
 	} else if c.DryRun {
 		return usageError("resuming a rollup destroys nothing, so it has no dry run")
 	}
-	return c.order(ctx, s, s.Maintenance.ResumePolicy, "Resumed")
+	return c.order(ctx, s, s.Maintenance.ResumePolicy, "Resumed", c.Erase)
 }
 
 // rehearse measures what has expired during the pause, as setting the same retention again would.
@@ -183,7 +183,7 @@ func (c *policyResume) rehearse(ctx context.Context, s *session) (rehearsal, err
 }
 
 func (c *policyClear) Run(ctx context.Context, s *session) error {
-	return c.order(ctx, s, s.Maintenance.ClearPolicy, "Cleared")
+	return c.order(ctx, s, s.Maintenance.ClearPolicy, "Cleared", false)
 }
 
 type policyList struct{ anyTable }

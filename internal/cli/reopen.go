@@ -21,7 +21,7 @@ func (policyReopen) Help() string {
 func (c *policyReopen) Run(ctx context.Context, s *session) error {
 	from, to, span := c.resolve(&c.retriable)
 	reopen := func(dryRun bool) (*api.ReopenResponse, error) {
-		return call(ctx, s, s.Maintenance.Reopen, &api.ReopenRequest{Id: c.id(), Table: c.Table, MinTime: from, MaxTime: to, DryRun: dryRun})
+		return call(ctx, s, s.Maintenance.Reopen, &api.ReopenRequest{Id: c.id(), Table: c.Table, MinTime: from, MaxTime: to, DryRun: dryRun, Erase: c.Erase})
 	}
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Reopening "+span, func() (rehearsal, error) { return reopen(true) }); !ok {
 		return err

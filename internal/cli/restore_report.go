@@ -50,7 +50,7 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	}
 	if r.Source.Index < r.Ended.Index {
 		fmt.Fprintf(out, "THAT GOES BACK from index %d, at %s. The writes and the policies in between are given up.\n", r.Ended.Index, r.Ended.Time.Format(time.RFC3339))
-		fmt.Fprintln(out, "To keep them, leave out --from and --to. --undo alone then takes a mistake out.")
+		fmt.Fprintln(out, "To keep them, leave out --from and --to. `keelson undo` then takes out a mistake that is not final.")
 	}
 	if !r.Archived && r.EndedLevel <= level.Four && len(r.Unlisted) > 0 {
 		fmt.Fprintln(out, "Only release 79c5c2f can take the later objects back. To keep their rows, run its restore and its take-back in place of this restore.")
@@ -59,9 +59,6 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 		if gap.Before < r.Start.Index {
 			fmt.Fprintf(out, "Any delete between index %d and %d may be lost, since the bucket has no whole record of the orders there. Unless it has been repeated, its rows are back.\n", gap.After, gap.Before)
 		}
-	}
-	if r.RedoneFrom != 0 {
-		fmt.Fprintf(out, "The commands at the indexes %v are left out. The merges, rollups and expiries since index %d are made again.\n", r.Redone, r.RedoneFrom)
 	}
 	printAny(out, "Later deletes, which are applied again unless --undo names them", r.Deletes, describeLaterDelete)
 	printAny(out, "Retentions that are changed, since they would take rows that the old cluster kept", r.Eased, describeEased)

@@ -52,7 +52,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, BucketQuota: int64(c.BucketQuota), Credentials: c.Credentials,
-		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, ArchiveCommits: c.ArchiveCommits,
+		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, UndoWindow: c.undoWindow(), ArchiveCommits: c.ArchiveCommits,
 		MinSilence: c.MinSilence, Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),
 	})

@@ -63,7 +63,8 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 		rows.row("Level", fmt.Sprintf("%d until `keelson upgrade finish`, which raises it to %d", status.Level, status.NewestLevel))
 	}
 	if s := status.Settings; s != nil {
-		rows.row("Settings", fmt.Sprintf("delete grace %s, id horizon %s", formatDuration(s.DeleteGrace.AsDuration()), formatDuration(s.IdHorizon.AsDuration())))
+		rows.row("Settings", fmt.Sprintf("delete grace %s, id horizon %s, undo window %s",
+			formatDuration(s.DeleteGrace.AsDuration()), formatDuration(s.IdHorizon.AsDuration()), formatDuration(s.UndoWindow.AsDuration())))
 	}
 	if status.Archive != nil {
 		rows.row("Archive", describeArchive(status))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // runAgainst lists first a node that is down.
@@ -27,31 +25,6 @@ func runAgainst(t *testing.T, node api.MaintenanceServiceHandler, args ...string
 	return code, out.String()
 }
 
-// blindNode cannot read the bucket at its first undo.
-type blindNode struct {
-	retainingNode
-	asked atomic.Bool
-}
-
-func (n *blindNode) Undo(context.Context, *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
-	if !n.asked.Swap(true) {
-		return nil, api.ErrorOf(model.Refuse(model.Unreachable, "this writer cannot read the bucket: 503"))
-	}
-	return connect.NewResponse(&api.UndoResponse{Index: 9}), nil
-}
-
-func TestAnUndoWaitsForABucketThatFailsItsReads(t *testing.T) {
-	if code, out := runAgainst(t, new(blindNode), "undo", "7", "--yes"); code != 0 || !strings.Contains(out, "503") {
-		t.Errorf("it exits with %d after:\n%s", code, out)
-	}
-}
-
-func TestAnUndoWhosePlanFailsForAFaultIsStillOffered(t *testing.T) {
-	if code, out := runAgainst(t, new(blindNode), "undo", "7"); code != 0 || !strings.Contains(out, "503") || !strings.Contains(out, "Type undo") {
-		t.Errorf("it exits with %d after:\n%s", code, out)
-	}
-}
-
 // askedNode records what it is asked.
 type askedNode struct {
 	retainingNode
@@ -60,8 +33,6 @@ type askedNode struct {
 
 func (n askedNode) Undo(_ context.Context, r *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
 	switch {
-	case r.Msg.StopGrace:
-		n.asked <- "stop"
 	case r.Msg.DryRun:
 		n.asked <- "dry"
 	default:
@@ -70,10 +41,10 @@ func (n askedNode) Undo(_ context.Context, r *connect.Request[api.UndoRequest]) 
 	return connect.NewResponse(&api.UndoResponse{}), nil
 }
 
-func TestOnlyADryRunThatLeadsToAnUndoStopsTheGrace(t *testing.T) {
+func TestAnUndoIsRehearsedUnlessItIsConfirmedBeforehand(t *testing.T) {
 	for _, c := range []struct {
 		args, want string
-	}{{"undo 7", "stop undo"}, {"undo 7 --dry-run", "dry"}, {"undo 7 --yes", "undo"}} {
+	}{{"undo 7", "dry undo"}, {"undo 7 --dry-run", "dry"}, {"undo 7 --yes", "undo"}} {
 		node := askedNode{asked: make(chan string, 10)}
 		code, out := runAgainst(t, node, strings.Fields(c.args)...)
 		var asked []string

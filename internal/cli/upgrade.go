@@ -85,6 +85,9 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 			return unchanged(fmt.Errorf("the cluster cannot rise to level %d: on an older build: %s", newest, strings.Join(old, ", ")))
 		}
 		warning := fmt.Sprintf("This raises the cluster to level %d for good: no older build can run it after that.", newest)
+		if upgrade.Level < uint32(level.Seven) {
+			warning += " No order that has been given so far can then be undone, even within the delete grace."
+		}
 		if err := s.confirm(ctx, c.Yes, warning, "finish"); err != nil {
 			return unchanged(err)
 		}
@@ -100,6 +103,10 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 	}
 	return s.show(finished, func() {
 		fmt.Fprintf(s.Out, "The cluster is at level %d, from index %d.\n", finished.Level, finished.Index)
+		if upgrade.Level < uint32(level.Seven) {
+			fmt.Fprintln(s.Err, "Deletes, drops and shorter retentions now remove their rows only after the undo window, which is 72h by default. "+
+				"To have them removed at once as before, give an order with --erase, or start the writers with --undo-window 0s.")
+		}
 		s.adviseVouching(finished.Doubted)
 	})
 }

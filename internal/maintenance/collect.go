@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -106,13 +105,9 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 // extend lengthens an empty batch over the tombstones that are due, and reports whether the limit on its
 // deletes ended it. Those that pass to a hold cost the bucket nothing, and each replica some time.
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
-	neededSince, passes := min(readingSince(view), view.PromisedSince()), jobs.MaxFiles
-	keepsCheckpoints := view.UndoNeedsOldCheckpoints()
+	neededSince, passes := readingSince(view), jobs.MaxFiles
 	for tombstone, held := range view.Jobs().Queued(batch) {
 		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == garbage.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= neededSince {
-			break
-		}
-		if keepsCheckpoints && strings.HasPrefix(tombstone.Key, jobs.CheckpointPrefix) {
 			break
 		}
 		if batch.Below = tombstone.Number + 1; held {

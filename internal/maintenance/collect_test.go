@@ -11,10 +11,8 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -326,25 +324,5 @@ func TestARollupThatOutlastsTheGraceKeepsItsInputs(t *testing.T) {
 		c.until("the window lands", 10*time.Minute, func() bool { return len(c.runs(jobs.Rollup)) > 0 || len(c.setbacks()) > 0 })
 		c.equal("setbacks", len(c.setbacks()), 0)
 		c.until("the merged files go", time.Minute, func() bool { return c.size(inputs[0].Key) < 0 })
-	})
-}
-
-func TestAFailedUndoHoldsUpNoDeletionInAnotherTable(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		c.write("mistaken", point(0, "a", 1))
-		other := c.write("raw", point(0, "a", 1))
-		c.elect()
-		mistake := c.delete("mistaken", model.AllTime(), "a").Index
-		failed := &logpb.UndoStep{Step: &logpb.UndoStep_Extend_{Extend: &logpb.UndoStep_Extend{Orders: []uint64{mistake}}}}
-		_, err := c.apply(state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Undo{Undo: failed}}))
-		c.check(err)
-		c.delete("raw", model.AllTime(), "a")
-		c.until("the delete", time.Minute, func() bool { return len(c.files("raw")) == 0 })
-		time.Sleep(4 * settings.Grace)
-		var wrong error
-		if c.size(other.Key) >= 0 {
-			wrong = errors.New("its object is still there, four graces later")
-		}
-		known.Bug(c.t, wrong)
 	})
 }

@@ -257,6 +257,7 @@ func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *log
 			return effects{}
 		}
 		annotate(&file)
+		tables.KeepRevocable(&file)
 		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
 	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.LeaseOf(job), shard: job.Shard, keys: job.Outputs}, task)

@@ -127,15 +127,13 @@ func mergeOf(view *state.View, end *logpb.JobEnd) (m merge, err error) {
 	if m.inputs, err = tables.Replaced(view.Catalog(), m.claim, end.Result); err != nil {
 		return m, err
 	}
-	// A later delete is left out on both sides: it may be over before the landing, and then hides no forged row.
+	// A delete that was not yet final is left out on both sides: it may be over before the landing, and then hides no forged row.
 	// An expiry does not say when it began, so it counts on both.
 	annotate := view.Annotator(m.claim.Table)
 	for i := range m.inputs {
 		input := &m.inputs[i]
 		annotate(input)
-		if later := slices.IndexFunc(input.PendingDeletes, func(d model.Delete) bool { return d.Index > read }); later >= 0 {
-			input.PendingDeletes = input.PendingDeletes[:later:later]
-		}
+		input.PendingDeletes = view.Jobs().Table(m.claim.Table).AppliedAt(read, input.PendingDeletes)
 	}
 	for _, output := range end.Result.Outputs {
 		file := jobs.OutputFile(m.claim.Table, output)

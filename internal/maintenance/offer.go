@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,7 +28,7 @@ func (p period) wide() bool { return p.span.Max-p.span.Min >= int64(time.Hour) }
 type offers struct {
 	// Each of sets holds files that may be merged with each other, in order of time.
 	sets [][]model.File
-	// files counts those of the part, and obstructed is set if another job is in the way of one.
+	// files counts those of the part, and obstructed is set if another job, or a delete that is not final, is in the way of one.
 	files      int
 	obstructed bool
 	stripeTag  string
@@ -63,6 +64,7 @@ func offersOf(view *state.View, p period, from catalog.Cursor, owns func(model.F
 	}
 	o.from, o.stripeTag = from, view.Jobs().Table(p.table).StripeTag
 	windows, sets := openWindowsOf(view, p.table), map[[2]int64][]int{}
+	var generations []tables.Generation // of each set
 	for file := range view.FilesAfter(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}, from) {
 		if file.Span.Min < p.span.Min || !owns(file) || model.IsKept(file.Key) { // To merge a kept original would only copy it.
 			continue
@@ -77,12 +79,19 @@ func offersOf(view *state.View, p period, from catalog.Cursor, owns func(model.F
 		}
 		// A merge may not reach across an obstacle, or out of a window that the leader is still summing.
 		place := [2]int64{windows.start(file.Span.Min), windows.start(file.Span.Max)}
-		i := slices.IndexFunc(sets[place], func(set int) bool { return free(&o.sets[set][0], &file) })
+		generation := view.Jobs().Table(p.table).Generation(&file)
+		i := slices.IndexFunc(sets[place], func(set int) bool {
+			_, alike := generations[set].Join(generation)
+			o.obstructed = o.obstructed || !alike
+			return alike && free(&o.sets[set][0], &file)
+		})
 		if i < 0 {
 			i, sets[place], o.sets = len(sets[place]), append(sets[place], len(o.sets)), append(o.sets, nil)
+			generations = append(generations, generation)
 		}
-		set := &o.sets[sets[place][i]]
-		*set = append(*set, file)
+		set := sets[place][i]
+		o.sets[set] = append(o.sets[set], file)
+		generations[set], _ = generations[set].Join(generation)
 	}
 	return o
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,6 +21,8 @@ type fileCopy struct {
 	input   model.File
 	outputs made
 	account model.Rewritten
+	// keepsRows is set if it has kept those of a delete that is not final.
+	keepsRows bool
 }
 
 // prepareRewrites copies each of a job's files without the rows that anything hides in the view, so one
@@ -48,9 +51,10 @@ func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *
 	}
 	// A compactor may replace one of the files meanwhile, and that must not void the copies of the others.
 	e.conclude = func(latest *state.View) {
+		named := slices.ContainsFunc(copies, func(c *fileCopy) bool { return c.keepsRows })
 		for _, c := range copies {
 			if _, live := latest.Catalog().Lookup(c.input.Table, c.input.ID, c.input.Span); live {
-				c.report(e.result)
+				c.report(e.result, named)
 			}
 		}
 	}
@@ -60,7 +64,9 @@ func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *
 // copyFile returns nil for a file that needs no copy any more.
 func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned model.File) (*fileCopy, error) {
 	file, live := view.Catalog().Lookup(planned.Table, planned.ID, planned.Span)
-	if view.Jobs().Table(planned.Table).Annotate(&file); !live || len(file.PendingDeletes)+len(file.Expired) == 0 {
+	view.Jobs().Table(planned.Table).Annotate(&file)
+	pending := len(file.PendingDeletes)
+	if tables.KeepRevocable(&file); !live || len(file.PendingDeletes)+len(file.Expired) == 0 {
 		return nil, nil
 	}
 	outputs, account, err := w.rewrite(ctx, c, model.RewriteTask{
@@ -69,16 +75,19 @@ func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned
 	if err != nil {
 		return nil, err
 	}
-	return &fileCopy{file, outputs, account}, nil
+	return &fileCopy{file, outputs, account, len(file.PendingDeletes) < pending}, nil
 }
 
-func (c *fileCopy) report(result *logpb.JobResult) {
+// report adds the copy to a result. If named is set, its outputs say which input they are of.
+func (c *fileCopy) report(result *logpb.JobResult, named bool) {
 	if c.account.Unchanged {
 		result.Unchanged = append(result.Unchanged, jobs.InputOf(c.input))
 		return
 	}
 	for _, record := range c.outputs.records { // The log would give each the stripes of all of the job's inputs.
-		record.Striping = spans.StripingProto(c.input.Striping)
+		if record.Striping = spans.StripingProto(c.input.Striping); named {
+			record.CopyOf = uint32(len(result.Rewritten) + 1)
+		}
 	}
 	result.Rewritten, result.Outputs = append(result.Rewritten, jobs.InputOf(c.input)), append(result.Outputs, c.outputs.records...)
 	if c.account.Uncounted && len(c.input.PendingDeletes) > 0 {

@@ -12,17 +12,20 @@ import (
 )
 
 // begin turns a source into the first state of the report's epoch, and notes in the report what became of each delete.
-// It goes by the report alone, so that a redo can do the same again.
+// It goes by the report alone, so that it can be rehearsed.
 func (r *Report) begin(s *state.State, nonce uint64) error {
 	if at := s.Position(); s.Level() < r.Level {
 		s.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: state.EncodeRaise(r.Level)})
 	}
 	s.BeginEpoch(state.Epoch{
 		Number: r.Start.Epoch, Position: model.Position{Index: r.Start.Index, Term: r.Start.Term}, Nonce: nonce, Began: r.Start.Time,
-		Lossless: r.Lossless, Redone: r.RedoneFrom != 0,
+		Lossless: r.Lossless,
 	}, r.missingIn(s.View()))
 	s.EndOldWork()
 	r.doubt(s)
+	if len(r.Final) > 0 {
+		s.Finalize(r.Final)
+	}
 	first := repeater{s}
 	if err := first.ease(r.Eased); err != nil {
 		return fmt.Errorf("ease a retention: %w", err)
@@ -95,12 +98,7 @@ func (r *Restore) inheritHolds() {
 		latest := r.past.latest
 		placed = append(placed, latest.Jobs().HoldForRestore(r.newID(), r.Ended.Index, jobs.Clock(latest.Clock())))
 	}
-	// A backup of the source's index is the source itself, unless that has been redone.
-	index := r.Source.Index
-	if r.RedoneFrom != 0 {
-		index = 0
-	}
-	r.source.InheritHolds(index, r.past.latest, placed...)
+	r.source.InheritHolds(r.Source.Index, r.past.latest, placed...)
 	r.source.InheritErased(r.past.latest, r.erasuresAbove)
 	r.coverHeld()
 	r.source.NoteAbsent(r.uncopied)
@@ -113,7 +111,7 @@ func (r *Restore) inheritHolds() {
 
 // coverHeld makes the inherited holds keep every key that the old history names, whichever clock made its id.
 func (r *Restore) coverHeld() {
-	if r.Lossless && r.RedoneFrom == 0 {
+	if r.Lossless {
 		return
 	}
 	for _, view := range []*state.View{r.past.source, r.past.latest} {

@@ -58,6 +58,8 @@ type Delete struct {
 
 	// RepeatedAt is the index at which the restore has recorded its repeat.
 	RepeatedAt uint64 `json:"repeatedAt,omitempty"`
+	// Revocable is set if the old cluster could still undo it. The new one then can, by RepeatedAt.
+	Revocable bool `json:"revocable,omitempty"`
 	// Earlier is set if it is from before the source, and is only named again.
 	Earlier bool `json:"earlier,omitempty"`
 }

@@ -146,10 +146,10 @@ func TestAnUndoOnTheWayForwardIsNotTooLate(t *testing.T) {
 	r.checkpoint(t)
 	backup := r.backUp(t)
 	r.save(t, at(1))
-	mistake := r.erase(t, "wind", firstHour)
+	mistake := r.byMistake().erase(t, "wind", firstHour)
 	r.save(t, at(2))
 	end := r.State.Position().Index
-	r.restore(t, from(backup)).restore(t, recovery.Request{To: end, Undo: []uint64{mistake}}).shows(t, 1, 2)
+	r.restore(t, from(backup)).restore(t, recovery.Request{To: end}).undo(t, mistake).shows(t, 1, 2)
 }
 
 func TestPointsAheadOfTheClockThatAreGivenUpAreDoubted(t *testing.T) {

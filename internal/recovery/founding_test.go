@@ -34,7 +34,7 @@ func archivedByItsFounder(t *testing.T) (r ruin, mistake uint64) {
 	r.recorder.Founded = new(refound(t, r))
 	r.Pass(0)
 	r.save(t, at(2))
-	return r, r.erase(t, "wind", at(1))
+	return r, r.byMistake().erase(t, "wind", at(1))
 }
 
 func TestARestoredEpochReplaysFromItsSeed(t *testing.T) {
@@ -42,9 +42,9 @@ func TestARestoredEpochReplaysFromItsSeed(t *testing.T) {
 	r.restore(t, toTheEnd).shows(t, 2)
 }
 
-func TestAnUndoReplaysARestoredEpochFromItsSeed(t *testing.T) {
+func TestAnUndoFollowsARestoredEpochFromItsSeed(t *testing.T) {
 	r, mistake := archivedByItsFounder(t)
-	r.restore(t, undoing(mistake)).shows(t, 1, 2)
+	r.restore(t, toTheEnd).undo(t, mistake).shows(t, 1, 2)
 }
 
 // mistakenAfterARestore returns a mistake from before an epoch's first checkpoint, as earlier releases took one. The epoch's archive lacks the first entries.
@@ -57,7 +57,7 @@ func mistakenAfterARestore(t *testing.T) (r ruin, mistake uint64) {
 	r.recorder.Unformed = true
 	refound(t, r)
 	r.save(t, at(2))
-	mistake = r.erase(t, "wind", at(1))
+	mistake = r.byMistake().erase(t, "wind", at(1))
 	r.checkpoint(t)
 	return r, mistake
 }
@@ -68,9 +68,9 @@ func TestAnOrderBeforeARestoredClustersFirstCheckpointCanBeUndone(t *testing.T) 
 	r.shows(t, 1, 2)
 }
 
-func TestARestoreUndoesAnOrderBeforeARestoredClustersFirstCheckpoint(t *testing.T) {
+func TestARestoreKeepsTheUndoOfAnOrderBeforeARestoredClustersFirstCheckpoint(t *testing.T) {
 	r, mistake := mistakenAfterARestore(t)
-	r.restore(t, undoing(mistake)).shows(t, 1, 2)
+	r.restore(t, toTheEnd).undo(t, mistake).shows(t, 1, 2)
 }
 
 func TestARestoreGoesBackToBeforeARestoredClustersFirstCheckpoint(t *testing.T) {

@@ -80,6 +80,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		r.Undone = append(r.Undone, r.past.dropUndone()...)
 		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.past.deletes())
 		r.fitToLevel()
+		r.keepUndoWindows()
 		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}
 	for _, index := range undo {
@@ -106,12 +107,13 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 	return nil
 }
 
-// leaveOut checks an index to undo that no redo has met. An order after the source is undone by not repeating it.
+// leaveOut checks an index to undo. An order after the source is undone by not repeating it.
 func (r *Restore) leaveOut(index uint64) error {
 	switch {
-	case slices.Contains(r.Redone, index):
-	case index <= r.Source.Index && r.RedoneFrom == 0:
-		return fmt.Errorf("the backup is of index %d, and has already obeyed the command at index %d; restore an earlier one, or none", r.Source.Index, index)
+	case index <= r.Source.Index && r.past.source.Jobs().Revocable(index) != nil:
+		return fmt.Errorf("the restored state has obeyed the order at index %d; restore without --undo, and then run `keelson undo %[1]d`", index)
+	case index <= r.Source.Index:
+		return fmt.Errorf("the restored state is of index %d, and has obeyed the command at index %d for good; go back to before that with --to or --from", r.Source.Index, index)
 	case slices.Contains(r.past.undone, index):
 	case !slices.ContainsFunc(r.past.orders, func(order *logpb.Order) bool { return order.Index == index }) &&
 		!slices.ContainsFunc(r.Deletes, func(d Delete) bool { return d.Index == index && !d.Earlier }):
@@ -262,12 +264,8 @@ func (r *Restore) hasObjectsBeyondLatest() bool { return len(r.beyondLatest(r.Un
 func (r *Restore) beyondLatest(unlisted []Object) []Object {
 	latest := r.past.latest
 	known := deadKeysOf(latest)
-	shared := r.Source.Index
-	if r.RedoneFrom != 0 {
-		shared = r.RedoneFrom - 1
-	}
 	for table := range latest.Tables() {
-		for file := range latest.FilesAddedAfter(table, shared) {
+		for file := range latest.FilesAddedAfter(table, r.Source.Index) {
 			known[file.Key] = kept
 		}
 	}

@@ -1,8 +1,6 @@
 package recovery_test
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -68,28 +66,4 @@ func (r ruin) absentHeld(t *testing.T) []string {
 	view := r.State.View()
 	inventory := must(recovery.TakeInventory(t.Context(), machine.System(), r.store, view, func(bucket.Object) error { return nil }))
 	return must(inventory.AbsentHeld(t.Context(), r.store, view))
-}
-
-// adoptsAndMoves adopts an original whose object now has another ETag, and some body.
-func (r ruin) adoptsAndMoves(t *testing.T, body string) model.File {
-	alias := model.Alias{Object: "old/f.parquet", ID: r.ID(), ETag: "before-the-move"}
-	check(t, bucket.NoteDigest(t.Context(), r.store, alias.Key(), fmt.Sprintf("%x", sha256.Sum256([]byte("rows")))))
-	must(r.store.Create(t.Context(), alias.Object, []byte(body)))
-	return r.adopts(t, alias)[0]
-}
-
-func TestAnUndoFindsTheCopyOfAnOriginalAndNothingElse(t *testing.T) {
-	for body, same := range map[string]bool{"rows": true, "more": false} {
-		r := newRuin(t)
-		original := r.adoptsAndMoves(t, body)
-		r.checkpoint(t)
-		mistake := r.erase(t, "wind", firstHour)
-		r.purge(t, mistake, original)
-		plan, err := r.plan(t, undoing(mistake))
-		if !same {
-			expectRefusal(t, err, "lost or cut short")
-		} else if err != nil || !plan.EveryPoint {
-			t.Errorf("got %+v, %v", plan, err)
-		}
-	}
 }

@@ -31,11 +31,6 @@ func (e *AbsentError) Error() string {
 // checkObjects finds the files of the source whose objects are absent or may be going, and the objects that it does not list.
 func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	source := r.past.source
-	if r.RedoneFrom != 0 {
-		if err := r.checkNoneDeleted(ctx); err != nil {
-			return err
-		}
-	}
 	unlisted := []Object{}
 	inventory, err := r.takeInventory(ctx, source, func(o bucket.Object) {
 		if !source.Jobs().Barred(o.Key, jobs.Clock(source.Clock())) {
@@ -43,9 +38,6 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 		}
 	})
 	if err != nil {
-		return err
-	}
-	if err := r.checkNoneCutShort(inventory); err != nil {
 		return err
 	}
 	if r.Copy {
@@ -171,49 +163,6 @@ func (r *Restore) refuseAbsent(ctx context.Context, view, latest *state.View, la
 	return refusal
 }
 
-// checkNoneDeleted refuses a redo that brings a file back whose object is gone, or may be going.
-func (r *Restore) checkNoneDeleted(ctx context.Context) error {
-	tooLate := func(file model.File) error {
-		return fmt.Errorf("it is too late to undo that, since the delete grace of %s has ended; restore a backup, or copy a table out of one", file.Key)
-	}
-	dead := deadKeysOf(r.past.latest)
-	// A state that went back has never known the later files. It deletes none before the sweep has given it a tombstone.
-	goesForward := r.Source.Epoch != r.Ended.Epoch
-	var returning []model.File
-	for file := range filesOf(r.past.source) {
-		if isLive(r.past.latest, file) {
-			continue
-		}
-		neverListed := dead[file.Key] == 0 && (goesForward || r.redone != nil && r.redone.MayBeUnlisted(file.Key))
-		if dead[file.Key] != kept && !neverListed {
-			return tooLate(file)
-		}
-		returning = append(returning, file)
-	}
-	r.cfg.say("Checking the objects of %d files that return.", len(returning))
-	_, gone, err := askForCopies(ctx, r.cfg.Runtime, r.cfg.Store, returning)
-	switch {
-	case len(gone) == 0:
-		return err
-	case dead[gone[0].Key] == kept: // The cluster has not deleted it, so it may yet be put back.
-		return errNotWhole(gone[0])
-	}
-	return tooLate(gone[0])
-}
-
-// checkNoneCutShort refuses a redo that brings a file back whose object has lost its end.
-func (r *Restore) checkNoneCutShort(inventory *Inventory) error {
-	if r.RedoneFrom == 0 {
-		return nil
-	}
-	for file, size := range inventory.Mismatches() {
-		if size != Absent && uint64(size) < file.Bytes && !isLive(r.past.latest, file) {
-			return errNotWhole(file)
-		}
-	}
-	return nil
-}
-
 // Untaken counts the objects whose rows the restores have given up, while only the sweep's hold keeps them.
 func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64, error) {
 	if view.Roster().Epoch <= 1 || !view.Jobs().Sweep().Held {
@@ -235,7 +184,7 @@ func (r *Report) untakenIn(view *state.View) uint64 {
 type fate int
 
 const (
-	// kept objects are within their grace or an undo's later deadline, or held by a backup.
+	// kept objects are within their grace, or held by a backup.
 	kept fate = iota + 1
 	// mayBeDeleted objects are past that. Nothing can fence a DELETE that is on its way, so none may be live again.
 	mayBeDeleted
@@ -253,11 +202,9 @@ func deadKeysOf(view *state.View) map[string]fate {
 			queues = append(queues, &logpb.Collection{Hold: hold.Id, Now: clock.Now})
 		}
 	}
-	promised := view.PromisedSince()
 	for _, queue := range queues {
 		for tombstone, held := range work.Queued(queue) {
-			extended := queue.Hold == nil && tombstone.At >= promised && !work.WasInCollection(tombstone)
-			if !held && !extended && tombstone.Due(clock) {
+			if !held && tombstone.Due(clock) {
 				fates[tombstone.Key] = mayBeDeleted
 			}
 		}

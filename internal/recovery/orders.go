@@ -100,7 +100,7 @@ func (r *Restore) findDeleteGaps(holes map[uint64][]Gap) {
 		r.checkOrders(start, end, report.Level >= level.Five, holes[start.Epoch])
 		end = report.Ended
 	}
-	r.checkOrders(r.Source, end, r.past.source.Level() >= level.Five && r.RedoneFrom == 0, holes[r.Source.Epoch])
+	r.checkOrders(r.Source, end, r.past.source.Level() >= level.Five, holes[r.Source.Epoch])
 }
 
 // checkOrders is findDeleteGaps between two points of an epoch. countable is set if every order that they count had a record.

@@ -86,7 +86,7 @@ func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
 	r.save(t, at(1))
 	r.checkpoint(t)
 	backup := r.backUp(t)
-	erasure := r.erase(t, "wind", firstHour)
+	erasure := r.byMistake().erase(t, "wind", firstHour)
 	r.undo(t, erasure)
 	r = r.restore(t, recovery.Request{To: erasure})
 	r.shows(t)

@@ -58,7 +58,7 @@ func (s repeater) resume(rollup string) {
 }
 
 func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {
-	return &logpb.Order{By: d.By, Table: table, Record: d.record(), Below: d.MaybeBelow, Action: &logpb.Order_Delete{Delete: rows}}
+	return &logpb.Order{By: d.By, Table: table, Record: d.record(), Revocable: d.Revocable && d.Record != nil, Below: d.MaybeBelow, Action: &logpb.Order_Delete{Delete: rows}}
 }
 
 func clearOrder(d *Delete, table string, kind jobs.Kind, into string) *logpb.Order {
@@ -80,7 +80,7 @@ func (s repeater) drop(d *Delete) error {
 		}
 		orders = append(orders, clearOrder(d, d.Table, jobs.Rollup, rollup.Into))
 	}
-	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Record: d.record(), Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
+	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Record: d.record(), Revocable: d.Revocable, Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
 }
 
 func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {

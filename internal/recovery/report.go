@@ -21,8 +21,7 @@ const reportFormat = 3
 // marksTakeBack is the format of the only release whose state shows that its take-back has run. The one before had such a command too.
 const marksTakeBack = 2
 
-// Report says what a restore keeps and what it gives up. It also holds all that the restore does to its source, so
-// that a later undo can do the same to another state.
+// Report says what a restore keeps and what it gives up. It also holds all that the restore does to its source.
 type Report struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
@@ -58,10 +57,10 @@ type Report struct {
 	EveryCommit bool `json:"everyCommit"`
 	// Newer is Ended, if that is later than the source.
 	Newer *Point `json:"newerCheckpoint,omitempty"`
-	// RedoneFrom, unless zero, is the index from which the source holds only what clients saved.
-	// Redone holds the indexes that it lacks besides.
-	RedoneFrom uint64   `json:"redoneFrom,omitempty"`
-	Redone     []uint64 `json:"redone,omitempty"`
+	// RedoneFrom is set only by an earlier release, whose source held from that index on only what clients saved.
+	RedoneFrom uint64 `json:"redoneFrom,omitempty"`
+	// Final holds the indexes of the orders that the source could undo, and that the old cluster has since made final.
+	Final []uint64 `json:"final,omitempty"`
 	// Undone holds the indexes that this restore and the earlier ones were told to leave out. None is ever repeated.
 	Undone []uint64 `json:"undone,omitempty"`
 

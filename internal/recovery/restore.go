@@ -50,7 +50,7 @@ type Request struct {
 	// To is the last index to keep, and ToTime the last instant. At most one is set.
 	To     uint64
 	ToTime time.Time
-	// Undo holds the indexes of commands to leave out.
+	// Undo holds the indexes of deletes and drops after the source that are not to be repeated.
 	Undo []uint64
 	// Widen lets a repeated delete take its series from all of a window that it cuts, if that cannot be made again, and a
 	// repeated drop take rows that a rollup has yet to count.
@@ -71,8 +71,6 @@ type Restore struct {
 	// source is the state that is restored. Apply changes it into the first of the new epoch.
 	source *state.State
 	past   past
-	// redone is the redo that has made the source, if one has.
-	redone *state.Redo
 	// ofBackup is set if the source is a backup to go back to.
 	ofBackup bool
 	// passedOverLog is set if a survivor's log may have entries that the latest state lacks.

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/archive/archivetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -24,7 +26,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const hour = int64(time.Hour)
+const (
+	hour       = int64(time.Hour)
+	undoWindow = 72 * time.Hour
+)
 
 var firstHour = model.Span{Max: hour - 1}
 
@@ -61,6 +66,8 @@ type ruin struct {
 	kept model.File
 	// report is that of the restore which began the epoch.
 	report recovery.Report
+	// errs is set if its orders can be undone. Otherwise each is final at once.
+	errs bool
 }
 
 func newRuin(t *testing.T) ruin { return newRuinAt(t, level.Newest) }
@@ -70,6 +77,7 @@ func newRuinAt(t *testing.T, at level.Level) ruin {
 	r.State, r.Now = statetest.GenesisAt(at), time.Now().Add(-time.Minute)
 	r.recorder.Now = func() time.Time { return r.Now }
 	r.Observe = func(e state.Entry) { r.recorder.Note(e, r.State.Level()) }
+	r.UndoWindow = undoWindow
 	r.Pass(0)
 	r.kept = r.upload(t, "solar", model.Span{Min: 1, Max: 2})
 	r.Commit([]model.File{r.kept}, nil)
@@ -144,7 +152,7 @@ func (r ruin) restored(t *testing.T) *state.State {
 
 // shown returns the times of the rows that a read of wind would give. A file has a row at each end of its span.
 func (r ruin) shown() (times []int64) {
-	for file := range r.State.View().Files(model.Selection{Table: "wind", Span: model.AllTime()}) {
+	for file := range r.State.View().ForClients().Files(model.Selection{Table: "wind", Span: model.AllTime()}) {
 		times = append(times, slices.DeleteFunc([]int64{file.Span.Min, file.Span.Max}, func(time int64) bool { return file.Hides(time, nil) })...)
 	}
 	slices.Sort(times)
@@ -160,7 +168,7 @@ func (r ruin) shows(t *testing.T, times ...int64) {
 
 // counted says how often a rollup counts the first hour.
 func (r ruin) counted(table string) (times int) {
-	for file := range r.State.View().Files(model.Selection{Table: table, Span: firstHour}) {
+	for file := range r.State.View().ForClients().Files(model.Selection{Table: table, Span: firstHour}) {
 		if !file.Hides(firstHour.Min, nil) {
 			times++
 		}
@@ -227,6 +235,7 @@ func (r ruin) command(t *testing.T, command *logpb.JobsCommand) uint64 {
 
 func (r ruin) order(t *testing.T, order *logpb.Order) uint64 {
 	t.Helper()
+	order.Revocable = r.errs && tables.IsUndoable(order)
 	return r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: r.AsProposed(order)}})
 }
 
@@ -330,3 +339,44 @@ func (r ruin) landCheckpoint(t *testing.T) {
 }
 
 func mayFound(discovery.Claim) error { return nil }
+
+// openCollection ends the grace, and returns the job for the first queue that is due, with the keys that it deletes.
+func (r ruin) openCollection(t *testing.T) (job *logpb.Job, doomed []string) {
+	r.Pass(time.Hour)
+	work, keys := r.State.View().Jobs(), map[string]bool{}
+	batch := work.Collectable(jobs.Clock(r.State.Clock()))[0]
+	for tombstone, stays := range work.Queued(batch) {
+		if batch.Below = tombstone.Number + 1; !stays {
+			keys[tombstone.Key] = true
+		}
+	}
+	job = &logpb.Job{Kind: jobs.Collection, Collection: batch}
+	r.open(t, job)
+	return job, slices.Sorted(maps.Keys(keys))
+}
+
+func (r ruin) end(end *logpb.JobEnd) error {
+	return r.Apply(must(state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}}))).Err()
+}
+
+func (r ruin) collects(t *testing.T, files ...model.File) {
+	t.Helper()
+	job, doomed := r.openCollection(t)
+	check(t, r.end(&logpb.JobEnd{Id: job.Id, Result: &logpb.JobResult{}}))
+	var want []string
+	for _, file := range files {
+		want = append(want, file.Key)
+	}
+	if slices.Sort(want); !slices.Equal(doomed, want) {
+		t.Errorf("the collection deletes %d objects, want %d", len(doomed), len(want))
+	}
+}
+
+// adopt lists a kept original in wind.
+func (r ruin) adopt(t *testing.T, etag string) (model.File, uint64) {
+	alias := model.Alias{Object: "old/1.parquet", ID: r.ID(), ETag: etag}
+	file := model.File{ID: alias.ID, Key: alias.Key(), Table: "wind", Span: at(1), Rows: 1, Bytes: 1}
+	outcome := r.Apply(r.Encode(model.Change{AsOf: r.State.Position().Index, Add: []model.File{file}}))
+	check(t, outcome.Err())
+	return file, outcome.Index
+}

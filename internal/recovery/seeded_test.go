@@ -204,13 +204,20 @@ func (w *wanderer) markEnd() {
 	w.marks = append(w.marks, mark{index: w.State.Position().Index, points: slices.Clone(w.points), ended: true})
 }
 
-// undoAMistake takes a backup between the two.
+// undoAMistake takes a backup between the two. No order of level 6 can be undone.
 func (w *wanderer) undoAMistake() {
+	if w.State.Level() < level.Seven {
+		return
+	}
 	w.checkpoint(w.t)
-	point, mistake := w.eraseAPoint()
+	w.write()
+	i := w.random.IntN(len(w.points))
+	point := w.points[i]
+	mistake := w.byMistake().erase(w.t, "wind", at(point))
+	w.points = slices.Delete(w.points, i, i+1)
 	w.takeBackup()
 	w.write()
-	w.ruin = w.restore(w.t, undoing(mistake))
+	w.ruin = w.restore(w.t, toTheEnd).undo(w.t, mistake)
 	w.points = append(w.points, point)
 	slices.Sort(w.points)
 }

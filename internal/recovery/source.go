@@ -123,12 +123,9 @@ func lastMembers(last tip, backup *Backup) roster.Roster {
 func (r *Restore) rebuild(ctx context.Context, request Request) (err error) {
 	end := r.past.latest.Position().Index
 	to := cmp.Or(request.To, end)
-	undone := slices.DeleteFunc(slices.Clone(request.Undo), func(index uint64) bool { return index > to })
 	switch {
 	case to > end:
 		return fmt.Errorf("the log reaches only index %d", end)
-	case len(undone) > 0:
-		r.source, err = r.redo(ctx, to, undone)
 	case to < end:
 		r.source, err = r.history.stateAt(ctx, to, r.past.latest)
 	}
@@ -151,7 +148,7 @@ func (r *Restore) findTip(ctx context.Context) (last tip, err error) {
 }
 
 // dropIdleTail takes the tip back to the archive's end, if what it has beyond that has changed no file and obeyed no order.
-// A survivor or a checkpoint is often ahead by a few ticks, and no redo could pass through entries that the archive lacks.
+// A survivor or a checkpoint is often ahead by a few ticks, and no later restore could go back to an index among entries that the archive lacks.
 func (r *Restore) dropIdleTail(ctx context.Context, last tip) (tip, error) {
 	end := r.watcher.traces.end
 	if last.state == nil || end.Number == 0 || last.state.Position().Index <= end.Last.Index {

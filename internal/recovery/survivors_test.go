@@ -42,7 +42,7 @@ func TestAnUndoPassesTheCommitsThatOnlyASurvivorHad(t *testing.T) {
 				r.shows(t, 3, 5)
 				r.checkpoint(t)
 			}
-			r.restore(t, undoing(mistake)).shows(t, 1, 2, 3, 5)
+			r.restore(t, toTheEnd).undo(t, mistake).shows(t, 1, 2, 3, 5)
 		})
 	}
 }

@@ -33,18 +33,14 @@ func TestTheOutputsOfJobsCastNoDoubtOnTheArchivesEnd(t *testing.T) {
 	r := newRuin(t)
 	r.save(t, at(0))
 	r.checkpoint(t)
-	mistake := r.retain(t, "wind", 1_000_000*hour)
 	r.rollUp(t, "landed", firstHour)
 	r.setRollup(t, "open")
 	work := r.State.View().Jobs()
 	job := work.NewRollupJob(work.Table("open").Rollup, firstHour, model.Striping{})
 	job.Outputs = []string{r.upload(t, "open", at(0)).Key}
 	r.open(t, job)
-	for _, undo := range [][]uint64{nil, {mistake}} {
-		plan := must(r.plan(t, undoing(undo...)))
-		if !plan.EveryPoint {
-			t.Errorf("with %v undone, it doubts %+v", undo, plan.Unaccounted)
-		}
+	if plan := must(r.plan(t, toTheEnd)); !plan.EveryPoint {
+		t.Errorf("it doubts %+v", plan.Unaccounted)
 	}
 }
 

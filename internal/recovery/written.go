@@ -87,7 +87,7 @@ func (r *Restore) narrowToWritten(ctx context.Context, lost ...*hulls) {
 // readWritten passes on each file that a change has tried to add after the source. It fails unless that is all of them.
 func (r *Restore) readWritten(ctx context.Context, note func(model.File)) error {
 	source := r.past.source
-	if !r.Archived || r.RedoneFrom != 0 || source.Level() < level.Five {
+	if !r.Archived || source.Level() < level.Five {
 		return errWritesUnknown
 	}
 	ends, err := r.endsSinceSource()
@@ -155,4 +155,14 @@ func (h *history) readAdded(ctx context.Context, after uint64, end Point, note f
 		return errWritesUnknown
 	}
 	return nil
+}
+
+// foundingEnd returns where an epoch's archive begins if the cluster had not formed by then, and otherwise zero. A writer
+// that joined by a snapshot lacks the entries before that, and none of them is a client's or a job's.
+func (h *history) foundingEnd(ctx context.Context, epoch uint64) (model.Position, error) {
+	start, err := h.chainStart(ctx, epoch)
+	if !start.Unformed {
+		return model.Position{}, err
+	}
+	return start.Position, nil
 }

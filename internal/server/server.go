@@ -29,8 +29,6 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Bucket  bucket.Store
-	// SurveyBucket is for the many reads of the history of orders, which must not go ahead of queries. It defaults to Bucket.
-	SurveyBucket bucket.Store
 	// Originals is the bucket as an adoption reads it, and Location the cluster's place there.
 	Originals bucket.Store
 	Location  bucket.Location
@@ -84,7 +82,7 @@ func New(cfg Config) *Server {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}
 	cluster, maintenance, recovery := admin.New(admin.Config{
-		Node: cfg.Node, Bucket: cfg.Bucket, Location: cfg.Location, SurveyBucket: cfg.SurveyBucket, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
+		Node: cfg.Node, Bucket: cfg.Bucket, Location: cfg.Location, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
 	})
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(cluster, options))

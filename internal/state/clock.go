@@ -45,18 +45,22 @@ type Tick struct {
 	// its own term only, never twice, and only once the term's previous tick has been applied.
 	Elapsed  time.Duration
 	Settings roster.Settings
-	// BucketDown is set while no undo could be made, for want of the bucket or of its archive.
-	BucketDown bool
 	// Archived, if set, names the newest segment of the archive. It has no effect on the state.
 	Archived *logpb.SegmentName
+	// ArchivedThrough is the last index that the archive has. No later order becomes final. A tick without it, as all
+	// are below level 7, knows of no undo window.
+	ArchivedThrough *uint64
 }
 
 // Encode returns the command for a cluster at a level that this build serves.
 func (t Tick) Encode(at level.Level) []byte {
 	settings := t.Settings.WithDefaults()
 	settings.ArchiveCommits = settings.ArchiveCommits && at >= level.Five
+	if t.ArchivedThrough == nil {
+		settings.UndoWindow = 0
+	}
 	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto(), Archived: t.Archived}
-	tick.BucketDown = t.BucketDown && at >= level.Six
+	tick.ArchivedThrough = t.ArchivedThrough
 	if !t.Vouched.IsZero() {
 		tick.Bucket = t.Vouched.UnixNano()
 	}

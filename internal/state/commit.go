@@ -24,12 +24,16 @@ func (s *State) commit(encoded encodedChange) error {
 			return err
 		}
 	}
-	return s.commitDecoded(change, takenBack)
+	err := s.commitDecoded(change, takenBack)
+	if err == nil && s.decoder.part != NoCopy && len(change.Add) > 0 {
+		s.jobs.NoteCopy(change.Add[0].Table, s.env())
+	}
+	return err
 }
 
 // checkFirstOfCopy refuses a table that has got rows since its node looked, as from the same copy begun twice.
 func (s *State) checkFirstOfCopy(copies []model.File) error {
-	if len(copies) > 0 && s.jobs.ShowsAny(jobFiles{s}, []string{copies[0].Table}, model.AllTime()) {
+	if len(copies) > 0 && s.jobs.IsOccupied(jobFiles{s}, copies[0].Table) {
 		return model.Refuse(model.Precondition, "table %q has got files meanwhile; copy into a new table", copies[0].Table)
 	}
 	return nil
@@ -101,7 +105,10 @@ func (s *State) backdate(change model.Change) error {
 }
 
 func (s *State) env() jobs.Env {
-	return jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}, Restored: s.roster.Epoch > 1}
+	return jobs.Env{
+		At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s},
+		Restored: s.roster.Epoch > 1, UndoWindow: undoWindow(s.settings, s.age),
+	}
 }
 
 func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) (err error) {

@@ -30,14 +30,14 @@ func (v *View) Summary() *logpb.Summary {
 func (v *View) scalars() *logpb.Summary {
 	return &logpb.Summary{
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
-		Settings: v.settings.Proto(), Graces: v.graces.proto(), Extensions: v.extensions.proto(),
+		Settings: v.settings.Proto(), Graces: v.graces.proto(), Extensions: v.extensions.proto(), Age: int64(v.age),
 	}
 }
 
 func (s *State) loadScalars(summary *logpb.Summary) {
 	s.clock = Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil}
 	s.settings, s.graces = roster.SettingsFromProto(summary.GetSettings()), gracesFromProto(summary.GetGraces())
-	s.extensions = extensionsFromProto(summary.GetExtensions())
+	s.extensions, s.age = extensionsFromProto(summary.GetExtensions()), time.Duration(summary.GetAge())
 }
 
 // Maps returns the large parts of the state.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -30,13 +31,16 @@ type View struct {
 	marks    []*logpb.Mark
 	// extensions is empty below level 6.
 	extensions extensions
+	age        time.Duration
+	// veils is set if listings hide what the tables have veiled.
+	veils bool
 	// list, if set, takes the place of the catalog's Rows.
 	list func(catalog.Query) iter.Seq[*catalog.Row]
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, nil}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, false, nil}
 }
 
 // Position returns the place of the last entry applied.
@@ -90,6 +94,14 @@ func (v *View) Answered(id model.ID) bool {
 	return ok
 }
 
+// AnsweredBefore is Answered, for an answer from before an index.
+func (v *View) AnsweredBefore(id model.ID, index uint64) bool {
+	key := memoryKey(id, requestKind)
+	record, ok := v.ids.Get(key[:])
+	first, _ := answerIn(record)
+	return ok && first.Index < index
+}
+
 // Spent reports whether a writer remembers that no new file may have this id.
 func (v *View) Spent(id model.ID) bool {
 	key := memoryKey(id, fileKind)
@@ -123,6 +135,14 @@ func (v *View) ListedBy(list func(catalog.Query) iter.Seq[*catalog.Row]) *View {
 	return &listed
 }
 
+// ForClients returns a view whose listings also hide the rows that are past a retention, and are kept only for an undo.
+// Maintenance must not use it: a rollup has yet to lose those rows.
+func (v *View) ForClients() *View {
+	veiled := *v
+	veiled.veils = true
+	return &veiled
+}
+
 // RowsAfter is FilesAfter for a caller that needs no copy of most files. Beside a row of which something may be hidden it
 // yields the file, which says what. Beside any other it yields nil. Both are valid until the next.
 func (v *View) RowsAfter(selection model.Selection, after catalog.Cursor) iter.Seq2[*catalog.Row, *model.File] {
@@ -138,7 +158,7 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 		table, annotate := v.jobs.Table(q.Table), v.Annotator(q.Table)
 		var file model.File
 		list(q)(func(row *catalog.Row) bool {
-			if row.CopyTo(&file); !table.MayHide(&file) {
+			if row.CopyTo(&file); !table.MayHide(&file) && (!v.veils || !table.Veils(file.Span)) {
 				return yield(row, nil)
 			}
 			file = row.File(q.Table)
@@ -157,7 +177,9 @@ func (v *View) Annotator(table string) func(*model.File) {
 	var shared model.DeleteLists
 	return func(file *model.File) {
 		room = slices.Grow(room, len(t.Deletes))
-		t.AnnotateIn(room, file)
+		if t.AnnotateIn(room, file); v.veils {
+			t.Veil(file)
+		}
 		file.PendingDeletes = runs.share(file.PendingDeletes)
 		shared.Share(file)
 	}

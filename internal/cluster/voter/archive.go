@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive/chain"
-	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -188,7 +187,7 @@ func (c *Core) peerToAwait(end chain.Cursor) string {
 	}
 	majorityLacks := c.quorums.Quorum(lacks)
 	for _, writer := range c.roster.Writers() {
-		if !majorityLacks && !lacks(writer.ID) || holds(c.peers.byID[writer.ID]) && c.Replica.View().OldestUndoable() != 0 {
+		if !majorityLacks && !lacks(writer.ID) {
 			return writer.Name
 		}
 	}
@@ -305,11 +304,6 @@ func (c *Core) hearOfArchive(pulse *peerpb.Pulse) {
 	if awaited := pulse.GetAwaited(); awaited <= c.last.Index { // A higher one may be of a history that was lost.
 		c.archive.Hurry(awaited)
 	}
-}
-
-// bucketDown reports whether the bucket fails this writer, or the archive is further behind than a slow bucket would leave it.
-func (c *Core) bucketDown() bool {
-	return c.Lead.BucketFails() || c.archives() && (c.archive.failure != nil || c.archive.Lag(c.awake) > 2*timers.ArchiveAnswer)
 }
 
 func (c *Core) archiveStatus() *roster.Archive {

@@ -355,16 +355,15 @@ func opensACollection(e *raftpb.Entry) bool {
 	return proto.Unmarshal(e.GetData(), &command) == nil && slices.ContainsFunc(command.GetJobs().GetIntent().GetJobs(), collects)
 }
 
-func TestAnOutageOfTheArchiveDoesNotUseUpTheGrace(t *testing.T) {
-	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: 20 * time.Second}})
+func TestAnOrderCanBeUndoneAfterAnOutageOfTheArchiveThatOutlastsTheGrace(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: 20 * time.Second, UndoWindow: time.Minute}})
 	s.Send(leader, s.NewWrite()).Succeeds(time.Second)
 	mistake := s.Send(leader, s.NewMistake()).Succeeds(time.Second).Index
-	s.Await("the delete finishes", 5*time.Second, func() bool { return len(s.View().Jobs().OpenErasures()) == 0 })
 	denyArchive(true, s.Nodes...)
 	s.Run(30 * time.Second)
 	denyArchive(false, s.Nodes...)
 	s.Run(10 * time.Second)
-	s.Undo(leader, mistake).Succeeds(5 * time.Second)
+	s.Send(s.Leader(), s.NewUndo(mistake)).Succeeds(5 * time.Second)
 }
 
 // Nothing but the archive shows the loss, and the new history soon reaches the index at which the archive ends.

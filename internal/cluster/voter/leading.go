@@ -38,7 +38,6 @@ type leading struct {
 	doubted []doubted
 	// admission shares the links among the writers' long changes.
 	admission requests.Admission
-	drain     drain
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64

@@ -14,9 +14,11 @@ import (
 func (c *Core) tickCommand(elapsed time.Duration) []byte {
 	logged, voters := c.loggedTime(), c.voterClocks()
 	vouched := c.Clock.Vouched(logged, elapsed, voters)
-	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings(), BucketDown: c.bucketDown() || c.Unreadable}
-	if end := c.archive.End(); end.Number > 0 && c.roster.Level >= level.Seven {
-		tick.Archived = &logpb.SegmentName{Number: end.Number, Sum: end.Sum}
+	tick := state.Tick{Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings()}
+	if end := c.archive.End(); c.roster.Level >= level.Seven {
+		if tick.ArchivedThrough = new(end.Last.Index); end.Number > 0 {
+			tick.Archived = &logpb.SegmentName{Number: end.Number, Sum: end.Sum}
+		}
 	}
 	return tick.Encode(c.roster.Level)
 }

@@ -145,7 +145,8 @@ func (r *run) erase(ctx context.Context, table string, turbine int, until int64)
 	}
 	err = r.order(ctx, "erase a turbine", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
 		reply, err := writer.maintenance.Delete(ctx, connect.NewRequest(&api.DeleteRequest{
-			Id: id.String(), Table: table, MinTime: api.TimeOf(e.span.Min), MaxTime: api.TimeOf(e.span.Max),
+			Erase: writer.hasUndoWindow(),
+			Id:    id.String(), Table: table, MinTime: api.TimeOf(e.span.Min), MaxTime: api.TimeOf(e.span.Max),
 			Tags: map[string]string{turbines.TurbineTag: turbines.Turbine(turbine)},
 		}))
 		if err == nil {

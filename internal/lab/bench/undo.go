@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,7 +35,7 @@ func (r *run) undo(ctx context.Context) error {
 			return err
 		}
 		whole := model.Selection{Table: table, Span: model.AllTime()}
-		if err := errors.Join(r.awaitEmpty(ctx, r.hourOf(table, 1)), r.awaitEmpty(ctx, whole)); err != nil {
+		if err := r.awaitHidden(ctx, r.hourOf(table, 1)); err != nil {
 			return err
 		}
 		machine.Sleep(ctx, r.Duration)
@@ -53,6 +54,18 @@ func (r *run) undo(ctx context.Context) error {
 		row.latency("own_save", saves)
 		r.publish(s.fullRow(row))
 		_, err = r.list(ctx, r.readers[0], whole, r.ledger.newestIndex()) // The ledger knows nothing of the mistake.
+		return err
+	})
+}
+
+// awaitHidden waits until a reader lists no file in which nothing has expired.
+func (r *run) awaitHidden(ctx context.Context, of model.Selection) error {
+	return await(ctx, "the rows to expire", func(ctx context.Context) error {
+		files, _, err := r.readers[0].List(ctx, of, 0)
+		if slices.ContainsFunc(files, func(f model.File) bool { return len(f.Expired) == 0 }) {
+			machine.Sleep(ctx, 100*time.Millisecond)
+			return errors.New("some still show")
+		}
 		return err
 	})
 }

@@ -126,7 +126,7 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 func (s *Stage) layOut() local.Config {
 	c := s.config
 	layout := local.Config{
-		Binary: c.Binary, Dir: c.Dir, Writers: c.Writers, Readers: c.Readers, Compactors: c.Compactors,
+		Binary: c.Binary, Dir: c.Dir, Writers: c.Writers, Readers: c.Readers, Compactors: c.Compactors, NoUndoWindow: true,
 		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", c.IDHorizon.String()}, c.Flags...),
 	}
 	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: c.DetachDisks, Observe: s.recordCall})

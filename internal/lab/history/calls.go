@@ -73,9 +73,12 @@ type file struct {
 }
 
 type pendingDelete struct {
-	Index uint64 `json:",string"`
-	Tags  map[string]string
+	Index     uint64 `json:",string"`
+	Tags      map[string]string
+	Revocable bool
 }
+
+func (d pendingDelete) isFinal() bool { return !d.Revocable }
 
 func (n *node) files(table string) ([]file, error) {
 	var listing struct{ Files []file }

@@ -24,7 +24,7 @@ func eachKnown(t *testing.T, pattern string, test func(*testing.T, History)) {
 // Each file in testdata is a short history of a bug that there has been.
 func TestKnownHistories(t *testing.T) {
 	need.Long(t)
-	for _, pattern := range []string{"testdata/*.txt", "testdata/undo/*.txt", "testdata/level?/*.txt"} {
+	for _, pattern := range []string{"testdata/*.txt", "testdata/level?/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
 			if result := Play(t, h, Options{}); result.Fault != nil {
 				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))

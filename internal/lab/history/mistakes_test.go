@@ -11,15 +11,17 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
-// In these histories the raw rows and their objects are gone when a mistake takes the rollups' rows too. Within the grace,
-// the mistake is undone.
-func TestARestoreBringsBackTheWindowsThatAMistakeTook(t *testing.T) {
+// In these histories the raw rows and their objects are gone when a mistake takes the rollups' rows too. Every disk is
+// lost, and the mistake is undone.
+func TestAnUndoBringsBackTheWindowsThatAMistakeTook(t *testing.T) {
 	need.Long(t)
 	searchOutlived(t, (*operator).mistake)
 }
 
 func (o *operator) mistake() error {
 	o.cluster.setGrace(90 * time.Second)
+	o.cluster.setWindow(time.Hour)
+	o.erases = true
 	want, all := map[reading]int{}, meaning.Span{From: origin, To: origin + 2*window}
 	write := func() error {
 		values, lines := o.drawWrite()
@@ -54,13 +56,14 @@ func (o *operator) mistake() error {
 		maps.DeleteFunc(want, func(r reading, _ int) bool { return r.turbine == "c" })
 		return order("Delete", ofTurbine(wind, "c"))()
 	}
-	undoing, forgetting := func() error { return o.loseDisks(0, undone...) }, func() error { return o.loseDisks(time.Hour) }
+	losing, forgetting := func() error { return o.loseDisks(0) }, func() error { return o.loseDisks(time.Hour) }
+	undoing := func() error { return order("Undo", fields{"indexes": undone})() }
 	steps := []func() error{write, o.setOutlivers, write, wait, write, wait, order("SetRetention", fields{"table": wind, "keep": "600s"}), wait, wait, wait}
 	steps = append(slices.Concat(steps, mistakes), o.briefPause, oneOf(o.rand, eraseForGood, o.briefPause), o.briefPause)
 	if o.rand.IntN(3) == 0 {
-		steps = append(steps, oneOf(o.rand, undoing, forgetting), o.briefPause)
+		steps = append(steps, oneOf(o.rand, losing, forgetting), o.briefPause)
 	}
-	err := inTurn(append(steps, undoing, o.confirmClock, wait)...)
+	err := inTurn(append(steps, losing, undoing, o.confirmClock, wait)...)
 	for _, rollup := range outlivers {
 		for _, turbine := range turbines {
 			err = errors.Join(err, o.compareSums(rollup.into, turbine, rollup.window, want))

@@ -22,6 +22,7 @@ func (p *player) observe() error {
 		return p.observeBeyond(p.regrets.reached, p.regrets.links)
 	}
 	synctest.Wait()
+	p.model.Lag = max(0, time.Since(time.Unix(0, p.cluster.replica.View().Clock().Now)))
 	for _, table := range p.model.Tables() {
 		sight, err := p.look(table)
 		if err != nil {
@@ -145,7 +146,9 @@ func (p *player) undone(by meaning.Time) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(files, func(f file) bool { return len(f.PendingDeletes) > 0 && !isForeign(f) }) {
+		if slices.ContainsFunc(files, func(f file) bool {
+			return slices.ContainsFunc(f.PendingDeletes, pendingDelete.isFinal) && !isForeign(f)
+		}) {
 			return fmt.Errorf("%s never finishes a delete", table)
 		}
 	}

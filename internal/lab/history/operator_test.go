@@ -44,6 +44,8 @@ type reading struct {
 
 // event is a write or a delete that was confirmed.
 type event struct {
+	// id is that of a delete or a drop.
+	id     string
 	values map[reading]int
 	// retired is set for the write of that table.
 	retired bool
@@ -205,7 +207,8 @@ func (o *operator) erase() error {
 	}
 	index, err := o.node.change("MaintenanceService/"+method, request)
 	if o.say("%s %q from %d for %d: %v", method, turbine, from, length, err); err == nil {
-		o.events, o.deletes = append(o.events, event{index: index, erases: erases}), append(o.deletes, event{index: index, erases: erases})
+		deleted := event{index: index, id: request["id"].(string), erases: erases}
+		o.events, o.deletes = append(o.events, deleted), append(o.deletes, deleted)
 	} else if errors.As(err, new(refusal)) { // as of an empty table, or of a frozen window that it cuts
 		return nil
 	}
@@ -269,7 +272,7 @@ func (o *operator) restoreFrom(from, way, undo int, failing int64) error {
 	case way == fromRolledBackDisks && backup.read().State.View().Roster().Epoch != o.cluster.replica.Roster().Epoch:
 		way = fromASurvivor
 	}
-	undone := o.expect(backup, way, undo)
+	undone, afterwards := o.expect(backup, way, undo)
 	request := func() recovery.Request {
 		source := backup.read()
 		switch source.Stale = way != toABackup; way {
@@ -298,26 +301,55 @@ func (o *operator) restoreFrom(from, way, undo int, failing int64) error {
 		return fmt.Errorf("the report is %+v", report)
 	}
 	if report.Lossless {
-		return nil
+		return o.undoByID(afterwards)
 	}
 	o.wentBack = true
 	return o.setPolicies()
 }
 
-// expect changes the events to those that a restore must give, and returns what it is to undo.
-func (o *operator) expect(backup saved, way, undo int) (undone []uint64) {
+// undoByID takes back a delete or a drop, which a restore may have repeated. With no id it does nothing.
+func (o *operator) undoByID(id string) error {
+	for _, erasure := range o.cluster.replica.View().Jobs().OpenErasures() {
+		if model.ID(erasure.Delete.Id).String() == id {
+			o.say("undo %d", erasure.Delete.Index)
+			return o.order("Undo", fields{"indexes": []uint64{erasure.Delete.Index}})
+		}
+	}
+	if id != "" {
+		return fmt.Errorf("the delete %s is final", id)
+	}
+	return nil
+}
+
+// expect changes the events to those that a restore must give. It returns what that is to leave out, or the id of the delete
+// that is to be undone after it.
+func (o *operator) expect(backup saved, way, undo int) (undone []uint64, afterwards string) {
 	candidates := slices.DeleteFunc(slices.Clone(o.events), func(e event) bool { return e.erases == nil })
 	if way >= toABackup {
 		candidates = slices.DeleteFunc(slices.Clone(o.deletes), func(e event) bool { return e.index <= backup.index })
 		o.events = slices.Concat(backup.events, candidates)
 	}
-	if undo >= min(3, len(candidates)) || way < toABackup && o.grace != longGrace {
-		return nil
+	if undo >= min(3, len(candidates)) {
+		return nil, ""
 	}
-	index := candidates[len(candidates)-1-undo].index
-	isUndone := func(e event) bool { return e.index == index }
+	chosen := candidates[len(candidates)-1-undo]
+	if way < toABackup && !o.canUndo(chosen.id) {
+		return nil, ""
+	}
+	isUndone := func(e event) bool { return e.index == chosen.index }
 	o.events, o.deletes = slices.DeleteFunc(o.events, isUndone), slices.DeleteFunc(o.deletes, isUndone)
-	return []uint64{index}
+	if way < toABackup {
+		return nil, chosen.id
+	}
+	return []uint64{chosen.index}, ""
+}
+
+// canUndo reports whether the cluster would take back the delete or the drop with an id.
+func (o *operator) canUndo(id string) bool {
+	work := o.cluster.replica.View().Jobs()
+	return slices.ContainsFunc(work.OpenErasures(), func(e *logpb.Erasure) bool {
+		return model.ID(e.Delete.Id).String() == id && work.CheckUndo([]uint64{e.Delete.Index}) == nil
+	})
 }
 
 // halt takes an old state on as rolled-back disks do: they elect a leader, which halts, and time goes on.

@@ -12,8 +12,16 @@ import (
 )
 
 func (p *player) order(method string, request fields) error {
-	_, err := p.node.change("MaintenanceService/"+method, request)
+	_, err := p.orderAt(method, request)
 	return err
+}
+
+// orderAt is order, and returns the index.
+func (p *player) orderAt(method string, request fields) (uint64, error) {
+	if p.erases && slices.Contains([]string{"Delete", "DropTable", "Reopen", "SetRetention", "ClearPolicy", "PausePolicy", "ResumePolicy"}, method) {
+		request["erase"] = true
+	}
+	return p.node.change("MaintenanceService/"+method, request)
 }
 
 func (p *player) over(table string, span meaning.Span) fields {
@@ -78,7 +86,7 @@ func (e erasure) tellOn(m *meaning.Model, table string, span meaning.Span) {
 }
 
 func (p *player) erase(e erasure, method string, request fields) (err error) {
-	if e.index, err = p.node.change("MaintenanceService/"+method, request); err != nil {
+	if e.index, err = p.orderAt(method, request); err != nil {
 		return err
 	}
 	if !e.drops && p.model.Window(e.table) > 0 && p.cluster.replica.View().Level() >= level.Seven {
@@ -188,6 +196,9 @@ func (p *player) reopen(w words) error {
 	destructiveTime := time.Unix(0, p.cluster.replica.View().Clock().Now).Sub(p.start)
 	if err := p.order("Reopen", p.over(w[0], w.span())); err != nil {
 		return err
+	}
+	if p.hasWindow() && !p.erases {
+		defer p.model.Hide(w[0], w.span())
 	}
 	return p.model.Reopen(w[0], w.span(), destructiveTime)
 }

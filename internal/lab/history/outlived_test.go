@@ -80,15 +80,15 @@ func (o *operator) confirmClock() error {
 
 func wait() error { time.Sleep(time.Minute); return nil }
 
-// loseDisks restores the cluster after it has been down for some time, less some commands.
-func (o *operator) loseDisks(down time.Duration, undo ...uint64) error {
+// loseDisks restores the cluster after it has been down for some time.
+func (o *operator) loseDisks(down time.Duration) error {
 	if err := o.awaitCheckpoint(); err != nil {
 		return err
 	}
 	o.node.stop()
 	time.Sleep(down)
-	o.say("restore, less %v", undo)
-	_, err := o.restoreBy(recovery.Request{Undo: undo}, o.cluster.store)
+	o.say("restore")
+	_, err := o.restoreBy(recovery.Request{}, o.cluster.store)
 	o.startNode()
 	return err
 }

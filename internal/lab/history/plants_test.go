@@ -79,7 +79,7 @@ var plants = []plant{
 		{rules + "delete.go", "for below := range p.chain(r.Into) {", "for below := range p.chain(\"\") {"},
 	}},
 	{"a newer delete voids a rewrite", "others keep coming", []edit{
-		{rules + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},
+		{rules + "rewrite.go", "if err := cmp.Or(checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := cmp.Or(checkDistinct("},
 	}},
 	{"a delete is called erased within the grace", "said to be erased", []edit{
 		{"internal/server/health/deletes.go", `out.State = "removed"`, `out.State = "erased"`},

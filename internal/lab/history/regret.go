@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,8 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 )
 
 const (
@@ -36,21 +34,22 @@ func DrawDisastrous(seed uint64) History {
 	return d.history
 }
 
-// DrawRegretted returns a history with a mistake, which a restore undoes some steps later.
+// DrawRegretted returns a history with a mistake, which is undone after every disk has been lost.
 func DrawRegretted(seed uint64) History {
 	d := newRegretter(seed, "2h")
 	d.destroyByMistake()
 	d.draw(d.IntN(25))
-	d.say("undo restore")
+	d.say("disaster")
+	d.say("undo all")
 	d.draw(d.IntN(15))
 	d.windUp()
-	return d.history
+	return d.history.erasing(d)
 }
 
 // newRegretter draws what comes before a mistake.
-func newRegretter(seed uint64, grace string) *drawer {
+func newRegretter(seed uint64, window string) *drawer {
 	d := newDrawer(seed)
-	d.say("grace %s", grace)
+	d.say("window %s", window)
 	d.moves = slices.Concat(slices.Repeat([]func(){d.write, d.sleep}, 10), []func(){
 		d.retain, d.addTier, d.delete, d.delete, d.switchRollup, d.switchRetention, d.reopen, d.drop, d.changeLeader, d.delay, d.stripe,
 	})
@@ -74,17 +73,20 @@ func (p *player) setGrace(w words) error {
 // the tables that they cannot reach, which an undo must leave as they are.
 type regrets struct {
 	indexes []uint64
-	links   [][2]string
-	reached map[string]bool
+	// made holds the time of each, and superseded is set once a retention has been changed by an order that was final.
+	made       map[uint64]meaning.Time
+	superseded bool
+	links      [][2]string
+	reached    map[string]bool
 	// objection is the model's to a step that the cluster has taken since. An undo must then be refused.
 	objection error
 }
 
 // makeMistake plays a step behind the model's back.
 func (p *player) makeMistake(w words) error {
-	innocent, before := p.model.Clone(), p.cluster.replica.Position().Index
+	innocent, before, began := p.model.Clone(), p.cluster.replica.Position().Index, p.now()
 	if p.regrets == nil {
-		p.regrets = &regrets{links: p.rollupLinks(), reached: map[string]bool{}}
+		p.regrets = &regrets{made: map[uint64]meaning.Time{}, links: p.rollupLinks(), reached: map[string]bool{}}
 	}
 	objection := p.regrets.objection
 	p.playUnseen(strings.Join(w, " "))
@@ -92,6 +94,7 @@ func (p *player) makeMistake(w words) error {
 	for order := range p.cluster.replica.View().Jobs().Orders() {
 		if order.Index > before {
 			p.regrets.indexes, p.regrets.reached[order.Table] = append(p.regrets.indexes, order.Index), true
+			p.regrets.made[order.Index] = began
 			delete(p.unerased, order.Index)
 		}
 	}
@@ -103,34 +106,13 @@ func (p *player) makeMistake(w words) error {
 	return nil
 }
 
-// undoByRestore undoes every mistake. That may be refused by name, which ends the history.
-func (p *player) undoByRestore() error {
-	_ = p.heal(nil)
-	offered := p.isOffered(p.regrets.indexes[0])
-	p.node.stop()
-	clear(p.unerased)
-
-	_, err := p.restoreBy(recovery.Request{Undo: p.regrets.indexes}, p.cluster.store)
-	if refused, ok := errors.AsType[*state.ConflictError](err); ok {
-		p.note("%v", refused)
-		p.Reached[undoIsRefused], p.Reached[undoIsRefused+" for "+strings.Split(refused.Conflicts[0].What, " on table")[0]] = true, true
-		return errPlayed
-	} else if err != nil && !offered && strings.Contains(err.Error(), "delete grace") {
-		p.Reached[undoIsTooLate] = true
-		return errPlayed
-	}
-	p.node = newNode(p.cluster, p.options.Logger)
-	defer p.node.maintain()
-	if err := cmp.Or(err, p.endRegrets()); err != nil {
-		return err
-	}
-	return errors.Join(p.observe(), p.order("ConfirmClock", fields{"time": p.instant(p.now())}))
-}
-
 func (p *player) endRegrets() error {
 	objection := p.regrets.objection
+	for table := range p.regrets.reached {
+		p.model.Hide(table, meaning.Span{From: meaning.Always, To: meaning.Never})
+	}
 	if p.regrets, p.skew, p.Reached[undoIsDone] = nil, 0, true; objection != nil {
-		return fmt.Errorf("the redo took what the model cannot: %w", objection)
+		return fmt.Errorf("the cluster took what the model cannot: %w", objection)
 	}
 	return nil
 }
@@ -157,6 +139,9 @@ func (p *player) observeBeyond(reached map[string]bool, links [][2]string) error
 		}
 	}
 	synctest.Wait()
+	for table := range reached {
+		p.model.Overlook(table, p.now())
+	}
 	for _, table := range slices.DeleteFunc(p.model.Tables(), func(table string) bool { return reached[table] }) {
 		sight, err := p.look(table)
 		if err == nil {
@@ -172,6 +157,7 @@ func (p *player) observeBeyond(reached map[string]bool, links [][2]string) error
 // playUnseen is for a step that follows a mistake. It keeps the model's objection, if there is one.
 func (p *player) playUnseen(step string) {
 	w := words(strings.Fields(step))
+	p.regrets.superseded = p.regrets.superseded || w[0] == "erase" && (w[1] == "retain" || len(w) == 3 && w[1] != "drop")
 	p.skew = time.Nanosecond // With any skew the model does not say what the cluster must accept, which the mistake may change.
 	if err := p.verbs()[w[0]](w[1:]); !errors.As(err, new(refusal)) {
 		p.regrets.objection = errors.Join(p.regrets.objection, err)

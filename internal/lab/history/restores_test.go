@@ -110,7 +110,6 @@ var restorePlants = []plant{
 	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "source.go", "backup.Stale && request.To == 0", "false"}}},
 	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
 	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
-	{"an undo forgets an earlier one", "should have", []edit{{recoveryCode + "undo.go", "report.Redone...)", "report.Redone[:0]...)"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{rules + "repeat.go", "if points.Min <= points.Max {", "if false {"}}},
 	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "history.go", "case err != nil && !isGone(err):", "case false:"}}},
 	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "begin.go", "if r.DoubtsAll {", "if true {"}}},

@@ -1,33 +1,25 @@
 package history
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// What an undo on a running cluster may meet.
+// What an undo may meet.
 const (
-	undoIsTooLate = "an undo is too late"
-	undoDies      = "an undo dies, and is made again"
-	undoIsRaced   = "an undo's switch is refused, and made again"
-	undoCrosses   = "an undo passes another"
-	undoVoidsJob  = "an undo voids a job"
+	undoIsTooLate    = "an undo is too late"
+	undoMeetsCarried = "an undo meets a file that a job has carried its rows into"
+	undoMeetsThinned = "an undo makes windows due"
+	undoMeetsVeil    = "an undo lifts a veil"
 )
 
-// DrawUndone returns a history whose mistakes are undone while the cluster runs. It ends with a short grace, so an object
-// that is wrongly condemned is deleted.
+// DrawUndone returns a history whose mistakes are undone while the cluster runs. Its grace is short, so an object that is
+// wrongly condemned is deleted.
 func DrawUndone(seed uint64) History {
 	d := newRegretter(seed, []string{"2h", "2h", "40s"}[seed%3])
 	for range 1 + d.IntN(3) {
@@ -40,15 +32,40 @@ func DrawUndone(seed uint64) History {
 			if d.chance(8) {
 				d.say("disaster")
 			}
-			d.undo(left < mistakes && d.chance(3))
+			d.say("undo %s", pick(d, "first", "last", "last", "all"))
 			d.draw(d.IntN(8))
 		}
 	}
-	d.say("grace 10s")
 	d.say("sleep 3m")
 	d.say("crash") // The caches would hide the loss.
 	d.windUp()
-	return d.history
+	return d.history.erasing(d)
+}
+
+// DrawHidden returns the history of a seed on a cluster whose orders take a while to become final.
+func DrawHidden(seed uint64) History {
+	d := newDrawer(seed)
+	d.say("window %s", pick(d, "3s", "10s", "40s", "2h"))
+	d.moves = append(d.moves, d.delete, d.delete, func() { d.say("finalize") })
+	d.setUp()
+	d.draw(30 + d.IntN(60))
+	d.say("finalize")
+	d.windUp()
+	return d.history.erasing(d)
+}
+
+// erasing makes some of a history's orders final at once, so that jobs must tell those from the others.
+func (h History) erasing(d *drawer) History {
+	oneIn := pick(d, 1, 2, 4)
+	for i, step := range h {
+		switch w := strings.Fields(step); w[0] {
+		case "delete", "drop", "reopen", "retain", "clear", "pause", "resume":
+			if d.chance(oneIn) {
+				h[i] = "erase " + step
+			}
+		}
+	}
+	return h
 }
 
 func (d *drawer) dropRawByMistake() {
@@ -68,148 +85,86 @@ func (d *drawer) changePolicyByMistake() {
 	d.say("mistake %s", pick(d, "clear "+t.source+" "+t.into, "pause "+t.source+" "+t.into, "clear "+d.table(), "retain "+d.table()+" 1h", "rollup raw needless 2s 0s"))
 }
 
-func (d *drawer) undo(byRestore bool) {
-	if byRestore {
-		d.say("undo restore")
-		return
-	}
-	before := len(d.history)
-	d.say("undo %s", pick(d, "first", "last"))
-	for range d.IntN(8) {
-		pick(d, d.write, d.write, func() { d.draw(1) }, func() { d.say("%s", pick(d, "die", "elect", "sleep 1s", "crash")) })()
-	}
-	// A barrage waits for maintenance, which waits for the undo. So it is played afterwards, with all that follows it.
-	end := len(d.history)
-	if i := slices.IndexFunc(d.history[before:], func(step string) bool { return strings.HasPrefix(step, "barrage") }); i >= 0 {
-		end = before + i
-	}
-	d.history = slices.Replace(d.history, before, end, strings.Join(d.history[before:end], " ; "))
+func (p *player) setWindow(w words) error {
+	p.cluster.setWindow(w.time(0))
+	p.cluster.tick(0)
+	p.model.Veils = true
+	return nil
 }
 
-// undo takes back the first or the last of the mistakes. It plays one further step before each of its entries.
+func (p *player) hasWindow() bool { return p.cluster.replica.View().UndoWindow() > 0 }
+
+func (p *player) playErasing(w words) error {
+	p.erases = true
+	defer func() { p.erases = false }()
+	return p.verbs()[w[0]](w[1:])
+}
+
+func (p *player) finalize(words) error {
+	for _, order := range p.cluster.replica.View().Jobs().Revocables() {
+		if p.regrets == nil || !slices.Contains(p.regrets.indexes, order.Index) {
+			_ = p.order("Erase", fields{"index": order.Index}) // A later retention may have made it final.
+		}
+	}
+	return nil
+}
+
+// undo takes back some of the mistakes. That may be refused by name, which ends the history.
 func (p *player) undo(w words) error {
 	if p.regrets == nil {
 		return refusal("there is no mistake")
-	} else if w[0] == "restore" {
-		return p.undoByRestore()
 	}
-	place := map[string]int{"last": len(p.regrets.indexes) - 1}[w[0]]
-	index, writer := p.regrets.indexes[place], &undoer{player: p, steps: strings.Split(strings.Join(w, " "), " ; ")[1:]}
-	undo := recovery.Undo{Runtime: machine.System(), Store: p.cluster.store, Writer: writer, ID: model.NewID(), Indexes: []uint64{index}}
-	order, err := writer.run(undo)
+	all := p.regrets.indexes
+	indexes := map[string][]uint64{"first": all[:1], "last": all[len(all)-1:], "all": all}[w[0]]
+	before := p.cluster.replica.View()
+	var answer struct{ Tables []struct{ Table string } }
+	err := p.node.call("MaintenanceService/Undo", fields{"id": model.NewIDAt(before.Clock().Present()).String(), "indexes": indexes}, &answer)
 	switch text := fmt.Sprint(err); {
-	case strings.Contains(text, "later commands depend"), strings.Contains(text, "a restore has since"):
+	case strings.Contains(text, "later commands depend"), strings.Contains(text, "would be cleared"):
 		p.note("%s", text)
 		p.Reached[undoIsRefused] = true
 		return errPlayed
-	case strings.Contains(text, "too late") && !p.isOffered(index):
-		p.Reached[undoIsTooLate] = true
-		return errPlayed
+	case strings.Contains(text, "too late"):
+		return p.checkTooLate(indexes[0])
 	case err != nil:
-		return err
+		return errors.New(text) // not a refusal of the step
 	}
-	for _, table := range order.GetUndo().Tables {
-		if !p.regrets.reached[table.Name] {
-			return fmt.Errorf("the undo has switched %s, which no mistake can reach", table.Name)
+	for _, table := range answer.Tables {
+		if !p.regrets.reached[table.Table] {
+			return fmt.Errorf("the undo has changed %s, which no mistake can reach", table.Table)
 		}
+		p.noteUndone(before, table.Table, indexes)
 	}
-	p.reach(undoCrosses, len(order.GetUndo().LeftOut) > 1)
-	p.reach(undoVoidsJob, slices.ContainsFunc(p.cluster.replica.View().Jobs().Open(), (*logpb.Job).GetVoid))
-	if p.regrets.indexes = slices.Delete(p.regrets.indexes, place, place+1); len(p.regrets.indexes) > 0 {
+	if p.regrets.indexes = slices.DeleteFunc(slices.Clone(all), func(index uint64) bool { return slices.Contains(indexes, index) }); len(p.regrets.indexes) > 0 {
 		return nil
 	}
 	return p.endRegrets()
+}
+
+// checkTooLate demands that a mistake's window has really passed, unless a later retention that is final has superseded it.
+func (p *player) checkTooLate(index uint64) error {
+	waited := p.now() - p.regrets.made[index]
+	if waited < p.cluster.replica.View().UndoWindow() && !p.regrets.superseded {
+		return fmt.Errorf("the undo is too late after only %v", waited)
+	}
+	p.Reached[undoIsTooLate] = true
+	return errPlayed
+}
+
+// noteUndone records what an undo has met in a table.
+func (p *player) noteUndone(before *state.View, table string, indexes []uint64) {
+	after, isUndone := p.cluster.replica.View(), func(d model.Delete) bool { return slices.Contains(indexes, d.Index) }
+	for file := range before.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+		p.reach(undoMeetsCarried, file.Cleaned != 0 && slices.ContainsFunc(file.PendingDeletes, isUndone))
+		p.reach(undoMeetsVeil, before.Jobs().Table(table).Veils(file.Span) && !after.Jobs().Table(table).Veils(file.Span))
+	}
+	if r := after.Jobs().Table(table).Rollup; r != nil {
+		p.reach(undoMeetsThinned, r.InputIndex(model.AllTime()) >= after.Jobs().LastSwitch())
+	}
 }
 
 func (p *player) reach(what string, reached bool) {
 	if reached {
 		p.Reached[what] = true
 	}
-}
-
-// isOffered reports whether the history of orders says that one can still be undone.
-func (p *player) isOffered(index uint64) bool {
-	var listing struct {
-		Orders []struct{ UndoUntil *time.Time }
-	}
-	err := p.node.call("MaintenanceService/ListOrders", fields{"index": index}, &listing)
-	return err != nil || listing.Orders[0].UndoUntil != nil
-}
-
-// undoer is the recovery.Writer on which an undo runs. Its proposals take the link of maintenance.
-type undoer struct {
-	player *player
-	steps  []string
-	// life ends when it dies.
-	life  context.Context
-	die   context.CancelFunc
-	fault error
-}
-
-// run repeats an undo under its id whenever it has died.
-func (u *undoer) run(undo recovery.Undo) (*logpb.Order, error) {
-	for {
-		u.life, u.die = context.WithCancel(context.Background())
-		order, err := undo.Run(u.life)
-		died := u.life.Err() != nil
-		if u.die(); u.fault != nil {
-			return nil, u.fault
-		} else if !died {
-			return order, err
-		}
-		u.player.Reached[undoDies] = true
-	}
-}
-
-func (u *undoer) Current(ctx context.Context) (*state.View, error) {
-	return u.player.cluster.replica.View(), ctx.Err()
-}
-
-func (u *undoer) AwaitArchived(context.Context, uint64) error { return u.player.cluster.archive() }
-
-func (u *undoer) Applied(after, through uint64) []state.Entry {
-	c := u.player.cluster
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if first := c.latest[0].Index; after+1 >= first {
-		return slices.Clone(c.latest[after+1-first : through+1-first])
-	}
-	return nil
-}
-
-func (u *undoer) Propose(_ context.Context, command []byte) (model.Position, error) {
-	p, decoded := u.player, new(logpb.Command)
-	if err := errors.Join(proto.Unmarshal(command, decoded), u.life.Err()); err != nil {
-		return model.Position{}, err
-	}
-	step := decoded.GetJobs().GetUndo()
-	if step.GetStep() == nil { // A renewal comes from a goroutine of its own.
-		return p.cluster.proposeIn(anyTerm, command)
-	}
-	if len(u.steps) > 0 && !step.GetTidy() {
-		if u.steps[0] == "die" {
-			u.die()
-		} else {
-			p.playUnseen(u.steps[0])
-			u.fault = errors.Join(u.fault, p.observe())
-		}
-		u.steps = u.steps[1:]
-	}
-	before := p.frozenFiles()
-	at, err := proposer{p.cluster, p.node.work, anyTerm}.Propose(u.life, command)
-	if after := p.frozenFiles(); step.GetStage() != nil && !slices.Equal(before, after) {
-		u.fault = fmt.Errorf("staging has changed the files that are listed from %v to %v", before, after)
-	}
-	p.reach(undoIsRaced, step.GetSwitch() != nil && model.ReasonOf(err) == model.Conflict)
-	return at, err
-}
-
-func (p *player) frozenFiles() (ids []model.ID) {
-	view := p.cluster.replica.View()
-	for _, table := range view.Jobs().Undo().GetTables() {
-		for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-			ids = append(ids, file.ID)
-		}
-	}
-	return ids
 }

@@ -20,22 +20,20 @@ var undoPlants = []struct {
 	test        []string
 	edit
 }{
-	{"a returned file keeps its tombstone", `seed \d+: .*cannot be queried`, byTheModel,
-		edit{"state/garbage/collection.go", "keeper >= 0 || v.revoked(t)", "keeper >= 0"}},
-	{"the switch lacks the last writes", `seed \d+: `, byTheModel,
-		edit{"state/tables/switch.go", "if touched > to.GetThrough() {", "if false {"}},
-	{"both histories' files are listed", `seed \d+: `, byTheModel,
-		edit{"state/undo.go", "hidden = leaves", "hidden = leaves + 1"}},
-	{"staged files are listed", `seed \d+: staging has changed`, byTheModel,
-		edit{"state/catalog/query.go", " && !s.has(s.hidden)", ""}},
-	{"a job of the old history lands", `seed \d+: `, byTheModel,
-		edit{"state/tables/undo.go", "case job.GetVoid():", "case false:"}},
-	{"jobs land while files are staged", `seed \d+: `, byTheModel,
-		edit{"state/tables/undo.go", "case v.FrozenForUndo(job.GetTable()), ", "case "}},
-	{"a later undo brings an earlier mistake back", `seed \d+: `, byTheModel,
-		edit{"state/redo_undos.go", "if !r.undo[index] {", "if false {"}},
-	{"an old leader's collection is forgotten", `which is live`, byTheSimulator,
-		edit{"state/garbage/revoke.go", "Now: clock.Now}, v.reach)", "Now: clock.Now}, 0)"}},
+	{"a merge forgets the rows that it has carried", `seed \d+: `, byTheModel,
+		edit{"state/tables/generation.go", "f.AsOf, f.Cleaned = g.ceiling-1, read", "f.Cleaned = read"}},
+	{"a job removes rows before their delete is final", `seed \d+: `, byTheModel,
+		edit{"state/tables/generation.go", "if slices.ContainsFunc(f.PendingDeletes, isRevocable) {", "if false {"}},
+	{"an undo makes no window due", `seed \d+: `, byTheModel,
+		edit{"state/tables/revoke.go", "range r.thinnedBy(d) {", "range r.thinnedBy(d)[:0] {"}},
+	{"an expiry takes the rows of a thinned window", `never counts|has lost|does not count`, []string{"-run", "^TestUndosThatMustBeDone$", "."},
+		edit{"state/tables/veil.go", "spare(r.windows.Thinned().Spans(past))", "spare(r.windows.Thinned().Spans(spans.Nowhere))"}},
+	{"a shorter retention destroys rows at once", `seed \d+: `, byTheModel,
+		edit{"state/tables/veil.go", "keep = max(keep, keepOf(change.Policy))", "keep = min(keep, keepOf(change.Policy))"}},
+	{"a landing replaces the rows behind a shield", `seed \d+: `, byTheModel,
+		edit{"state/tables/shields.go", "if d.Record.Shields && d.Span.Overlaps(span) {", "if false && d.Span.Overlaps(span) {"}},
+	{"fast clocks shorten the window", `it was final after`, byTheSimulator,
+		edit{"state/tables/revocable.go", "record.Due <= int64(age) &&", "record.At+record.Window <= env.Clock.Wall &&"}},
 }
 
 func TestPlantedBugsOfALiveUndoAreFound(t *testing.T) {

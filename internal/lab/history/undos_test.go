@@ -3,14 +3,12 @@ package history
 import (
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/lab/patch"
 )
 
 // These are the histories of TestManyRestores with an undo in most restores, which go back and forth between the backups.
@@ -20,6 +18,7 @@ func TestManyUndos(t *testing.T) {
 		c := drawConditions(r)
 		c.grace = longGrace
 		o := newOperator(r, c)
+		o.cluster.setWindow(24 * time.Hour)
 		return o, o.liveWithUndos
 	})
 }
@@ -44,7 +43,7 @@ func (o *operator) liveWithUndos() error {
 		})
 		steps = append(steps, oneOf(o.rand, nil, nil, nil, []func() error{o.write}, []func() error{o.release})...)
 	}
-	return inTurn(append(steps, o.release, o.judge)...)
+	return inTurn(append(steps, o.release, func() error { return o.finalize(nil) }, o.judge)...)
 }
 
 // The model is never told of the mistake. After the undo, the cluster must be as if nobody had made it.
@@ -61,17 +60,25 @@ func TestAnUndoGivesTheHistoryWithoutTheMistake(t *testing.T) {
 	}
 }
 
-// The same holds of an undo on the running cluster, between whose entries come writes, orders, elections, crashes and its own death.
+// The same holds of an undo on the running cluster, of one mistake or several.
 func TestALiveUndoGivesTheHistoryWithoutTheMistake(t *testing.T) {
 	need.Long(t)
 	reached := search(t, DrawUndone, *first, *seeds/2)
-	for _, what := range []string{undoIsDone, undoIsRefused, undoIsTooLate, undoDies, undoIsRaced, undoCrosses, undoVoidsJob, "a delete is erased"} {
+	for _, what := range []string{undoIsDone, undoIsRefused, undoIsTooLate, undoMeetsCarried, undoMeetsThinned, undoMeetsVeil, "a delete is erased"} {
 		if t.Logf("%7d %s", reached[what], what); reached[what] == 0 && *seeds >= longSeeds && !t.Failed() {
 			t.Errorf("no seed reached %q", what)
 		}
 	}
 	if done, refused := reached[undoIsDone], reached[undoIsRefused]; done < 2*refused && *seeds >= longSeeds {
 		t.Errorf("%d histories had an undo done, and %d had one refused", done, refused)
+	}
+}
+
+// An order that is not final hides what a final one takes, and its rows are removed once it is.
+func TestOrdersThatTakeAWhileToBeFinal(t *testing.T) {
+	need.Long(t)
+	if reached := search(t, DrawHidden, *first, *seeds/2); reached["a delete is erased"] == 0 && *seeds >= longSeeds && !t.Failed() {
+		t.Error("no delete was erased")
 	}
 }
 
@@ -93,16 +100,5 @@ func TestHistoriesThatLoseEveryDisk(t *testing.T) {
 	need.Long(t)
 	if reached := search(t, DrawDisastrous, *first, *seeds/2); reached["disaster"] == 0 && !t.Failed() {
 		t.Error("no seed lost its disks")
-	}
-}
-
-// To leave out the order alone is not enough, since maintenance has written its effect into files.
-func TestAnUndoThatReplaysMaintenanceIsFound(t *testing.T) {
-	patched := patch.New(t)
-	patched.Replace(filepath.Join("..", "..", "state", "redo_jobs.go"), "!ofTable || r.diverged[job.Table] ||", "!ofTable ||")
-	need.Long(t)
-	output := patched.Test("-run", "^TestAnUndoGivesTheHistoryWithoutTheMistake$", ".", "-failures", "1", "-shrink=false")
-	if !regexp.MustCompile(`seed \d+: `).MatchString(output) {
-		t.Fatalf("it was not found:\n%s", output)
 	}
 }

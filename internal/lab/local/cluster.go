@@ -39,6 +39,8 @@ type Config struct {
 	Port int
 	// Flags are given to every node.
 	Flags []string
+	// NoUndoWindow makes every order final at once, unless Flags give a window. Earlier releases can run with it.
+	NoUndoWindow bool
 	// TLS gives the nodes credentials from a new authority. The bucket stays on plain HTTP.
 	TLS bool
 	// Store, if set, is used in place of a bucket process.
@@ -257,6 +259,9 @@ func (c *Cluster) Environ() []string {
 	})
 	for key, value := range c.Store.Env() {
 		env = append(env, key+"="+value)
+	}
+	if c.config.NoUndoWindow {
+		env = append(env, "KEELSON_UNDO_WINDOW=0s")
 	}
 	return env
 }

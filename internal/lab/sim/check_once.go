@@ -93,9 +93,6 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 	}
 	c.checkEdits()
 	c.noteJobKeys(before, after)
-	if step := command.GetUndo(); step != nil {
-		c.checkSwitch(before, after, step)
-	}
 
 	for _, intended := range command.GetIntent().GetJobs() {
 		job := after.Jobs().Job(intended.GetId())

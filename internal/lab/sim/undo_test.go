@@ -16,8 +16,8 @@ import (
 )
 
 // mistaken returns a cluster with a paged reader, just after it has saved a wrong delete.
-func mistaken(t *testing.T, grace time.Duration) (s *Script, mistake uint64) {
-	s = Start(t, Config{Writers: 3, Compactors: 1, Settings: roster.Settings{Horizon: time.Minute, Grace: grace}})
+func mistaken(t *testing.T, window time.Duration) (s *Script, mistake uint64) {
+	s = Start(t, Config{Writers: 3, Compactors: 1, Settings: roster.Settings{Horizon: time.Minute, Grace: time.Second, UndoWindow: window}})
 	for range 6 {
 		s.Send(s.Leader(), s.newBulkChange(largeBulk)).Succeeds(time.Second)
 		s.Send(s.Leader(), s.NewWrite()).Succeeds(time.Second)
@@ -32,44 +32,28 @@ func hasOpen(work *tables.View, kind jobs.Kind) bool {
 	return slices.ContainsFunc(work.Open(), func(job *logpb.Job) bool { return job.Kind == kind })
 }
 
-// The leader freezes in its work on the mistake, or in an undo of its own. Another writer makes the undo. The leader
-// wakes once the grace of the returned files has passed.
+func (s *Script) isRevocable(order uint64) bool { return s.View().Jobs().Revocable(order) != nil }
+
+// The leader freezes just after the mistake, and wakes long after another has saved the undo. Merges go on throughout.
 func TestALeaderThatWakesFromBeforeAnUndoHarmsNothing(t *testing.T) {
 	need.Long(t)
-	for name, moment := range map[string]func(*tables.View) bool{
-		"a rewrite":        func(work *tables.View) bool { return hasOpen(work, jobs.Delete) },
-		"its undo's hold":  func(work *tables.View) bool { return work.PreparesUndo() },
-		"its undo's stage": func(work *tables.View) bool { return work.Undo().GetArriving() > 0 },
-		"its undo's drain": func(work *tables.View) bool { return work.Undo().GetDrainEnd() > 0 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const grace = 20 * time.Second
-			s, mistake := mistaken(t, grace)
-			stale, others := s.Writers()
-			var own *Reply
-			if strings.Contains(name, "undo") {
-				s.Await("the delete finishes", 5*time.Second, func() bool { return len(s.View().Jobs().OpenErasures()) == 0 })
-				own = s.Undo(stale, mistake)
-			}
-			s.Await(name, 5*time.Second, func() bool { return moment(s.View().Jobs()) })
-			stale.Suspend()
-			s.AwaitSuccessor(stale, leadWithin)
-			undo := s.Undo(others[0], mistake)
-			for began := s.Now(); !undo.Done && s.Now() < began+grace; s.Run(100 * time.Millisecond) {
-				s.Send(others[1], s.NewWrite()).Succeeds(5 * time.Second)
-				s.Await("the drain ends", 5*time.Second, func() bool { return !s.View().Jobs().Drains(jobs.Clock(s.View().Clock())) })
-			}
-			undo.Succeeds(grace)
-			s.Run(grace + 5*time.Second)
-			if stale.Resume(); own != nil {
-				own.IsRefused(model.Precondition)
-			}
-			s.Run(10 * time.Second)
-			if s.checkTable(s.View(), looseTable); s.Reached["an undo switches"] != 1 || s.Reached["a paged reader lists"] == 0 {
-				t.Errorf("it reached only %v", s.Reached)
-			}
-		})
+	t.Parallel()
+	s, mistake := mistaken(t, 20*time.Second)
+	stale, others := s.Writers()
+	stale.Suspend()
+	s.AwaitSuccessor(stale, leadWithin)
+	for range 50 {
+		s.Send(others[1], s.NewWrite()).Succeeds(5 * time.Second)
+		s.Run(100 * time.Millisecond)
+	}
+	s.checkTable(s.View(), looseTable)
+	s.Send(others[0], s.NewUndo(mistake)).Succeeds(time.Second)
+	s.checkTable(s.View(), looseTable)
+	s.Run(25 * time.Second)
+	stale.Resume()
+	s.Run(10 * time.Second)
+	if s.checkTable(s.View(), looseTable); s.Reached["a paged reader lists"] == 0 {
+		t.Errorf("it reached only %v", s.Reached)
 	}
 }
 
@@ -77,41 +61,56 @@ func TestALeaderThatWakesFromBeforeAnUndoHarmsNothing(t *testing.T) {
 func TestAnUndoIsRefusedWhileAnOldLeadersDeleteIsOnItsWay(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	const grace, delay = 2 * time.Second, 30 * time.Second
-	s, mistake := mistaken(t, grace)
-	s.Run(grace / 2)
+	const window, delay = 2 * time.Second, 30 * time.Second
+	s, mistake := mistaken(t, window)
 	for _, n := range s.Nodes {
 		n.DeleteDelay = delay
 	}
-	s.Await("a collection opens", 2*grace, func() bool { return hasOpen(s.View().Jobs(), jobs.Collection) })
-	s.Run(time.Second)
+	s.Await("the delete finishes", 5*window, func() bool { return len(s.View().Jobs().OpenErasures()) == 0 })
+	s.Await("a collection opens", 2*delay, func() bool { return hasOpen(s.View().Jobs(), jobs.Collection) })
 	stale, others := s.Writers()
 	stale.Suspend()
 	s.AwaitSuccessor(stale, leadWithin)
-	s.Run(time.Second)
-	undo := s.Undo(others[0], mistake).Wait()
+	undo := s.Send(others[0], s.NewUndo(mistake)).Wait()
 	stale.Resume()
 	s.Run(2 * delay)
-	if s.checkTable(s.View(), looseTable); !strings.Contains(fmt.Sprint(undo.Err), "delete grace of") {
+	if s.checkTable(s.View(), looseTable); !strings.Contains(fmt.Sprint(undo.Err), "too late") {
 		t.Errorf("the undo got %v", undo.Err)
 	}
 }
 
-// Answers wait for the archive all the time, so it grows by a segment in each call's time.
-func TestAnUndoKeepsUpWithAnArchiveOnASlowBucket(t *testing.T) {
+func TestNoClockShortensTheUndoWindow(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	s, mistake := mistaken(t, time.Hour)
+	const window = 30 * time.Second
+	s, mistake := mistaken(t, window)
+	given := s.Now()
 	for _, n := range s.Nodes {
-		n.BucketLatency = 200 * time.Millisecond
+		n.Skew = 100 * time.Hour
 	}
-	leader, others := s.Writers()
-	others[0].BucketLatency *= 2
-	undo := s.Undo(others[0], mistake)
-	for began := s.Now(); !undo.Done; s.Run(50 * time.Millisecond) {
-		if s.Send(leader, s.NewWrite()); s.Now() > began+20*time.Second {
-			t.Fatal("the undo has not ended")
-		}
+	s.Await("the order is final", 2*window, func() bool { return !s.isRevocable(mistake) })
+	if took := s.Now() - given; took < window-time.Second || took > window+2*time.Second { // Its answer came up to a second after it.
+		t.Errorf("it was final after %v", took)
 	}
-	undo.Succeeds(time.Minute)
+}
+
+// The order and its undo both take effect with no bucket, although neither can be confirmed until that is back.
+func TestAnOrderThatTheArchiveLacksIsNotFinal(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const window = 2 * time.Second
+	s := Start(t, Config{Writers: 3, Settings: roster.Settings{Horizon: time.Minute, UndoWindow: window}})
+	s.Send(s.Leader(), s.NewWrite()).Succeeds(time.Second)
+	for _, n := range s.Nodes {
+		n.BucketDown = true
+	}
+	s.Send(s.Leader(), s.NewMistake())
+	s.Await("the delete is saved", time.Second, func() bool { return len(s.View().Jobs().Revocables()) == 1 })
+	mistake := s.View().Jobs().Revocables()[0].Index
+	if s.Run(3 * window); !s.isRevocable(mistake) {
+		t.Fatal("it is final, and the archive lacks it")
+	}
+	s.Send(s.Leader(), s.NewUndo(mistake))
+	s.Await("the undo is saved", time.Second, func() bool { return s.View().Jobs().LastSwitch() != 0 })
+	s.checkTable(s.View(), looseTable)
 }

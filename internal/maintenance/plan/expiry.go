@@ -54,7 +54,7 @@ func planExpiry(t *turn) {
 		t.rest = searchRest + time.Duration(t.read)*filePause
 		return
 	}
-	e.keep, e.cutoff = t.table.Retention.Keep, tables.Cutoff(t.table.Retention, now)
+	e.goBy(t.view.Jobs().Keep(t.table), now)
 	for span := range t.view.Jobs().DueSpans(t.table, t.view, now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
@@ -63,9 +63,34 @@ func planExpiry(t *turn) {
 		}
 	}
 	t.trim(t.name, e.wide)
-	if len(t.offered) == 0 {
-		t.dueAt(clock.Now + e.untilNext())
+	if len(t.offered) > 0 {
+		return
+	}
+	wait := e.untilNext()
+	if e.keep != t.table.Retention.Keep {
+		e.goBy(t.table.Retention.Keep, now)
+		wait = min(wait, e.untilNext())
+	}
+	if e.offerVeil(now); len(t.offered) == 0 {
+		t.dueAt(clock.Now + wait)
 		t.rest = searchRest + time.Duration(t.read)*filePause
+	}
+}
+
+func (e *expiryTurn) goBy(keep, now int64) { e.keep, e.cutoff = keep, spans.Plus(now, -keep) }
+
+// offerVeil looks for rows that would be due to go, but for an undo. A job that drops no file has them hidden.
+func (e *expiryTurn) offerVeil(now int64) {
+	for span := range e.view.Jobs().VeilableSpans(e.table, e.view, now) {
+		for file := range e.files(e.name, span) {
+			shown, shows := firstShown(&file, span)
+			if shows && !e.table.HidesAll(&file) && (file.Span.Max <= span.Max || shown < e.cutoff-hideAfter(e.keep)) {
+				job := e.newJob(model.Span{Min: shown, Max: span.Max}, e.table.Retention.Index)
+				job.rest = expiryRest
+				e.offer(job)
+				return
+			}
+		}
 	}
 }
 

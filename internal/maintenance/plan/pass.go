@@ -64,7 +64,7 @@ func (t *turn) startPasses() {
 	})
 	extent, _ := t.view.Catalog().Extent(t.name)
 	for at, d := range t.table.Deletes {
-		if served[d.Index] {
+		if d.Revocable || served[d.Index] {
 			continue
 		}
 		served[d.Index] = true

@@ -20,7 +20,9 @@ const (
 	mostParts   = jobs.MaxFiles / MaxRewrites
 )
 
-func rewrites(t *tables.Table) bool { return len(t.Deletes) > 0 }
+func rewrites(t *tables.Table) bool {
+	return slices.ContainsFunc(t.Deletes, func(d tables.PendingDelete) bool { return !d.Revocable })
+}
 
 // rewriteTurn picks the files from which hidden rows are to be removed.
 type rewriteTurn struct {

@@ -13,7 +13,6 @@ var errAlias = model.Refuse(model.Invalid, "a key under %s is Keelson's own: add
 
 // CommitAdoption is Commit for package adoption, which alone may add adopted files.
 func (s *Service) CommitAdoption(ctx context.Context, change model.Change) (model.Position, error) {
-	s.yieldToUndo(ctx, []model.Change{change})
 	command, err := state.EncodeCommit(change)
 	outcome := s.proposeChanges(ctx, []requests.Change{{Command: command, Err: err, Durability: change.Durability}})[0]
 	return outcome.Saved, outcome.Err

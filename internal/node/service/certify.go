@@ -42,7 +42,7 @@ func (s *Service) CertifyOldData(ctx context.Context) (obstacles []string, _ err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	view, err := s.Current(ctx)
+	view, _, err := s.Read(ctx, model.Freshness{Linearizable: true})
 	if err == nil && (!c.pass.Holds(view) || view.Jobs().PreparesUndo()) {
 		err = model.Refuse(model.Conflict, "an undo may bring back files of earlier releases, so they are checked again once it has ended")
 	}

@@ -27,7 +27,6 @@ func (s *Service) beginTables(ctx context.Context, change model.Change, encoded 
 	if encoded.Err != nil || len(begun) == 0 {
 		return encoded, false
 	}
-	s.yieldToUndo(ctx, []model.Change{change})
 	encoded.Err = s.noteForeign(ctx, change.ID, begun)
 	if encoded.Err != nil {
 		return encoded, false

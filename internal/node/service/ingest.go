@@ -71,7 +71,6 @@ func (s *Service) ingest(ctx context.Context, changes []model.Change) []requests
 			rest = append(rest, outcome)
 		}
 	}
-	s.yieldToUndo(ctx, changes)
 	s.proposeChanges(ctx, rest)
 	for i := range outcomes {
 		if !proposed[i] {

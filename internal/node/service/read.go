@@ -76,6 +76,9 @@ func (s *Service) labeled() (*state.View, model.Read) {
 	if isHalted(view) {
 		read.Staleness, read.FreshAt = model.UnknownStaleness, time.Time{}
 	}
+	if view != nil {
+		view = view.ForClients()
+	}
 	return view, read
 }
 

@@ -45,8 +45,6 @@ type Config struct {
 	Objects   Objects
 	// Pager may be nil if the catalog is never paged.
 	Pager *paging.Pager
-	// Applied is Service.Applied. It may be nil.
-	Applied func(after, through uint64) []state.Entry
 	// Certify is that of the node's maintenance. Only the finish of an upgrade needs it.
 	Certify func(context.Context, *maintenance.Certification) (obstacles []string)
 	// Budget defaults to a modest one.
@@ -64,7 +62,6 @@ type Service struct {
 	replica   *replica.Replica
 	consensus Consensus
 	pager     *paging.Pager
-	applied   func(after, through uint64) []state.Entry
 	metrics   metrics
 	started   time.Time
 
@@ -85,7 +82,7 @@ type Service struct {
 
 // New returns the service of a node.
 func New(cfg Config) *Service {
-	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, applied: cfg.Applied, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
+	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
 	s.certifying.run = cfg.Certify
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -151,7 +148,6 @@ func (s *Service) Commit(ctx context.Context, change model.Change) (model.Positi
 
 // CommitEach saves changes that succeed or fail each by itself, and returns their outcomes in order.
 func (s *Service) CommitEach(ctx context.Context, changes ...model.Change) []requests.Change {
-	s.yieldToUndo(ctx, changes)
 	return s.proposeChanges(ctx, encodeChanges(changes))
 }
 

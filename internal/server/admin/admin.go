@@ -2,13 +2,11 @@
 package admin
 
 import (
-	"cmp"
 	"log/slog"
 
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
-	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -17,10 +15,8 @@ type Config struct {
 	Node     *service.Service
 	Bucket   bucket.Store
 	Location bucket.Location
-	// SurveyBucket is for the many reads of the history of orders, which must not go ahead of queries. It defaults to Bucket.
-	SurveyBucket bucket.Store
-	Monitor      *health.Monitor
-	Writers      peers.Writers
+	Monitor  *health.Monitor
+	Writers  peers.Writers
 	// Relayed is set on a reader or compactor that has credentials, which can save no order in its own name.
 	Relayed bool
 	Logger  *slog.Logger
@@ -42,9 +38,7 @@ type Cluster struct{ *operator }
 // Maintenance implements api.MaintenanceServiceHandler.
 type Maintenance struct {
 	*operator
-	writers  peers.Writers
-	survey   *archive.Survey
-	surveyed bucket.Store
+	writers peers.Writers
 }
 
 // Recovery implements api.RecoveryServiceHandler.
@@ -57,5 +51,5 @@ type Recovery struct {
 // New returns the services of one node.
 func New(cfg Config) (Cluster, Maintenance, Recovery) {
 	o := &operator{node: cfg.Node, store: cfg.Bucket, location: cfg.Location, monitor: cfg.Monitor, logger: cfg.Logger, relayed: cfg.Relayed}
-	return Cluster{o}, Maintenance{o, cfg.Writers, new(archive.Survey), cmp.Or(cfg.SurveyBucket, cfg.Bucket)}, Recovery{o, make(chan struct{}, 1)}
+	return Cluster{o}, Maintenance{o, cfg.Writers}, Recovery{o, make(chan struct{}, 1)}
 }

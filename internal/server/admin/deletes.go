@@ -41,7 +41,7 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 	if err := s.fitToCopy(ctx, order); err != nil {
 		return nil, err
 	}
-	if err := s.askForRecord(ctx, req.Msg.Id, order); err != nil {
+	if err := s.askForRecord(ctx, req.Msg.Id, order, req.Msg.Erase); err != nil {
 		return nil, err
 	}
 	if req.Msg.DryRun {
@@ -60,7 +60,7 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 
 // askForRecord gives a delete or a drop the rules of level 7, once the cluster is there. A retry must have the same
 // body as its first attempt, which may have been saved before the raise or after this node's view.
-func (s Maintenance) askForRecord(ctx context.Context, idText string, order *logpb.Order) (err error) {
+func (s Maintenance) askForRecord(ctx context.Context, idText string, order *logpb.Order, erase bool) (err error) {
 	view := s.node.Replica().View()
 	if view == nil || view.Level() < level.Seven {
 		if view, err = s.beforeOrder(ctx, order); err != nil {
@@ -68,7 +68,7 @@ func (s Maintenance) askForRecord(ctx context.Context, idText string, order *log
 		}
 	}
 	if id, _ := api.ParseID("id", idText); view.Level() >= level.Seven && !savedWithNoRecord(view, id) {
-		order.Record = &logpb.DeleteRecord{}
+		order.Record, order.Revocable = &logpb.DeleteRecord{}, !erase
 	}
 	return nil
 }
@@ -171,6 +171,9 @@ func (s Maintenance) Reopen(ctx context.Context, req *connect.Request[api.Reopen
 	if err := s.screenReopen(ctx, req.Msg.Id, order); err != nil {
 		return nil, err
 	}
+	if err := s.askForWindow(ctx, req.Msg.Id, order, req.Msg.Erase); err != nil {
+		return nil, err
+	}
 	if !req.Msg.DryRun {
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.ReopenResponse{Index: index}, err)
@@ -216,7 +219,7 @@ func (s Maintenance) DropTable(ctx context.Context, req *connect.Request[api.Dro
 	if err := s.checkDropOfOldCopy(ctx, order.Table); err != nil {
 		return nil, err
 	}
-	if err := s.askForRecord(ctx, req.Msg.Id, order); err != nil {
+	if err := s.askForRecord(ctx, req.Msg.Id, order, req.Msg.Erase); err != nil {
 		return nil, err
 	}
 	if !req.Msg.DryRun {

@@ -72,9 +72,9 @@ func findErasure(work *tables.View, index uint64) *logpb.Erasure {
 }
 
 func errNoDelete(view *state.View, index uint64) error {
-	for order, standing := range view.Standings() {
-		if order.Index == index && standing.UndoneAt != 0 {
-			return model.Refuse(model.NotFound, "the order at index %d was undone at index %d, so it deletes nothing", index, standing.UndoneAt)
+	for order, undoneAt := range view.Jobs().History() {
+		if order.Index == index && undoneAt != 0 {
+			return model.Refuse(model.NotFound, "the order at index %d was undone at index %d, so it deletes nothing", index, undoneAt)
 		}
 	}
 	return model.Refuse(model.NotFound, "no delete is remembered at index %d; `keelson history` shows the index of each", index)

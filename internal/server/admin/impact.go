@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -153,6 +155,9 @@ func (s Maintenance) measureReach(ctx context.Context, view *state.View, reach t
 // hold nearly all of its rows.
 func (s Maintenance) measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
 	i, all := &api.Impact{Table: table}, model.Selection{Table: table, Span: model.AllTime()}
+	if view.Level() >= level.Seven {
+		i.UndoWindow = durationpb.New(view.UndoWindow())
+	}
 	var least floor
 	for file := range view.Files(all) {
 		if ctx.Err() != nil {

@@ -9,14 +9,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -38,24 +34,20 @@ func (s Maintenance) ListRuns(ctx context.Context, req *connect.Request[api.List
 
 // ListOrders implements api.MaintenanceServiceHandler.
 func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
-	present, _, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
-	if err != nil {
+	if _, _, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index}); err != nil {
 		return nil, err
-	}
-	var first uint64
-	if req.Msg.Index == 0 { // One that is asked for by its index has usually just been given.
-		first = s.firstRedoable(ctx, present)
 	}
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
 		res := &api.ListOrdersResponse{Read: read}
 		var askers askers
-		for o, standing := range view.Standings() {
+		for o, undoneAt := range view.Jobs().History() {
 			if namesAsker(o) {
 				askers = append(askers, o)
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {
 				order := orderOf(o)
-				if order.UndoneAt = standing.UndoneAt; standing.Until != 0 && o.Index >= first && !state.PrecedesConversion(o) {
-					order.UndoUntil = api.TimeOf(standing.Until)
+				order.UndoneAt = undoneAt
+				if revocable := view.Jobs().Revocable(o.Index); revocable != nil {
+					order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
 				}
 				res.Orders = append(res.Orders, order)
 			}
@@ -65,31 +57,6 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 		}
 		return res
 	})
-}
-
-// firstRedoable goes by as much as the bucket shows in half of the caller's time.
-func (s Maintenance) firstRedoable(ctx context.Context, view *state.View) uint64 {
-	if s.surveyed == nil || view.OldestUndoable() == 0 {
-		return 0
-	}
-	patience := retry.Limit
-	if deadline, set := ctx.Deadline(); set {
-		patience = time.Until(deadline)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience/2)
-	defer cancel()
-	store := bucket.Methods{Client: impatient{bucket.ClientOf(s.surveyed)}}
-	first, _ := recovery.FirstRedoable(ctx, machine.System(), store, view, s.survey)
-	return first
-}
-
-// impatient soon gives up on a silent bucket, since the history is needed most in an outage.
-type impatient struct{ bucket.Client }
-
-func (i impatient) Do(ctx context.Context, request bucket.Request) (bucket.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	return i.Client.Do(ctx, request)
 }
 
 // concerns reports whether an order is about a table. Every order is about the table with no name.

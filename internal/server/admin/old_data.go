@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -33,14 +32,4 @@ func (s Cluster) certifyOldData(ctx context.Context) (doubted []*api.DoubtedSpan
 		}
 	}
 	return doubted, nil
-}
-
-// checkOldOriginal is for a file that an undo brings back. The finish has checked only the originals that were live then.
-func (s *operator) checkOldOriginal(ctx context.Context, file model.File) error {
-	executor, objects := s.node.Format()
-	checker, checks := guard.As[model.SpanChecker](executor)
-	if !checks || s.node.Replica().View().Level() < level.Seven || !checker.DoubtsSpan(&file) {
-		return nil
-	}
-	return guard.Call(func() error { return checker.CheckSpan(ctx, objects, &file) })
 }

@@ -28,7 +28,7 @@ func (s Maintenance) SetRetention(ctx context.Context, req *connect.Request[api.
 	if req.Msg.DryRun {
 		res.Impact, err = dryRun(ctx, s, order, s.rehearseRetention)
 	} else {
-		res.Index, err = s.setPolicy(ctx, req.Msg.Id, order)
+		res.Index, err = s.setPolicy(ctx, req.Msg.Id, order, req.Msg.Erase)
 	}
 	return respond(res, err)
 }
@@ -51,7 +51,7 @@ func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.Set
 	if err != nil {
 		return nil, err
 	}
-	index, err := s.setPolicy(ctx, req.Msg.Id, order)
+	index, err := s.setPolicy(ctx, req.Msg.Id, order, false)
 	return respond(&api.SetRollupResponse{Index: index}, err)
 }
 
@@ -84,7 +84,10 @@ func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *
 }
 
 // setPolicy returns the index to give as ifIndex. It is an earlier one if the policy was already as ordered.
-func (s Maintenance) setPolicy(ctx context.Context, id string, order *logpb.Order) (uint64, error) {
+func (s Maintenance) setPolicy(ctx context.Context, id string, order *logpb.Order, erase bool) (uint64, error) {
+	if err := s.askForWindow(ctx, id, order, erase); err != nil {
+		return 0, err
+	}
 	index, view, err := s.orderAndSee(ctx, id, order)
 	if err != nil {
 		return 0, err
@@ -145,6 +148,9 @@ func (s Maintenance) changePolicy(ctx context.Context, req *api.PolicyRequest, a
 		return nil, model.Refuse(model.Invalid, "into names a rollup, and kind is %q", req.Kind)
 	default:
 		act(order, jobs.Retention)
+	}
+	if err := s.askForWindow(ctx, req.Id, order, req.Erase); err != nil {
+		return nil, err
 	}
 	return ordered(s.order(ctx, req.Id, order))
 }

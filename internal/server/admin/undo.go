@@ -1,8 +1,8 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"time"
 
@@ -10,100 +10,110 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/relay"
-	"github.com/tidewell-grid/keelson/internal/rpc"
-	"github.com/tidewell-grid/keelson/internal/server/access"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
-	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// maxUndone bounds the orders that one undo names.
-const maxUndone = 1024
 
 // Undo implements api.MaintenanceServiceHandler.
 func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequest]) (*connect.Response[api.UndoResponse], error) {
 	id, err := parseIDUnless(req.Msg.DryRun, req.Msg.Id)
-	switch {
-	case err != nil:
-		return nil, err
-	case len(req.Msg.Indexes) > maxUndone:
-		return nil, model.Refuse(model.Invalid, "the undo names %d orders; the limit is %d", len(req.Msg.Indexes), maxUndone)
-	case s.node.Status().Self.Role != model.Writer:
-		return s.undoOnLeader(ctx, req.Msg)
-	}
-	view, err := s.node.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	undo := recovery.Undo{
-		Runtime: machine.System(), Store: s.store, Writer: s.node, Memory: s.node.Budget().Memory(model.RewriteMemory), CheckOriginal: s.checkOldOriginal,
-		ID: model.ID(id), By: access.CallerName(ctx), Indexes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Indexes))),
+	indexes := slices.Compact(slices.Sorted(slices.Values(req.Msg.Indexes)))
+	order := &logpb.Order{Action: &logpb.Order_Revoke{Revoke: &logpb.Undone{Id: id, Indexes: indexes}}}
+	view, err := s.beforeUndo(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.UndoResponse{}
+	for o := range view.Jobs().Orders() {
+		if slices.Contains(indexes, o.Index) {
+			res.Orders = slices.Insert(res.Orders, 0, orderOf(o))
+		}
+	}
+	refusal := view.Jobs().CheckUndo(indexes) // The log has the first answer to a retry.
+	if refusal == nil {
+		res.Tables, err = s.rehearseUndo(ctx, view, indexes, req.Msg.DryRun)
 	}
 	if req.Msg.DryRun {
-		if req.Msg.StopGrace {
-			defer undo.StopGrace(ctx)()
-		}
-		undone, err := undo.Rehearse(ctx)
-		return respond(undoResponse(view, 0, undone), err)
+		return respond(res, cmp.Or(refusal, err))
 	}
-	order, err := undo.Run(ctx)
-	if err == nil && !slices.Equal(order.GetUndo().Indexes, undo.Indexes) {
-		err = model.Refuse(model.Invalid, "id %s was already used, at index %d, by an undo of other orders", undo.ID, order.Index)
-	}
-	if err == nil {
-		s.leaveSpareReceipt(ctx, order.Index)
-	}
-	return respond(undoResponse(view, order.GetIndex(), order.GetUndo()), err)
+	res.Index, err = s.order(ctx, req.Msg.Id, order) // It needs no listing, so one that has failed costs only the report.
+	return respond(res, err)
 }
 
-// undoOnLeader is for a reader or a compactor. With credentials it cannot ask in its own name, and has relayed any token.
-func (s Maintenance) undoOnLeader(ctx context.Context, req *api.UndoRequest) (*connect.Response[api.UndoResponse], error) {
-	if s.relayed { // This reason makes a client go on to the writers.
-		return nil, model.Refuse(model.Unreachable, "this node cannot vouch for a caller's certificate: send the undo to a writer, or send it with a token")
+// Erase implements api.MaintenanceServiceHandler.
+func (s Maintenance) Erase(ctx context.Context, req *connect.Request[api.EraseRequest]) (*connect.Response[api.OrderResponse], error) {
+	order := &logpb.Order{Action: &logpb.Order_Finalize{Finalize: req.Msg.Index}}
+	if _, err := s.beforeUndo(ctx, order); err != nil {
+		return nil, err
 	}
-	// An undo may take minutes, so only pings can tell that the leader has frozen.
-	pinging := rpc.NewPatientTransport(nil, func() bool { return true })
-	defer pinging.CloseIdleConnections()
-	status, patient := s.node.Status(), &http.Client{Transport: relay.Within(s.node, pinging)}
-	for _, writer := range s.node.Replica().Roster().Writers() {
-		if writer.Name == status.Leader {
-			return api.NewMaintenanceServiceClient(patient, s.writers.URL(writer.Address)).Undo(ctx, peers.RequestFrom(status.Self.Name, req))
-		}
-	}
-	return nil, model.Refuse(model.NoMajority, "this node knows of no leader")
+	return ordered(s.order(ctx, req.Msg.Id, order))
 }
 
-func undoResponse(view *state.View, index uint64, undone *logpb.Undone) *api.UndoResponse {
-	res := &api.UndoResponse{Index: index}
-	for order := range view.Jobs().Orders() {
-		if slices.Contains(undone.GetIndexes(), order.Index) {
-			res.Orders = slices.Insert(res.Orders, 0, orderOf(order))
-		}
+// beforeUndo is beforeOrder for one that needs an undo window.
+func (s Maintenance) beforeUndo(ctx context.Context, order *logpb.Order) (*state.View, error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err == nil && view.Level() < level.Seven {
+		return nil, model.Refuse(model.Precondition, "at level %d this build has no undo window, and takes every order for final. Only the last release can undo one there, within the delete grace: see `keelson upgrade`", view.Level())
 	}
-	for _, t := range undone.GetTables() {
-		table := &api.UndoneTable{Table: t.Name, Returned: totalOf(t.Returned), Withdrawn: totalOf(t.Withdrawn), Uncovered: totalOf(t.Uncovered), Expiring: totalOf(t.Expiring)}
-		if t.Keep != 0 {
-			table.Keep = durationpb.New(time.Duration(t.Keep))
-		}
-		res.Tables = append(res.Tables, table)
-	}
-	for _, w := range undone.GetOvertaken() {
-		res.Overtaken = append(res.Overtaken, &api.OvertakenWrite{
-			Index: w.Index, Time: api.TimeOf(w.At), Table: w.Table, MinTime: api.TimeOf(w.GetSpan().GetMinTime()), MaxTime: api.TimeOf(w.GetSpan().GetMaxTime()),
-		})
-	}
-	return res
+	return view, err
 }
 
-func totalOf(files *logpb.Undone_Files) *api.FileTotal {
-	return &api.FileTotal{Files: files.GetFiles(), Rows: files.GetRows(), Bytes: files.GetBytes()}
+// rehearseUndo counts the files that would expire, and if asked those that would show more rows, which may be millions.
+func (s Maintenance) rehearseUndo(ctx context.Context, view *state.View, indexes []uint64, hidden bool) (all []*api.UndoneTable, _ error) {
+	listed, failure := s.node.Fetching(ctx, view, 1)
+	isUndone := func(d model.Delete) bool { return slices.Contains(indexes, d.Index) }
+	for _, undoing := range view.Jobs().Rehearse(indexes) {
+		t, table := view.Jobs().Table(undoing.Table), &api.UndoneTable{Table: undoing.Table, Uncovered: &api.FileTotal{}, Expiring: &api.FileTotal{}}
+		if hidden && undoing.Hidden != spans.Nowhere {
+			for file := range listed.Files(model.Selection{Table: undoing.Table, Span: undoing.Hidden}) {
+				if slices.ContainsFunc(file.PendingDeletes, isUndone) || undoing.Retention != t.Retention && t.Veils(file.Span) {
+					addTo(table.Uncovered, &file)
+				}
+			}
+		}
+		if policy := undoing.Retention; policy != nil {
+			table.Keep = durationpb.New(time.Duration(policy.Keep))
+		}
+		if policy := undoing.Retention; policy != nil && !policy.Paused && policy != t.Retention {
+			for file := range listed.Files(model.Selection{Table: undoing.Table, Span: view.Jobs().Past(t, policy, view.Clock().Wall)}) {
+				addTo(table.Expiring, &file)
+			}
+		}
+		all = append(all, table)
+	}
+	if err := failure(); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+func addTo(total *api.FileTotal, file *model.File) {
+	total.Files++
+	total.Rows += file.Rows
+	total.Bytes += file.Bytes
 }
 
 func orderOf(o *logpb.Order) *api.Order {
 	return &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: health.DescribeOrder(o)}
+}
+
+// askForWindow makes a change of policy revocable, unless it is to be final at once. A retry must have the same body as its
+// first attempt. So an id that may be from before the raise to level 7, and has been answered, goes as it did then.
+func (s Maintenance) askForWindow(ctx context.Context, idText string, order *logpb.Order, erase bool) (err error) {
+	view := s.node.Replica().View()
+	if view == nil || view.Level() < level.Seven {
+		if view, err = s.beforeOrder(ctx, order); err != nil {
+			return err
+		}
+	}
+	id, _ := api.ParseID("id", idText)
+	order.Revocable = !erase && view.Level() >= level.Seven && !view.AnsweredBefore(id, view.Roster().Raised)
+	return nil
 }

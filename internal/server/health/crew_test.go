@@ -159,16 +159,3 @@ func streamOf(t *testing.T, view *state.View) *bytes.Buffer {
 	}
 	return &stream
 }
-
-func TestStatusNamesAWriterThatCouldMakeNoUndo(t *testing.T) {
-	members := roster.Found("test", 1, servertest.Founder, 1)
-	for cannot, want := range map[bool]int{false: 0, true: 1} {
-		var found problems
-		for range 2 { // The second time, a fault of the bucket has been named.
-			found.inUndoReads(members, map[uint64]roster.Report{servertest.Founder.ID: {Live: true, CannotUndo: cannot}})
-		}
-		if len(found) != want {
-			t.Errorf("with CannotUndo %v, it raises %v", cannot, found)
-		}
-	}
-}

@@ -24,9 +24,6 @@ func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int) (al
 	kept := view.Jobs().KeptFor(erasures, originals)
 	for _, erasure := range erasures {
 		d := deletionOf(view, erasure)
-		if notice := view.DescribeExtension(cmp.Or(erasure.Finished, view.Position().Index)); notice != "" && d.WaitsFor != "" {
-			d.WaitsFor += ". " + notice
-		}
 		if holders, some := kept[erasure]; some && d.Finished != nil {
 			nameOriginals(d, holders, view.Jobs().Deleted(erasure) && len(BackupsBefore(view, erasure.Finished)) == 0)
 		}
@@ -118,6 +115,7 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	case last.Finished == 0:
 		table := work.WaitsFor(last)
 		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, last, table), fmt.Sprintf("the work on table %q", table))
+		noteWindow(view, last, out)
 	case spared != "":
 		out.State, out.WaitsFor = "pending", fmt.Sprintf("you to repeat it on %q, since it has spared %q, which still has its points", erasure.Record.Raw, spared)
 	default:
@@ -142,6 +140,21 @@ func lastToFinish(view *state.View, erasure *logpb.Erasure) (last *logpb.Erasure
 		}
 	}
 	return last, spared
+}
+
+// noteWindow is for an open erasure. One that was final at once goes from pending to removed, as it always has.
+func noteWindow(view *state.View, erasure *logpb.Erasure, out *api.Deletion) {
+	hidden := erasure.Delete.FinalIndex != 0 && view.Jobs().Owing(erasure) == ""
+	if hidden {
+		out.State = "hidden"
+	}
+	order := view.Jobs().Revocable(erasure.Delete.Index)
+	if order == nil {
+		return
+	}
+	if out.UndoUntil = api.TimeOf(view.UndoUntil(order)); hidden {
+		out.WaitsFor = fmt.Sprintf("the end of its undo window; `keelson job deletes --erase %d` ends that now", order.Index)
+	}
 }
 
 // objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
@@ -175,8 +188,11 @@ func pendingPart(work *tables.View, erasure *logpb.Erasure, table string) *logpb
 
 // obstacleIn names what keeps an erasure from finishing in a table, if that is not the leader's own work.
 func obstacleIn(work *tables.View, erasure *logpb.Erasure, table string) string {
-	if d := pendingPart(work, erasure, table); d != nil {
+	if d := pendingPart(work, erasure, table); d != nil && !tables.IsRevocable(d) {
 		return foreignFiles(d)
+	}
+	if order := work.Shielding(erasure, table); order != 0 {
+		return fmt.Sprintf("the order at index %d, which has hidden windows of %q that count its rows, and can still be undone; `keelson job deletes --erase %[1]d` makes that final", order, table)
 	}
 	for r := work.Table(table).Rollup; r != nil; r = work.Table(r.Source).Rollup {
 		if r.Paused {
@@ -199,21 +215,27 @@ func foreignFiles(d *logpb.RowDelete) string {
 	return fmt.Sprintf("files that this database cannot rewrite: %d", d.Foreign)
 }
 
-// PendingDeletes shows a delete as a job in each table where it has files left, or waits for other work.
+// PendingDeletes shows a final delete as a job in each table where it has files left, or waits for other work.
 func PendingDeletes(work *tables.View, now time.Time) (pending []*api.Job) {
 	add := func(table string, d *logpb.RowDelete, stuckOn string, idle time.Duration) {
 		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
 		job.StuckOn, job.Idle, pending = stuckOn, durationpb.New(idle), append(pending, job)
 	}
+	waited := func(d *logpb.RowDelete) time.Duration { return now.Sub(time.Unix(0, cmp.Or(d.FinalAt, d.At))) }
 	for t := range work.Tables() {
 		for _, d := range t.Deletes {
-			add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, now.Sub(time.Unix(0, d.Record.At)), now))
+			if !d.Revocable {
+				add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, waited(d.Record), now))
+			}
 		}
 	}
 	for _, erasure := range work.OpenErasures() {
+		if tables.IsRevocable(erasure.Delete) {
+			continue
+		}
 		if table := work.WaitsFor(erasure); pendingPart(work, erasure, table) == nil {
 			obstacle := obstacleIn(work, erasure, table)
-			add(table, erasure.Delete, obstacle, idleBehind(work, table, obstacle != "", now.Sub(time.Unix(0, erasure.Delete.At)), now))
+			add(table, erasure.Delete, obstacle, idleBehind(work, table, obstacle != "", waited(erasure.Delete), now))
 		}
 	}
 	slices.SortStableFunc(pending, func(a, b *api.Job) int { return cmp.Compare(a.Table, b.Table) })

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,24 +44,9 @@ func JobsOf(look service.Look, deletes []*api.Job, table string, now time.Time) 
 	for _, job := range work.Open() {
 		res.Jobs = append(res.Jobs, jobOf(job, "open"))
 	}
-	res.Jobs = slices.Concat(res.Jobs, undoJobs(work), deletes)
+	res.Jobs = append(res.Jobs, deletes...)
 	res.Jobs = slices.DeleteFunc(res.Jobs, func(job *api.Job) bool { return !Wanted(table, job.Table) && job.Into != table })
 	return res
-}
-
-// undoJobs shows an undo once for each table whose jobs it stops, or else once.
-func undoJobs(work *tables.View) (shown []*api.Job) {
-	if !work.PreparesUndo() {
-		return nil
-	}
-	names := work.Undo().Tables
-	if len(names) == 0 {
-		names = []string{""}
-	}
-	for _, table := range names {
-		shown = append(shown, &api.Job{Kind: "undo", Table: table, State: "open", Since: api.TimeOf(work.Undo().At)})
-	}
-	return shown
 }
 
 func jobOf(job *logpb.Job, state string) *api.Job {

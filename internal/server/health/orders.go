@@ -61,6 +61,8 @@ func DescribeOrder(order *logpb.Order) string {
 		return fmt.Sprintf("sweep under %q", action.SweptPrefix.Prefix)
 	case *logpb.Order_Undo:
 		return "undo " + strings.Trim(fmt.Sprint(action.Undo.Indexes), "[]")
+	case *logpb.Order_Finalize:
+		return fmt.Sprintf("make %d final", action.Finalize)
 	case *logpb.Order_Retry:
 		return "retry job " + model.ID(action.Retry).String()
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
@@ -121,20 +120,7 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	for _, name := range m.fullPeers() {
 		(*problems)(&status.Problems).add(memoryShort, "The catalog fills the memory of %s. New files are refused unless the other writers are a majority. Give it more.", name)
 	}
-	(*problems)(&status.Problems).inUndoReads(m.node.Replica().Roster(), m.node.Status().Near)
 	return status
-}
-
-// inUndoReads names the live writers that could make no undo, unless a wider fault of the bucket has been named.
-func (p *problems) inUndoReads(members roster.Roster, reports map[uint64]roster.Report) {
-	if slices.ContainsFunc(*p, func(named *api.Problem) bool { return named.Kind == bucketDown || named.Kind == bucketFails }) {
-		return
-	}
-	for _, writer := range members.Writers() {
-		if report := reports[writer.ID]; report.Live && report.CannotUndo {
-			p.add(bucketFails, "%s cannot read or list the bucket, so it can make no undo. While it leads, the delete grace stands still, and no object is deleted. Check its rights; its log has the error.", writer.Name)
-		}
-	}
 }
 
 // fullPeers names the other live writers whose memory the catalog fills.

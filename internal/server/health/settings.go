@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -19,7 +20,7 @@ func settingsOf(s roster.Settings) *api.Settings {
 	if s.Horizon == 0 {
 		return nil
 	}
-	return &api.Settings{DeleteGrace: durationpb.New(s.Grace), IdHorizon: durationpb.New(s.Horizon), ArchiveCommits: s.ArchiveCommits}
+	return &api.Settings{DeleteGrace: durationpb.New(s.Grace), IdHorizon: durationpb.New(s.Horizon), ArchiveCommits: s.ArchiveCommits, UndoWindow: durationpb.New(s.UndoWindow)}
 }
 
 // inSettings finds voters that were started with different settings.
@@ -30,8 +31,12 @@ func (p *problems) inSettings(status *api.GetStatusResponse) {
 	}{
 		{"--delete-grace", "The longest applies", func(s *api.Settings) any { return s.DeleteGrace.AsDuration() }},
 		{"--id-horizon", "The longest applies", func(s *api.Settings) any { return s.IdHorizon.AsDuration() }},
+		{"--undo-window", "The longest applies", func(s *api.Settings) any { return s.UndoWindow.AsDuration() }},
 		{"--archive-commits", "It applies while any has it", func(s *api.Settings) any { return s.ArchiveCommits }},
 	} {
+		if setting.flag == "--undo-window" && status.Level < uint32(level.Seven) { // An older build has none.
+			continue
+		}
 		var asked []string
 		distinct := map[any]bool{}
 		for _, m := range status.Members {

@@ -55,7 +55,7 @@ func (c *Catalog) Swap(add, remove []model.File) {
 	}
 }
 
-// Revise stores a new AsOf for a file that Lookup has returned.
+// Revise stores a new AsOf and Cleaned for a file that Lookup has returned.
 func (c *Catalog) Revise(f model.File) {
 	c.mustBeWhole()
 	encode(&c.scratch, &f, f.Index)

@@ -18,9 +18,9 @@ import (
 //	key    table, 0, class, minTime, id
 //	label  the object's key, with marks in the place of the id and the shard; a mark and the stripe tag
 //	value  uvarint duration, rows, bytes, index, and flags with the length of shard; uvarint mark; varint AsOf - index;
-//	       8 bytes of stripes; shard; meta
+//	       uvarint Cleaned; 8 bytes of stripes; shard; meta
 //
-// The mark, AsOf and the stripes are there only if flagged, which no record is below level 3.
+// The mark, AsOf, Cleaned and the stripes are there only if flagged, which no record is below level 3.
 // Neighbours share most of the key and usually the whole label, which leaves about 50 bytes.
 // Names hold no control characters, so the separator and the marks are unambiguous.
 const (
@@ -32,6 +32,7 @@ const (
 	hasAsOf    = model.MaxShardBytes + 1
 	hasStripes = hasAsOf << 1
 	hasMark    = hasStripes << 1
+	hasCleaned = hasMark << 1
 
 	// placeBytes is the length of minTime and id, which order a listing.
 	placeBytes = 8 + len(model.ID{})
@@ -84,6 +85,9 @@ func encode(r *packed.Record, f *model.File, index uint64) {
 	if f.AsOf != 0 && f.AsOf != index {
 		flags |= hasAsOf
 	}
+	if f.Cleaned != 0 {
+		flags |= hasCleaned
+	}
 	if !f.Striping.All() {
 		flags |= hasStripes
 	}
@@ -93,6 +97,9 @@ func encode(r *packed.Record, f *model.File, index uint64) {
 	}
 	if flags&hasAsOf != 0 {
 		r.Value = binary.AppendVarint(r.Value, int64(f.AsOf-index))
+	}
+	if flags&hasCleaned != 0 {
+		r.Value = binary.AppendUvarint(r.Value, f.Cleaned)
 	}
 	if flags&hasStripes != 0 {
 		r.Label = append(append(r.Label, tagMark), f.Striping.Tag...)
@@ -116,7 +123,7 @@ type Row struct {
 	place              [placeBytes]byte
 	span               model.Span
 	rows, bytes, index uint64
-	asOf               uint64
+	asOf, cleaned      uint64
 	mark               Mark
 	stripes            model.Stripes
 	label, shard, meta []byte
@@ -135,13 +142,16 @@ func (r *Row) read(record *packed.Record) {
 	r.span.Max = r.span.Min + int64(next())
 	r.rows, r.bytes, r.index = next(), next(), next()
 	flags := next()
-	r.asOf, r.stripes, r.mark = 0, 0, 0
+	r.asOf, r.cleaned, r.stripes, r.mark = 0, 0, 0, 0
 	if flags&hasMark != 0 {
 		r.mark = Mark(next())
 	}
 	if flags&hasAsOf != 0 {
 		offset, width := binary.Varint(rest)
 		r.asOf, rest = r.index+uint64(offset), rest[max(0, width):]
+	}
+	if flags&hasCleaned != 0 {
+		r.cleaned = next()
 	}
 	if flags&hasStripes != 0 && len(rest) >= 8 {
 		r.stripes, rest = model.Stripes(binary.LittleEndian.Uint64(rest)), rest[8:]
@@ -171,12 +181,13 @@ func (r *Row) AppendLikeness(dst []byte) []byte {
 
 // CopyTo sets a file's id, span, numbers and meta. The meta is the catalog's own memory.
 func (r *Row) CopyTo(f *model.File) {
-	f.ID, f.Span, f.Rows, f.Bytes, f.Index, f.AsOf, f.Meta = r.id(), r.span, r.rows, r.bytes, r.index, r.asOf, r.meta
+	f.ID, f.Span, f.Rows, f.Bytes, f.Index, f.Meta = r.id(), r.span, r.rows, r.bytes, r.index, r.meta
+	f.AsOf, f.Cleaned = r.asOf, r.cleaned
 }
 
 // File returns a copy that shares no memory with the catalog.
 func (r *Row) File(table string) model.File {
-	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index, AsOf: r.asOf}
+	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index, AsOf: r.asOf, Cleaned: r.cleaned}
 	var id [ulid.EncodedSize]byte
 	_ = f.ID.MarshalTextTo(id[:]) // fails only for a buffer of another size
 

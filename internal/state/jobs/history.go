@@ -39,6 +39,21 @@ func (s *State) RecordOrder(order *logpb.Order, env Env) {
 // Orders yields the latest orders that were applied, newest first.
 func (v *Board) Orders() iter.Seq[*logpb.Order] { return cow.Backward[logpb.Order](&v.orders) }
 
+// History is Orders, each with the index of the undo that has taken it back, or zero.
+func (v *Board) History() iter.Seq2[*logpb.Order, uint64] {
+	return func(yield func(*logpb.Order, uint64) bool) {
+		undoneAt := map[uint64]uint64{}
+		for order := range v.Orders() {
+			for _, index := range order.GetUndo().GetLeftOut() {
+				undoneAt[index] = order.Index
+			}
+			if !yield(order, undoneAt[order.Index]) {
+				return
+			}
+		}
+	}
+}
+
 // OrderCount counts the orders that were ever applied, and those of them that Orders no longer yields.
 func (v *Board) OrderCount() (all, forgotten uint64) { return v.orders.End(), v.orders.First() }
 

@@ -111,6 +111,9 @@ type Env struct {
 	TakenBack bool
 	// Lost is set if the files that leave the catalog do so because their objects cannot be read.
 	Lost bool
+	// UndoWindow is the cluster's, and Revocable is set while an order is applied that gets it.
+	UndoWindow time.Duration
+	Revocable  bool
 }
 
 // CheckTerm refuses a command that reached the log in a later term than the one that decided it.

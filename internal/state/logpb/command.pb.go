@@ -285,9 +285,11 @@ type Tick struct {
 	// No undo could be made now, for want of the bucket. So the elapsed time counts toward no grace.
 	BucketDown bool `protobuf:"varint,210,opt,name=bucket_down,json=bucketDown,proto3" json:"bucket_down,omitempty"`
 	// The newest segment of the archive. A writer that starts on a bucket which lacks it may be on an older copy.
-	Archived      *SegmentName `protobuf:"bytes,7,opt,name=archived,proto3" json:"archived,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archived *SegmentName `protobuf:"bytes,7,opt,name=archived,proto3" json:"archived,omitempty"`
+	// From level 7: the last index that the archive has. Only a tick with this counts toward the undo window.
+	ArchivedThrough *uint64 `protobuf:"varint,490,opt,name=archived_through,json=archivedThrough,proto3,oneof" json:"archived_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -374,6 +376,13 @@ func (x *Tick) GetArchived() *SegmentName {
 		return x.Archived
 	}
 	return nil
+}
+
+func (x *Tick) GetArchivedThrough() uint64 {
+	if x != nil && x.ArchivedThrough != nil {
+		return *x.ArchivedThrough
+	}
+	return 0
 }
 
 type SegmentName struct {
@@ -560,7 +569,9 @@ type Summary struct {
 	Settings *Settings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	Graces   *Graces   `protobuf:"bytes,11,opt,name=graces,proto3" json:"graces,omitempty"`
 	// From level 6.
-	Extensions    []*Extension `protobuf:"bytes,310,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	Extensions []*Extension `protobuf:"bytes,310,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	// From level 7: the elapsed time that the ticks have counted.
+	Age           int64 `protobuf:"varint,490,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +688,13 @@ func (x *Summary) GetExtensions() []*Extension {
 		return x.Extensions
 	}
 	return nil
+}
+
+func (x *Summary) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 // Extension is the time for which an order can still be undone, beyond its grace.
@@ -802,7 +820,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04kind\"\t\n" +
 	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"\x8d\x02\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xd3\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
@@ -812,7 +830,9 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12 \n" +
 	"\vbucket_down\x18\xd2\x01 \x01(\bR\n" +
 	"bucketDown\x127\n" +
-	"\barchived\x18\a \x01(\v2\x1b.keelson.log.v1.SegmentNameR\barchived\"7\n" +
+	"\barchived\x18\a \x01(\v2\x1b.keelson.log.v1.SegmentNameR\barchived\x12/\n" +
+	"\x10archived_through\x18\xea\x03 \x01(\x04H\x00R\x0farchivedThrough\x88\x01\x01B\x13\n" +
+	"\x11_archived_through\"7\n" +
 	"\vSegmentName\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\x91\x01\n" +
@@ -826,7 +846,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
 	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
-	"\r_verdict_hash\"\xa2\x03\n" +
+	"\r_verdict_hash\"\xb5\x03\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -842,7 +862,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x06graces\x18\v \x01(\v2\x16.keelson.log.v1.GracesR\x06graces\x12:\n" +
 	"\n" +
 	"extensions\x18\xb6\x02 \x03(\v2\x19.keelson.log.v1.ExtensionR\n" +
-	"extensions\"5\n" +
+	"extensions\x12\x11\n" +
+	"\x03age\x18\xea\x03 \x01(\x03R\x03age\"5\n" +
 	"\tExtension\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x03R\x04leftB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
@@ -913,6 +934,7 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Raise)(nil),
 		(*Command_Reserve)(nil),
 	}
+	file_keelson_log_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelson_log_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -85,6 +85,64 @@ func (JobKind) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0}
 }
 
+type Revocable_Kind int32
+
+const (
+	Revocable_KIND_UNSPECIFIED Revocable_Kind = 0
+	Revocable_KIND_DELETE      Revocable_Kind = 1
+	Revocable_KIND_DROP        Revocable_Kind = 2
+	Revocable_KIND_REOPEN      Revocable_Kind = 3
+	Revocable_KIND_RETENTION   Revocable_Kind = 4
+	Revocable_KIND_ROLLUP      Revocable_Kind = 5
+)
+
+// Enum value maps for Revocable_Kind.
+var (
+	Revocable_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_DELETE",
+		2: "KIND_DROP",
+		3: "KIND_REOPEN",
+		4: "KIND_RETENTION",
+		5: "KIND_ROLLUP",
+	}
+	Revocable_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_DELETE":      1,
+		"KIND_DROP":        2,
+		"KIND_REOPEN":      3,
+		"KIND_RETENTION":   4,
+		"KIND_ROLLUP":      5,
+	}
+)
+
+func (x Revocable_Kind) Enum() *Revocable_Kind {
+	p := new(Revocable_Kind)
+	*p = x
+	return p
+}
+
+func (x Revocable_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Revocable_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_log_v1_jobs_proto_enumTypes[1].Descriptor()
+}
+
+func (Revocable_Kind) Type() protoreflect.EnumType {
+	return &file_keelson_log_v1_jobs_proto_enumTypes[1]
+}
+
+func (x Revocable_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Revocable_Kind.Descriptor instead.
+func (Revocable_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Cut is what becomes of a rollup's window that the delete takes a part of, and that cannot be
 // made again.
 type RowDelete_Cut int32
@@ -123,11 +181,11 @@ func (x RowDelete_Cut) String() string {
 }
 
 func (RowDelete_Cut) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelson_log_v1_jobs_proto_enumTypes[1].Descriptor()
+	return file_keelson_log_v1_jobs_proto_enumTypes[2].Descriptor()
 }
 
 func (RowDelete_Cut) Type() protoreflect.EnumType {
-	return &file_keelson_log_v1_jobs_proto_enumTypes[1]
+	return &file_keelson_log_v1_jobs_proto_enumTypes[2]
 }
 
 func (x RowDelete_Cut) Number() protoreflect.EnumNumber {
@@ -136,7 +194,7 @@ func (x RowDelete_Cut) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RowDelete_Cut.Descriptor instead.
 func (RowDelete_Cut) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type PendingUndo_Phase int32
@@ -173,11 +231,11 @@ func (x PendingUndo_Phase) String() string {
 }
 
 func (PendingUndo_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelson_log_v1_jobs_proto_enumTypes[2].Descriptor()
+	return file_keelson_log_v1_jobs_proto_enumTypes[3].Descriptor()
 }
 
 func (PendingUndo_Phase) Type() protoreflect.EnumType {
-	return &file_keelson_log_v1_jobs_proto_enumTypes[2]
+	return &file_keelson_log_v1_jobs_proto_enumTypes[3]
 }
 
 func (x PendingUndo_Phase) Number() protoreflect.EnumNumber {
@@ -186,7 +244,7 @@ func (x PendingUndo_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PendingUndo_Phase.Descriptor instead.
 func (PendingUndo_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type JobsCommand struct {
@@ -418,6 +476,8 @@ type Order struct {
 	//	*Order_Undo
 	//	*Order_AddStandby
 	//	*Order_RemoveStandby
+	//	*Order_Revoke
+	//	*Order_Finalize
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -433,7 +493,9 @@ type Order struct {
 	Below  []string `protobuf:"bytes,480,rep,name=below,proto3" json:"below,omitempty"`
 	Window int64    `protobuf:"varint,481,opt,name=window,proto3" json:"window,omitempty"`
 	// From level 7, of a delete or a drop. Its writer proposes an empty one, which is filled in at apply.
-	Record        *DeleteRecord `protobuf:"bytes,482,opt,name=record,proto3" json:"record,omitempty"`
+	Record *DeleteRecord `protobuf:"bytes,482,opt,name=record,proto3" json:"record,omitempty"`
+	// From level 7: it destroys nothing during the cluster's undo window. That is cleared at apply if it is final at once.
+	Revocable     bool `protobuf:"varint,492,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +783,24 @@ func (x *Order) GetRemoveStandby() string {
 	return ""
 }
 
+func (x *Order) GetRevoke() *Undone {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetFinalize() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Finalize); ok {
+			return x.Finalize
+		}
+	}
+	return 0
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -775,6 +855,13 @@ func (x *Order) GetRecord() *DeleteRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Order) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
 }
 
 type isOrder_Action interface {
@@ -883,7 +970,7 @@ type Order_TrustCompactors struct {
 }
 
 type Order_Undo struct {
-	// Only the switch of an undo records this.
+	// No entry holds this. It is how an undo is recorded.
 	Undo *Undone `protobuf:"bytes,130,opt,name=undo,proto3,oneof"`
 }
 
@@ -894,6 +981,16 @@ type Order_AddStandby struct {
 type Order_RemoveStandby struct {
 	// The name of a standby.
 	RemoveStandby string `protobuf:"bytes,601,opt,name=remove_standby,json=removeStandby,proto3,oneof"`
+}
+
+type Order_Revoke struct {
+	// Takes back the orders that it names, and is recorded as an undo.
+	Revoke *Undone `protobuf:"bytes,490,opt,name=revoke,proto3,oneof"`
+}
+
+type Order_Finalize struct {
+	// Makes the order with this index final.
+	Finalize uint64 `protobuf:"varint,491,opt,name=finalize,proto3,oneof"`
 }
 
 func (*Order_Set) isOrder_Action() {}
@@ -946,6 +1043,172 @@ func (*Order_AddStandby) isOrder_Action() {}
 
 func (*Order_RemoveStandby) isOrder_Action() {}
 
+func (*Order_Revoke) isOrder_Action() {}
+
+func (*Order_Finalize) isOrder_Action() {}
+
+// Revocable is an order that is not final, with what an undo needs in order to take it back.
+type Revocable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	At    int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Kind  Revocable_Kind         `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.log.v1.Revocable_Kind" json:"kind,omitempty"`
+	// The table that it names, and each whose record it may have changed.
+	Table  string   `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Tables []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The undo window, and the cluster's age at which that ends. The next tick sets the latter.
+	Window int64 `protobuf:"varint,6,opt,name=window,proto3" json:"window,omitempty"`
+	Due    int64 `protobuf:"varint,7,opt,name=due,proto3" json:"due,omitempty"`
+	// Of a policy: the one that it replaced, if any. Of a rollup: its target, and whether that was cleared.
+	Policy  *Policy `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	Into    string  `protobuf:"bytes,9,opt,name=into,proto3" json:"into,omitempty"`
+	Cleared bool    `protobuf:"varint,10,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// Where it has changed what is known of windows and of lost rows, and what was known there before.
+	Spans    []*Span           `protobuf:"bytes,11,rep,name=spans,proto3" json:"spans,omitempty"`
+	Before   []*TableRecord    `protobuf:"bytes,12,rep,name=before,proto3" json:"before,omitempty"`
+	Standing []*StandingDelete `protobuf:"bytes,13,rep,name=standing,proto3" json:"standing,omitempty"`
+	// The earliest time at which rows have changed in its tables since.
+	WrittenFrom   *int64                `protobuf:"varint,14,opt,name=written_from,json=writtenFrom,proto3,oneof" json:"written_from,omitempty"`
+	Obstacles     []*Revocable_Obstacle `protobuf:"bytes,15,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocable) Reset() {
+	*x = Revocable{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocable) ProtoMessage() {}
+
+func (x *Revocable) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocable.ProtoReflect.Descriptor instead.
+func (*Revocable) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revocable) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Revocable) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Revocable) GetKind() Revocable_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Revocable_KIND_UNSPECIFIED
+}
+
+func (x *Revocable) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Revocable) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Revocable) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Revocable) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+func (x *Revocable) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Revocable) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Revocable) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
+func (x *Revocable) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Revocable) GetBefore() []*TableRecord {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Revocable) GetStanding() []*StandingDelete {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *Revocable) GetWrittenFrom() int64 {
+	if x != nil && x.WrittenFrom != nil {
+		return *x.WrittenFrom
+	}
+	return 0
+}
+
+func (x *Revocable) GetObstacles() []*Revocable_Obstacle {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
@@ -956,7 +1219,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1231,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1244,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Span) GetMinTime() int64 {
@@ -1009,7 +1272,7 @@ type Striping struct {
 
 func (x *Striping) Reset() {
 	*x = Striping{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1284,7 @@ func (x *Striping) String() string {
 func (*Striping) ProtoMessage() {}
 
 func (x *Striping) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1297,7 @@ func (x *Striping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Striping.ProtoReflect.Descriptor instead.
 func (*Striping) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Striping) GetTag() string {
@@ -1071,7 +1334,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1346,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1359,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Policy) GetKind() JobKind {
@@ -1190,14 +1453,21 @@ type RowDelete struct {
 	Striping *Striping `protobuf:"bytes,15,opt,name=striping,proto3" json:"striping,omitempty"`
 	Spared   [][]byte  `protobuf:"bytes,16,rep,name=spared,proto3" json:"spared,omitempty"`
 	// Of a revision: what it hides counts rows that a user has deleted.
-	Erases        bool `protobuf:"varint,17,opt,name=erases,proto3" json:"erases,omitempty"`
+	Erases bool `protobuf:"varint,17,opt,name=erases,proto3" json:"erases,omitempty"`
+	// From level 7, if its order was revocable: the index at which that became final, and until then the highest number.
+	FinalIndex uint64 `protobuf:"varint,18,opt,name=final_index,json=finalIndex,proto3" json:"final_index,omitempty"`
+	FinalAt    int64  `protobuf:"varint,19,opt,name=final_at,json=finalAt,proto3" json:"final_at,omitempty"`
+	// Until it is final, no rollup may replace the rows that it hides, since they could not be made again.
+	Shields bool `protobuf:"varint,20,opt,name=shields,proto3" json:"shields,omitempty"`
+	// It hides no row of a file from before this index.
+	After         uint64 `protobuf:"varint,21,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowDelete) Reset() {
 	*x = RowDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1479,7 @@ func (x *RowDelete) String() string {
 func (*RowDelete) ProtoMessage() {}
 
 func (x *RowDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1492,7 @@ func (x *RowDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete.ProtoReflect.Descriptor instead.
 func (*RowDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RowDelete) GetId() []byte {
@@ -1344,6 +1614,34 @@ func (x *RowDelete) GetErases() bool {
 	return false
 }
 
+func (x *RowDelete) GetFinalIndex() uint64 {
+	if x != nil {
+		return x.FinalIndex
+	}
+	return 0
+}
+
+func (x *RowDelete) GetFinalAt() int64 {
+	if x != nil {
+		return x.FinalAt
+	}
+	return 0
+}
+
+func (x *RowDelete) GetShields() bool {
+	if x != nil {
+		return x.Shields
+	}
+	return false
+}
+
+func (x *RowDelete) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Erasure follows a user's delete through all the tables that it reaches.
 type Erasure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,7 +1671,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1683,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1696,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Erasure) GetTable() string {
@@ -1513,7 +1811,7 @@ type DeleteRecord struct {
 
 func (x *DeleteRecord) Reset() {
 	*x = DeleteRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1823,7 @@ func (x *DeleteRecord) String() string {
 func (*DeleteRecord) ProtoMessage() {}
 
 func (x *DeleteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1836,7 @@ func (x *DeleteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRecord.ProtoReflect.Descriptor instead.
 func (*DeleteRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteRecord) GetNamed() string {
@@ -1633,7 +1931,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1943,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1956,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Intent) GetTerm() uint64 {
@@ -1732,7 +2030,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2042,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2055,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Job) GetId() []byte {
@@ -1945,7 +2243,7 @@ type JobEnd struct {
 
 func (x *JobEnd) Reset() {
 	*x = JobEnd{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2255,7 @@ func (x *JobEnd) String() string {
 func (*JobEnd) ProtoMessage() {}
 
 func (x *JobEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2268,7 @@ func (x *JobEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEnd.ProtoReflect.Descriptor instead.
 func (*JobEnd) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobEnd) GetId() []byte {
@@ -2076,7 +2374,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2386,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2399,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobResult) GetReadIndex() uint64 {
@@ -2251,7 +2549,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2561,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2574,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2344,7 +2642,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2654,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2667,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Setback) GetJob() *Job {
@@ -2441,7 +2739,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2751,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2764,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetTable() string {
@@ -2586,7 +2884,7 @@ type LastIntent struct {
 
 func (x *LastIntent) Reset() {
 	*x = LastIntent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2896,7 @@ func (x *LastIntent) String() string {
 func (*LastIntent) ProtoMessage() {}
 
 func (x *LastIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2909,7 @@ func (x *LastIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIntent.ProtoReflect.Descriptor instead.
 func (*LastIntent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LastIntent) GetTerm() uint64 {
@@ -2660,7 +2958,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2970,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2983,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sweep) GetHeld() bool {
@@ -2803,15 +3101,17 @@ type JobsState struct {
 	// From level 5: the index at which a restore last left the old history, by going back or by an undo.
 	Forked uint64 `protobuf:"varint,134,opt,name=forked,proto3" json:"forked,omitempty"`
 	// Only level 6 adds to it: the XXH64 of the latest keys that a JobEnd has called unanswered, oldest first.
-	Unanswered    []uint64   `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
-	Standbys      []*Standby `protobuf:"bytes,600,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	Unanswered []uint64   `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Standbys   []*Standby `protobuf:"bytes,600,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// From level 7, in the order of the log.
+	Revocables    []*Revocable `protobuf:"bytes,490,rep,name=revocables,proto3" json:"revocables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
 	*x = JobsState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3123,7 @@ func (x *JobsState) String() string {
 func (*JobsState) ProtoMessage() {}
 
 func (x *JobsState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3136,7 @@ func (x *JobsState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState.ProtoReflect.Descriptor instead.
 func (*JobsState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobsState) GetTables() []*TableState {
@@ -3042,6 +3342,13 @@ func (x *JobsState) GetStandbys() []*Standby {
 	return nil
 }
 
+func (x *JobsState) GetRevocables() []*Revocable {
+	if x != nil {
+		return x.Revocables
+	}
+	return nil
+}
+
 type TableChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []*TableRecord         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -3051,7 +3358,7 @@ type TableChunk struct {
 
 func (x *TableChunk) Reset() {
 	*x = TableChunk{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3370,7 @@ func (x *TableChunk) String() string {
 func (*TableChunk) ProtoMessage() {}
 
 func (x *TableChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3383,7 @@ func (x *TableChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChunk.ProtoReflect.Descriptor instead.
 func (*TableChunk) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableChunk) GetTables() []*TableRecord {
@@ -3122,14 +3429,20 @@ type TableRecord struct {
 	// From level 6: it has files of windows, and does not say how long those are.
 	OldCopy bool `protobuf:"varint,470,opt,name=old_copy,json=oldCopy,proto3" json:"old_copy,omitempty"`
 	// From level 7: its windows that may have counted strings as zeros.
-	TextsUnknown  []*Stretch `protobuf:"bytes,475,rep,name=texts_unknown,json=textsUnknown,proto3" json:"texts_unknown,omitempty"`
+	TextsUnknown []*Stretch `protobuf:"bytes,475,rep,name=texts_unknown,json=textsUnknown,proto3" json:"texts_unknown,omitempty"`
+	// From level 7: the indexes of the revocable orders that later entries on this table must be held against.
+	Guards []uint64 `protobuf:"varint,490,rep,packed,name=guards,proto3" json:"guards,omitempty"`
+	// Where reads hide rows that are past its retention, and that an undo may need.
+	Veiled []*Stretch `protobuf:"bytes,491,rep,name=veiled,proto3" json:"veiled,omitempty"`
+	// When an order last became final that may have held back its retention.
+	Released      int64 `protobuf:"varint,492,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3454,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3467,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableRecord) GetName() string {
@@ -3325,6 +3638,27 @@ func (x *TableRecord) GetTextsUnknown() []*Stretch {
 	return nil
 }
 
+func (x *TableRecord) GetGuards() []uint64 {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+func (x *TableRecord) GetVeiled() []*Stretch {
+	if x != nil {
+		return x.Veiled
+	}
+	return nil
+}
+
+func (x *TableRecord) GetReleased() int64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
 // TableSchema is a model.Schema.
 type TableSchema struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3341,7 +3675,7 @@ type TableSchema struct {
 
 func (x *TableSchema) Reset() {
 	*x = TableSchema{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3687,7 @@ func (x *TableSchema) String() string {
 func (*TableSchema) ProtoMessage() {}
 
 func (x *TableSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3700,7 @@ func (x *TableSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSchema.ProtoReflect.Descriptor instead.
 func (*TableSchema) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableSchema) GetColumns() []byte {
@@ -3425,7 +3759,7 @@ type StandingDelete struct {
 
 func (x *StandingDelete) Reset() {
 	*x = StandingDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3771,7 @@ func (x *StandingDelete) String() string {
 func (*StandingDelete) ProtoMessage() {}
 
 func (x *StandingDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3784,7 @@ func (x *StandingDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingDelete.ProtoReflect.Descriptor instead.
 func (*StandingDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StandingDelete) GetTable() string {
@@ -3493,7 +3827,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3839,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3852,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reservation) GetInto() string {
@@ -3562,14 +3896,16 @@ type RollupRecord struct {
 	Surplus []*Stretch `protobuf:"bytes,230,rep,name=surplus,proto3" json:"surplus,omitempty"`
 	Dropped []*Stretch `protobuf:"bytes,231,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// If there are any, only the series that carry the tags of one of these have a surplus. Their other fields are unset.
-	SurplusOf     []*RowDelete `protobuf:"bytes,340,rep,name=surplus_of,json=surplusOf,proto3" json:"surplus_of,omitempty"`
+	SurplusOf []*RowDelete `protobuf:"bytes,340,rep,name=surplus_of,json=surplusOf,proto3" json:"surplus_of,omitempty"`
+	// From level 7.
+	Thinned       []*Stretch `protobuf:"bytes,490,rep,name=thinned,proto3" json:"thinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3917,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3930,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -3695,6 +4031,13 @@ func (x *RollupRecord) GetSurplusOf() []*RowDelete {
 	return nil
 }
 
+func (x *RollupRecord) GetThinned() []*Stretch {
+	if x != nil {
+		return x.Thinned
+	}
+	return nil
+}
+
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
@@ -3709,7 +4052,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +4064,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +4077,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -3798,7 +4141,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +4153,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +4166,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TableState) GetName() string {
@@ -3918,7 +4261,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4273,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4286,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UndoStep) GetUndo() uint64 {
@@ -4111,7 +4454,7 @@ type PendingUndo struct {
 
 func (x *PendingUndo) Reset() {
 	*x = PendingUndo{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4466,7 @@ func (x *PendingUndo) String() string {
 func (*PendingUndo) ProtoMessage() {}
 
 func (x *PendingUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4479,7 @@ func (x *PendingUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUndo.ProtoReflect.Descriptor instead.
 func (*PendingUndo) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PendingUndo) GetIndex() uint64 {
@@ -4233,7 +4576,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4245,7 +4588,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +4601,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Undone) GetId() []byte {
@@ -4314,7 +4657,7 @@ type JobsCommand_Copy struct {
 
 func (x *JobsCommand_Copy) Reset() {
 	*x = JobsCommand_Copy{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4669,7 @@ func (x *JobsCommand_Copy) String() string {
 func (*JobsCommand_Copy) ProtoMessage() {}
 
 func (x *JobsCommand_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4714,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4726,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4780,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4792,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4826,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4838,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,6 +4868,59 @@ func (x *JobsCommand_Halt) GetReason() string {
 	return ""
 }
 
+// Obstacle is a later entry that could not stand without the order.
+type Revocable_Obstacle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocable_Obstacle) Reset() {
+	*x = Revocable_Obstacle{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocable_Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocable_Obstacle) ProtoMessage() {}
+
+func (x *Revocable_Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocable_Obstacle.ProtoReflect.Descriptor instead.
+func (*Revocable_Obstacle) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Revocable_Obstacle) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Revocable_Obstacle) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
 type RowDelete_Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4535,7 +4931,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4943,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4956,7 @@ func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete_Tag.ProtoReflect.Descriptor instead.
 func (*RowDelete_Tag) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *RowDelete_Tag) GetName() string {
@@ -4584,16 +4980,18 @@ type Erasure_Part struct {
 	Remade bool `protobuf:"varint,2,opt,name=remade,proto3" json:"remade,omitempty"`
 	Kept   bool `protobuf:"varint,3,opt,name=kept,proto3" json:"kept,omitempty"`
 	// What was removed, once the table has no more to remove.
-	Rows          uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	Files         uint64 `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
-	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Rows  uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Files uint64 `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The indexes of earlier drops and reopens that have hidden rows here which the delete could not reach.
+	Awaits        []uint64 `protobuf:"varint,7,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +5003,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +5016,7 @@ func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure_Part.ProtoReflect.Descriptor instead.
 func (*Erasure_Part) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Erasure_Part) GetTable() string {
@@ -4663,6 +5061,13 @@ func (x *Erasure_Part) GetBytes() uint64 {
 	return 0
 }
 
+func (x *Erasure_Part) GetAwaits() []uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
 type DeleteRecord_Rollup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -4676,7 +5081,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +5093,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +5106,7 @@ func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRecord_Rollup.ProtoReflect.Descriptor instead.
 func (*DeleteRecord_Rollup) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *DeleteRecord_Rollup) GetTable() string {
@@ -4735,7 +5140,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +5152,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +5165,7 @@ func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Windows.ProtoReflect.Descriptor instead.
 func (*JobResult_Windows) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *JobResult_Windows) GetMinTime() int64 {
@@ -4787,7 +5192,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +5204,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +5217,7 @@ func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Removal.ProtoReflect.Descriptor instead.
 func (*JobResult_Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *JobResult_Removal) GetDelete() uint64 {
@@ -4841,7 +5246,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5258,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5271,7 @@ func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Pass.ProtoReflect.Descriptor instead.
 func (*JobResult_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *JobResult_Pass) GetDelete() uint64 {
@@ -4894,7 +5299,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +5311,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4919,7 +5324,7 @@ func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Input.ProtoReflect.Descriptor instead.
 func (*JobResult_Input) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 3}
 }
 
 func (x *JobResult_Input) GetId() []byte {
@@ -4944,22 +5349,24 @@ func (x *JobResult_Input) GetLength() uint64 {
 }
 
 type JobResult_Output struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Shard         string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	MinTime       int64                  `protobuf:"varint,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       int64                  `protobuf:"varint,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Rows          uint64                 `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Meta          []byte                 `protobuf:"bytes,7,opt,name=meta,proto3" json:"meta,omitempty"`
-	Striping      *Striping              `protobuf:"bytes,8,opt,name=striping,proto3" json:"striping,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Shard    string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	MinTime  int64                  `protobuf:"varint,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime  int64                  `protobuf:"varint,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Rows     uint64                 `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes    uint64                 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Meta     []byte                 `protobuf:"bytes,7,opt,name=meta,proto3" json:"meta,omitempty"`
+	Striping *Striping              `protobuf:"bytes,8,opt,name=striping,proto3" json:"striping,omitempty"`
+	// Of a delete, in a table with deletes that are not final: the place of its input among the rewritten ones, from 1.
+	CopyOf        uint32 `protobuf:"varint,9,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5378,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5391,7 @@ func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Output.ProtoReflect.Descriptor instead.
 func (*JobResult_Output) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11, 4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 4}
 }
 
 func (x *JobResult_Output) GetKey() string {
@@ -5043,6 +5450,13 @@ func (x *JobResult_Output) GetStriping() *Striping {
 	return nil
 }
 
+func (x *JobResult_Output) GetCopyOf() uint32 {
+	if x != nil {
+		return x.CopyOf
+	}
+	return 0
+}
+
 // Pass says that each orphan with an id before the horizon has a tombstone below a number.
 type Sweep_Pass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5054,7 +5468,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5480,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5493,7 @@ func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep_Pass.ProtoReflect.Descriptor instead.
 func (*Sweep_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Sweep_Pass) GetHorizon() int64 {
@@ -5106,7 +5520,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5532,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5545,7 @@ func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState_Queue.ProtoReflect.Descriptor instead.
 func (*JobsState_Queue) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *JobsState_Queue) GetFirst() uint64 {
@@ -5158,7 +5572,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5584,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5597,7 @@ func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Extend.ProtoReflect.Descriptor instead.
 func (*UndoStep_Extend) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *UndoStep_Extend) GetOrders() []uint64 {
@@ -5202,7 +5616,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5628,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5641,7 @@ func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Freeze.ProtoReflect.Descriptor instead.
 func (*UndoStep_Freeze) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *UndoStep_Freeze) GetTables() []string {
@@ -5249,7 +5663,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5675,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5688,7 @@ func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Stage.ProtoReflect.Descriptor instead.
 func (*UndoStep_Stage) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *UndoStep_Stage) GetFiles() []byte {
@@ -5310,7 +5724,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5736,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5749,7 @@ func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Switch.ProtoReflect.Descriptor instead.
 func (*UndoStep_Switch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 3}
 }
 
 func (x *UndoStep_Switch) GetFirst() uint64 {
@@ -5402,7 +5816,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5414,7 +5828,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5841,7 @@ func (x *Undone_Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Table.ProtoReflect.Descriptor instead.
 func (*Undone_Table) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Undone_Table) GetName() string {
@@ -5483,7 +5897,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5909,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5922,7 @@ func (x *Undone_Files) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Files.ProtoReflect.Descriptor instead.
 func (*Undone_Files) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *Undone_Files) GetFiles() uint64 {
@@ -5545,7 +5959,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5557,7 +5971,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5570,7 +5984,7 @@ func (x *Undone_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Write.ProtoReflect.Descriptor instead.
 func (*Undone_Write) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *Undone_Write) GetIndex() uint64 {
@@ -5629,8 +6043,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xfb\n" +
-	"\n" +
+	"\x06change\"\xec\v\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -5664,7 +6077,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04undo\x18\x82\x01 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x04undo\x12;\n" +
 	"\vadd_standby\x18\xd8\x04 \x01(\v2\x17.keelson.log.v1.StandbyH\x00R\n" +
 	"addStandby\x12(\n" +
-	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x12\x12\n" +
+	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x121\n" +
+	"\x06revoke\x18\xea\x03 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x06revoke\x12\x1d\n" +
+	"\bfinalize\x18\xeb\x03 \x01(\x04H\x00R\bfinalize\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
@@ -5672,9 +6087,38 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05stamp\x18\xd2\x01 \x01(\x03R\x05stamp\x12\x15\n" +
 	"\x05below\x18\xe0\x03 \x03(\tR\x05below\x12\x17\n" +
 	"\x06window\x18\xe1\x03 \x01(\x03R\x06window\x125\n" +
-	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06recordB\b\n" +
+	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x1d\n" +
+	"\trevocable\x18\xec\x03 \x01(\bR\trevocableB\b\n" +
 	"\x06actionB\v\n" +
-	"\t_if_index\"<\n" +
+	"\t_if_index\"\xdd\x05\n" +
+	"\tRevocable\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x122\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.keelson.log.v1.Revocable.KindR\x04kind\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x12\x16\n" +
+	"\x06tables\x18\x05 \x03(\tR\x06tables\x12\x16\n" +
+	"\x06window\x18\x06 \x01(\x03R\x06window\x12\x10\n" +
+	"\x03due\x18\a \x01(\x03R\x03due\x12.\n" +
+	"\x06policy\x18\b \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x12\n" +
+	"\x04into\x18\t \x01(\tR\x04into\x12\x18\n" +
+	"\acleared\x18\n" +
+	" \x01(\bR\acleared\x12*\n" +
+	"\x05spans\x18\v \x03(\v2\x14.keelson.log.v1.SpanR\x05spans\x123\n" +
+	"\x06before\x18\f \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06before\x12:\n" +
+	"\bstanding\x18\r \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12&\n" +
+	"\fwritten_from\x18\x0e \x01(\x03H\x00R\vwrittenFrom\x88\x01\x01\x12@\n" +
+	"\tobstacles\x18\x0f \x03(\v2\".keelson.log.v1.Revocable.ObstacleR\tobstacles\x1a4\n" +
+	"\bObstacle\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\"r\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_DELETE\x10\x01\x12\r\n" +
+	"\tKIND_DROP\x10\x02\x12\x0f\n" +
+	"\vKIND_REOPEN\x10\x03\x12\x12\n" +
+	"\x0eKIND_RETENTION\x10\x04\x12\x0f\n" +
+	"\vKIND_ROLLUP\x10\x05B\x0f\n" +
+	"\r_written_from\"<\n" +
 	"\x04Span\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\"6\n" +
@@ -5691,7 +6135,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02at\x18\a \x01(\x03R\x02at\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12\x17\n" +
 	"\x04from\x18\t \x01(\x03H\x00R\x04from\x88\x01\x01B\a\n" +
-	"\x05_from\"\xde\x04\n" +
+	"\x05_from\"\xca\x05\n" +
 	"\tRowDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x19\n" +
@@ -5710,7 +6154,12 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04rows\x18\x0e \x01(\x04R\x04rows\x124\n" +
 	"\bstriping\x18\x0f \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
 	"\x06spared\x18\x10 \x03(\fR\x06spared\x12\x16\n" +
-	"\x06erases\x18\x11 \x01(\bR\x06erases\x1a/\n" +
+	"\x06erases\x18\x11 \x01(\bR\x06erases\x12\x1f\n" +
+	"\vfinal_index\x18\x12 \x01(\x04R\n" +
+	"finalIndex\x12\x19\n" +
+	"\bfinal_at\x18\x13 \x01(\x03R\afinalAt\x12\x18\n" +
+	"\ashields\x18\x14 \x01(\bR\ashields\x12\x14\n" +
+	"\x05after\x18\x15 \x01(\x04R\x05after\x1a/\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
@@ -5718,7 +6167,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\x9f\x04\n" +
+	"\x06_shard\"\xb7\x04\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -5735,14 +6184,15 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12\x15\n" +
 	"\x05below\x18\xd6\x03 \x03(\tR\x05below\x12\x17\n" +
 	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x125\n" +
-	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x1a\x88\x01\n" +
+	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x1a\xa0\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +
 	"\x04kept\x18\x03 \x01(\bR\x04kept\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"\xd2\x03\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06awaits\x18\a \x03(\x04R\x06awaits\"\xd2\x03\n" +
 	"\fDeleteRecord\x12\x14\n" +
 	"\x05named\x18\x01 \x01(\tR\x05named\x12\x10\n" +
 	"\x03raw\x18\x02 \x01(\tR\x03raw\x12\x19\n" +
@@ -5806,7 +6256,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"unanswered\x18\xfa\x01 \x03(\tR\n" +
 	"unanswered\x12\x17\n" +
 	"\x06sealed\x18\xfb\x01 \x01(\rR\x06sealed\x12\x1d\n" +
-	"\tunsettled\x18\xfc\x01 \x03(\tR\tunsettled\"\xde\t\n" +
+	"\tunsettled\x18\xfc\x01 \x03(\tR\tunsettled\"\xf7\t\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -5843,7 +6293,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05Input\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\x1a\xda\x01\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\x1a\xf3\x01\n" +
 	"\x06Output\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x19\n" +
@@ -5852,7 +6302,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04meta\x18\a \x01(\fR\x04meta\x124\n" +
-	"\bstriping\x18\b \x01(\v2\x18.keelson.log.v1.StripingR\bstripingB\n" +
+	"\bstriping\x18\b \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x17\n" +
+	"\acopy_of\x18\t \x01(\rR\x06copyOfB\n" +
 	"\n" +
 	"\b_foreign\"\xac\x01\n" +
 	"\n" +
@@ -5909,7 +6360,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xbf\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xfb\n" +
 	"\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
@@ -5944,14 +6395,17 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\xfa\x01 \x03(\x06R\n" +
 	"unanswered\x124\n" +
-	"\bstandbys\x18\xd8\x04 \x03(\v2\x17.keelson.log.v1.StandbyR\bstandbys\x1a/\n" +
+	"\bstandbys\x18\xd8\x04 \x03(\v2\x17.keelson.log.v1.StandbyR\bstandbys\x12:\n" +
+	"\n" +
+	"revocables\x18\xea\x03 \x03(\v2\x19.keelson.log.v1.RevocableR\n" +
+	"revocables\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xfc\a\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xe4\b\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -5977,7 +6431,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x11rewrote_originals\x18\xb8\x03 \x01(\bR\x10rewroteOriginals\x124\n" +
 	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\x12\x1a\n" +
 	"\bold_copy\x18\xd6\x03 \x01(\bR\aoldCopy\x12=\n" +
-	"\rtexts_unknown\x18\xdb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\ftextsUnknown\"\xd4\x01\n" +
+	"\rtexts_unknown\x18\xdb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\ftextsUnknown\x12\x17\n" +
+	"\x06guards\x18\xea\x03 \x03(\x04R\x06guards\x120\n" +
+	"\x06veiled\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\x06veiled\x12\x1b\n" +
+	"\breleased\x18\xec\x03 \x01(\x03R\breleased\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +
@@ -5993,7 +6450,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
-	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xfe\x04\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xb2\x05\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -6009,7 +6466,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\asurplus\x18\xe6\x01 \x03(\v2\x17.keelson.log.v1.StretchR\asurplus\x122\n" +
 	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\x129\n" +
 	"\n" +
-	"surplus_of\x18\xd4\x02 \x03(\v2\x19.keelson.log.v1.RowDeleteR\tsurplusOf\"\xb5\x01\n" +
+	"surplus_of\x18\xd4\x02 \x03(\v2\x19.keelson.log.v1.RowDeleteR\tsurplusOf\x122\n" +
+	"\athinned\x18\xea\x03 \x03(\v2\x17.keelson.log.v1.StretchR\athinned\"\xb5\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -6120,195 +6578,208 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_jobs_proto_rawDescData
 }
 
-var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),                // 0: keelson.log.v1.JobKind
-	(RowDelete_Cut)(0),          // 1: keelson.log.v1.RowDelete.Cut
-	(PendingUndo_Phase)(0),      // 2: keelson.log.v1.PendingUndo.Phase
-	(*JobsCommand)(nil),         // 3: keelson.log.v1.JobsCommand
-	(*Order)(nil),               // 4: keelson.log.v1.Order
-	(*Span)(nil),                // 5: keelson.log.v1.Span
-	(*Striping)(nil),            // 6: keelson.log.v1.Striping
-	(*Policy)(nil),              // 7: keelson.log.v1.Policy
-	(*RowDelete)(nil),           // 8: keelson.log.v1.RowDelete
-	(*Erasure)(nil),             // 9: keelson.log.v1.Erasure
-	(*DeleteRecord)(nil),        // 10: keelson.log.v1.DeleteRecord
-	(*Intent)(nil),              // 11: keelson.log.v1.Intent
-	(*Job)(nil),                 // 12: keelson.log.v1.Job
-	(*JobEnd)(nil),              // 13: keelson.log.v1.JobEnd
-	(*JobResult)(nil),           // 14: keelson.log.v1.JobResult
-	(*Checkpoint)(nil),          // 15: keelson.log.v1.Checkpoint
-	(*Setback)(nil),             // 16: keelson.log.v1.Setback
-	(*Run)(nil),                 // 17: keelson.log.v1.Run
-	(*LastIntent)(nil),          // 18: keelson.log.v1.LastIntent
-	(*Sweep)(nil),               // 19: keelson.log.v1.Sweep
-	(*JobsState)(nil),           // 20: keelson.log.v1.JobsState
-	(*TableChunk)(nil),          // 21: keelson.log.v1.TableChunk
-	(*TableRecord)(nil),         // 22: keelson.log.v1.TableRecord
-	(*TableSchema)(nil),         // 23: keelson.log.v1.TableSchema
-	(*StandingDelete)(nil),      // 24: keelson.log.v1.StandingDelete
-	(*Reservation)(nil),         // 25: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),        // 26: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),             // 27: keelson.log.v1.Stretch
-	(*TableState)(nil),          // 28: keelson.log.v1.TableState
-	(*UndoStep)(nil),            // 29: keelson.log.v1.UndoStep
-	(*PendingUndo)(nil),         // 30: keelson.log.v1.PendingUndo
-	(*Undone)(nil),              // 31: keelson.log.v1.Undone
-	(*JobsCommand_Copy)(nil),    // 32: keelson.log.v1.JobsCommand.Copy
-	(*JobsCommand_Note)(nil),    // 33: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),    // 34: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),    // 35: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),       // 36: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),        // 37: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil), // 38: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),   // 39: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),   // 40: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),      // 41: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),     // 42: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),    // 43: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),          // 44: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),     // 45: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),     // 46: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),     // 47: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),      // 48: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),     // 49: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),        // 50: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),        // 51: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),        // 52: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                // 53: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),         // 54: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),            // 55: keelson.log.v1.Priority
-	(*Standby)(nil),             // 56: keelson.log.v1.Standby
-	(*Collection)(nil),          // 57: keelson.log.v1.Collection
-	(*Requeued)(nil),            // 58: keelson.log.v1.Requeued
-	(*Adoptions)(nil),           // 59: keelson.log.v1.Adoptions
-	(*Revocation)(nil),          // 60: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),      // 61: keelson.log.v1.OriginalsCheck
+	(Revocable_Kind)(0),         // 1: keelson.log.v1.Revocable.Kind
+	(RowDelete_Cut)(0),          // 2: keelson.log.v1.RowDelete.Cut
+	(PendingUndo_Phase)(0),      // 3: keelson.log.v1.PendingUndo.Phase
+	(*JobsCommand)(nil),         // 4: keelson.log.v1.JobsCommand
+	(*Order)(nil),               // 5: keelson.log.v1.Order
+	(*Revocable)(nil),           // 6: keelson.log.v1.Revocable
+	(*Span)(nil),                // 7: keelson.log.v1.Span
+	(*Striping)(nil),            // 8: keelson.log.v1.Striping
+	(*Policy)(nil),              // 9: keelson.log.v1.Policy
+	(*RowDelete)(nil),           // 10: keelson.log.v1.RowDelete
+	(*Erasure)(nil),             // 11: keelson.log.v1.Erasure
+	(*DeleteRecord)(nil),        // 12: keelson.log.v1.DeleteRecord
+	(*Intent)(nil),              // 13: keelson.log.v1.Intent
+	(*Job)(nil),                 // 14: keelson.log.v1.Job
+	(*JobEnd)(nil),              // 15: keelson.log.v1.JobEnd
+	(*JobResult)(nil),           // 16: keelson.log.v1.JobResult
+	(*Checkpoint)(nil),          // 17: keelson.log.v1.Checkpoint
+	(*Setback)(nil),             // 18: keelson.log.v1.Setback
+	(*Run)(nil),                 // 19: keelson.log.v1.Run
+	(*LastIntent)(nil),          // 20: keelson.log.v1.LastIntent
+	(*Sweep)(nil),               // 21: keelson.log.v1.Sweep
+	(*JobsState)(nil),           // 22: keelson.log.v1.JobsState
+	(*TableChunk)(nil),          // 23: keelson.log.v1.TableChunk
+	(*TableRecord)(nil),         // 24: keelson.log.v1.TableRecord
+	(*TableSchema)(nil),         // 25: keelson.log.v1.TableSchema
+	(*StandingDelete)(nil),      // 26: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),         // 27: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),        // 28: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),             // 29: keelson.log.v1.Stretch
+	(*TableState)(nil),          // 30: keelson.log.v1.TableState
+	(*UndoStep)(nil),            // 31: keelson.log.v1.UndoStep
+	(*PendingUndo)(nil),         // 32: keelson.log.v1.PendingUndo
+	(*Undone)(nil),              // 33: keelson.log.v1.Undone
+	(*JobsCommand_Copy)(nil),    // 34: keelson.log.v1.JobsCommand.Copy
+	(*JobsCommand_Note)(nil),    // 35: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),    // 36: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),    // 37: keelson.log.v1.JobsCommand.Halt
+	(*Revocable_Obstacle)(nil),  // 38: keelson.log.v1.Revocable.Obstacle
+	(*RowDelete_Tag)(nil),       // 39: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),        // 40: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil), // 41: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),   // 42: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),   // 43: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),      // 44: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),     // 45: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),    // 46: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),          // 47: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),     // 48: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),     // 49: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),     // 50: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),      // 51: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),     // 52: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),        // 53: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),        // 54: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),        // 55: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                // 56: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),         // 57: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),            // 58: keelson.log.v1.Priority
+	(*Standby)(nil),             // 59: keelson.log.v1.Standby
+	(*Collection)(nil),          // 60: keelson.log.v1.Collection
+	(*Requeued)(nil),            // 61: keelson.log.v1.Requeued
+	(*Adoptions)(nil),           // 62: keelson.log.v1.Adoptions
+	(*Revocation)(nil),          // 63: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),      // 64: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
-	4,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
-	11,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
-	12,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
-	13,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	35,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	34,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	33,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
-	29,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
-	32,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
-	7,   // 9: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
+	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
+	13,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
+	14,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
+	15,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
+	37,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	36,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	35,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	31,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
+	34,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
+	9,   // 9: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,   // 10: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,   // 11: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 12: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	8,   // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	53,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	54,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
-	5,   // 16: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	42,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	55,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
-	5,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
-	5,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	31,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	56,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
-	10,  // 23: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
-	0,   // 24: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	36,  // 25: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,   // 26: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	6,   // 27: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	8,   // 28: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	37,  // 29: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10,  // 30: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	38,  // 31: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	12,  // 32: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 33: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	57,  // 34: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	6,   // 35: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	14,  // 36: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	42,  // 37: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	42,  // 38: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	43,  // 39: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	15,  // 40: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	42,  // 41: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	40,  // 42: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	41,  // 43: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	39,  // 44: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	12,  // 45: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 46: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	6,   // 47: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	44,  // 48: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	28,  // 49: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	12,  // 50: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	16,  // 51: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	18,  // 52: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	19,  // 53: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	45,  // 54: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	15,  // 55: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	53,  // 56: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	58,  // 57: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	9,   // 58: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 59: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	59,  // 60: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	30,  // 61: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	60,  // 62: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	56,  // 63: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
-	22,  // 64: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	7,   // 65: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	8,   // 66: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 67: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	26,  // 68: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	27,  // 69: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	27,  // 70: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	27,  // 71: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	25,  // 72: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	23,  // 73: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	27,  // 74: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	27,  // 75: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	5,   // 76: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	8,   // 77: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	27,  // 78: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	7,   // 79: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	27,  // 80: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 81: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	27,  // 82: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	27,  // 83: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	27,  // 84: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	27,  // 85: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	27,  // 86: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	27,  // 87: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	27,  // 88: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	8,   // 89: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	6,   // 90: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	7,   // 91: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	7,   // 92: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	8,   // 93: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	27,  // 94: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	27,  // 95: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	27,  // 96: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	47,  // 97: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	48,  // 98: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	49,  // 99: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	46,  // 100: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	2,   // 101: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	50,  // 102: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	52,  // 103: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	61,  // 104: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	13,  // 105: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,   // 106: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	6,   // 107: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	22,  // 108: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 109: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	24,  // 110: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	4,   // 111: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	51,  // 112: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	51,  // 113: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	51,  // 114: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	51,  // 115: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	5,   // 116: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	10,  // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	56,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	57,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	7,   // 16: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
+	45,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	58,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	7,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
+	7,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
+	33,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
+	59,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	33,  // 23: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
+	12,  // 24: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	1,   // 25: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
+	9,   // 26: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
+	7,   // 27: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
+	24,  // 28: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
+	26,  // 29: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
+	38,  // 30: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
+	0,   // 31: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	39,  // 32: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	2,   // 33: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	8,   // 34: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	10,  // 35: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	40,  // 36: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	12,  // 37: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	41,  // 38: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	14,  // 39: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 40: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	60,  // 41: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	8,   // 42: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	16,  // 43: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	45,  // 44: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	45,  // 45: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	46,  // 46: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	17,  // 47: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	45,  // 48: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	43,  // 49: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	44,  // 50: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	42,  // 51: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	14,  // 52: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 53: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	8,   // 54: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	47,  // 55: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	30,  // 56: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	14,  // 57: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	18,  // 58: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	20,  // 59: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	21,  // 60: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	48,  // 61: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	17,  // 62: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	56,  // 63: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	61,  // 64: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	11,  // 65: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	26,  // 66: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	62,  // 67: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	32,  // 68: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	63,  // 69: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	59,  // 70: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	6,   // 71: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
+	24,  // 72: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 73: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	10,  // 74: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	29,  // 75: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	28,  // 76: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	29,  // 77: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	29,  // 78: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	29,  // 79: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	27,  // 80: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	25,  // 81: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	29,  // 82: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	29,  // 83: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	29,  // 84: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 85: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	10,  // 86: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	29,  // 87: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 88: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	29,  // 89: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	29,  // 90: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	29,  // 91: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	29,  // 92: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	29,  // 93: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	29,  // 94: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	29,  // 95: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	29,  // 96: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	29,  // 97: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	10,  // 98: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	29,  // 99: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 100: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 101: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 102: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	10,  // 103: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	29,  // 104: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	29,  // 105: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 106: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	50,  // 107: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	51,  // 108: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	52,  // 109: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	49,  // 110: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 111: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	53,  // 112: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	55,  // 113: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	64,  // 114: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	15,  // 115: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 116: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 117: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	24,  // 118: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	11,  // 119: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	26,  // 120: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 121: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	54,  // 122: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	54,  // 123: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	54,  // 124: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	54,  // 125: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 126: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -6355,13 +6826,16 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Undo)(nil),
 		(*Order_AddStandby)(nil),
 		(*Order_RemoveStandby)(nil),
+		(*Order_Revoke)(nil),
+		(*Order_Finalize)(nil),
 	}
-	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[11].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[17].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[26].OneofWrappers = []any{
+	file_keelson_log_v1_jobs_proto_msgTypes[6].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[8].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[12].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[27].OneofWrappers = []any{
 		(*UndoStep_Begin)(nil),
 		(*UndoStep_Freeze_)(nil),
 		(*UndoStep_Stage_)(nil),
@@ -6376,8 +6850,8 @@ func file_keelson_log_v1_jobs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   50,
+			NumEnums:      4,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

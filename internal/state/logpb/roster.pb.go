@@ -605,6 +605,7 @@ type Settings struct {
 	Horizon        int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Grace          int64                  `protobuf:"varint,2,opt,name=grace,proto3" json:"grace,omitempty"`
 	ArchiveCommits bool                   `protobuf:"varint,3,opt,name=archive_commits,json=archiveCommits,proto3" json:"archive_commits,omitempty"`
+	UndoWindow     int64                  `protobuf:"varint,4,opt,name=undo_window,json=undoWindow,proto3" json:"undo_window,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -658,6 +659,13 @@ func (x *Settings) GetArchiveCommits() bool {
 		return x.ArchiveCommits
 	}
 	return false
+}
+
+func (x *Settings) GetUndoWindow() int64 {
+	if x != nil {
+		return x.UndoWindow
+	}
+	return 0
 }
 
 // Swap enters a joint configuration. Either id may be zero.
@@ -1048,11 +1056,13 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x12\n" +
-	"\x04what\x18\x05 \x01(\tR\x04what\"c\n" +
+	"\x04what\x18\x05 \x01(\tR\x04what\"\x84\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\x02 \x01(\x03R\x05grace\x12'\n" +
-	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\"8\n" +
+	"\x0farchive_commits\x18\x03 \x01(\bR\x0earchiveCommits\x12\x1f\n" +
+	"\vundo_window\x18\x04 \x01(\x03R\n" +
+	"undoWindow\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +

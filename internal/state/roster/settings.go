@@ -16,6 +16,8 @@ type Settings struct {
 	Grace time.Duration
 	// ArchiveCommits makes every commit wait for the archive. It holds if any voter has it, from level 5.
 	ArchiveCommits bool
+	// UndoWindow is how long an order can be undone, from level 7. With zero, each is final at once.
+	UndoWindow time.Duration
 }
 
 // The settings that stand in for zero.
@@ -23,6 +25,9 @@ const (
 	DefaultHorizon = 15 * time.Minute
 	DefaultGrace   = 15 * time.Minute
 )
+
+// DefaultUndoWindow lets a mistake on a Friday be undone on the Monday.
+const DefaultUndoWindow = 72 * time.Hour
 
 // WithDefaults fills in what is zero.
 func (s Settings) WithDefaults() Settings {
@@ -32,7 +37,10 @@ func (s Settings) WithDefaults() Settings {
 
 // Longest returns the longer of each setting.
 func (s Settings) Longest(other Settings) Settings {
-	return Settings{Horizon: max(s.Horizon, other.Horizon), Grace: max(s.Grace, other.Grace), ArchiveCommits: s.ArchiveCommits || other.ArchiveCommits}
+	return Settings{
+		Horizon: max(s.Horizon, other.Horizon), Grace: max(s.Grace, other.Grace),
+		ArchiveCommits: s.ArchiveCommits || other.ArchiveCommits, UndoWindow: max(s.UndoWindow, other.UndoWindow),
+	}
 }
 
 // Proto returns the stored form, which is nil for no settings.
@@ -40,10 +48,13 @@ func (s Settings) Proto() *logpb.Settings {
 	if s == (Settings{}) {
 		return nil
 	}
-	return &logpb.Settings{Horizon: int64(s.Horizon), Grace: int64(s.Grace), ArchiveCommits: s.ArchiveCommits}
+	return &logpb.Settings{Horizon: int64(s.Horizon), Grace: int64(s.Grace), ArchiveCommits: s.ArchiveCommits, UndoWindow: int64(s.UndoWindow)}
 }
 
 // SettingsFromProto undoes Proto. What is negative becomes zero.
 func SettingsFromProto(p *logpb.Settings) Settings {
-	return Settings{}.Longest(Settings{Horizon: time.Duration(p.GetHorizon()), Grace: time.Duration(p.GetGrace()), ArchiveCommits: p.GetArchiveCommits()})
+	return Settings{}.Longest(Settings{
+		Horizon: time.Duration(p.GetHorizon()), Grace: time.Duration(p.GetGrace()),
+		ArchiveCommits: p.GetArchiveCommits(), UndoWindow: time.Duration(p.GetUndoWindow()),
+	})
 }

@@ -75,8 +75,6 @@ type Report struct {
 	EpochInDoubt bool
 	// Full is set while the catalog fills its memory. Only the other writers are told.
 	Full bool
-	// CannotUndo is set while the reads or listings that an undo needs keep failing. Only the other writers are told.
-	CannotUndo bool
 }
 
 // Faults is what fails on a writer that may be healthy by every strain.

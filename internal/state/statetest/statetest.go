@@ -35,6 +35,8 @@ type Log struct {
 	Term  uint64
 	// Now is the wall clock. Each new id moves it on a little.
 	Now time.Time
+	// UndoWindow is that of its ticks. It concerns only the orders that ask for one.
+	UndoWindow time.Duration
 	// Observe, if set, sees each entry once it has been applied.
 	Observe func(state.Entry)
 
@@ -74,7 +76,12 @@ func (l *Log) Pass(d time.Duration) {
 		l.Apply(Tick(level.Three, l.Now.Add(1), 0))
 	}
 	l.Now = l.Now.Add(d)
-	l.Apply(Tick(l.State.Level(), l.Now, d))
+	tick := state.Tick{Wall: l.Now, Vouched: l.Now, Elapsed: d}
+	if l.State.Level() >= level.Seven {
+		tick.ArchivedThrough = new(l.State.Position().Index)
+	}
+	tick.Settings.UndoWindow = l.UndoWindow
+	l.Apply(EncodeTick(l.State.Level(), tick))
 }
 
 // Tick returns a tick with the default settings, in which all clocks agree.
@@ -84,6 +91,9 @@ func Tick(at level.Level, now time.Time, elapsed time.Duration) []byte {
 
 // EncodeTick returns a tick as the release of a level wrote it.
 func EncodeTick(at level.Level, t state.Tick) []byte {
+	if at >= level.Seven && t.ArchivedThrough == nil {
+		t.ArchivedThrough = new(uint64)
+	}
 	if at >= level.Three {
 		return t.Encode(at)
 	}

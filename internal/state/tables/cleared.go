@@ -36,11 +36,16 @@ func (v *View) yieldsToNewTable(r *Tier, window model.Span) bool {
 	return r.Cleared && (v.Table(r.Source).dropped || r.windows.Dropped().Overlaps(window))
 }
 
-// DueSpans is ExpirableSpans, without the first part of a window that a cleared rollup has made and would make again.
-// Below level 6 only the leader asks, and a late point may pass its job. So there no such window expires in part.
+// DueSpans yields, in order, the spans whose rows retention may destroy now.
 func (v *View) DueSpans(t *Table, files jobs.Lister, now int64) iter.Seq[model.Span] {
+	return v.dueSpans(t, files, now, v.spared(t, now))
+}
+
+// dueSpans is expirableSpans, without the first part of a window that a cleared rollup has made and would make again.
+// Below level 6 only the leader asks, and a late point may pass its job. So there no such window expires in part.
+func (v *View) dueSpans(t *Table, files jobs.Lister, now int64, spared spans.Timeline) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
-		for span := range v.ExpirableSpans(t, now) {
+		for span := range v.expirableSpans(t, now, spared) {
 			span = v.shortOfRevisions(t, span, files)
 			if span.Min <= span.Max && !yield(span) {
 				return

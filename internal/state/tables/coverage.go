@@ -29,7 +29,11 @@ func (v *View) Lineage(table string) model.Lineage {
 
 // Coverage is as in model.State. Unlike WholeUntil it goes on past a window that is not whole, so that one late point
 // sends a query to the raw rows of only that window.
-func (v *View) Coverage(table string, span model.Span, wall int64) (coverage model.Coverage) {
+func (v *View) Coverage(table string, span model.Span, wall int64) model.Coverage {
+	return v.veilCoverage(v.Table(table), span, v.coverage(table, span, wall))
+}
+
+func (v *View) coverage(table string, span model.Span, wall int64) (coverage model.Coverage) {
 	t := v.Table(table)
 	r := t.Rollup
 	coverage.Expired = slices.Collect(t.expired.Spans(span))

@@ -102,7 +102,7 @@ func (v *View) planDelete(table string, d *logpb.RowDelete, files jobs.Lister) (
 			record.Rollups = append(record.Rollups, erasures.RollupOf(reach.Table, reach.Kept, reach.blind))
 		}
 	}
-	return p.reaches, record, v.checkRoomToErase(p.reaches)
+	return p.reaches, record, nil
 }
 
 // rollupToDeleteFrom returns nil if a delete on a table takes raw rows.
@@ -192,7 +192,7 @@ func (v *View) Waits(r *Tier, span model.Span) bool {
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
 func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 	for below := range p.chain(r.Into) {
-		if held, found := p.shows(p.files, below.Source, r.align(span)); found {
+		if held, found := p.showsUndropped(p.files, below.Source, r.align(span)); found {
 			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which still has rows at %s; delete from %q, which reaches every rollup above it",
 				r.Into, below.Source, spans.FormatTime(held.Min), p.Root(r.Into))
 		}
@@ -316,15 +316,18 @@ func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
 		"\"widen\" takes the matching series from all of that window, and \"keep\" leaves it as it is", spans.Format(stuck), r.Into, why, time.Duration(r.Window))
 }
 
-func (v *View) checkRoomToErase(reaches []Reach) error {
+func (v *View) checkRoomToErase(reaches []Reach, revocable bool) error {
 	if v.unlimited {
 		return nil
 	}
-	if len(v.erasures) >= MaxErasures {
+	if revocable {
+		return v.checkRoomToHide(reaches)
+	}
+	if len(v.erasures) >= MaxErasures && v.finalErasures() >= MaxErasures {
 		return model.Refuse(model.Overloaded, "%d deletes have not finished, which is the limit", MaxErasures)
 	}
 	for _, reach := range reaches {
-		if reach.Hidden != nil && len(v.Table(reach.Table).Deletes) >= MaxDeletes {
+		if reach.Hidden != nil && v.Table(reach.Table).finalDeletes() >= MaxDeletes {
 			return model.Refuse(model.Overloaded, "table %q has %d pending deletes, which is the limit", reach.Table, MaxDeletes)
 		}
 	}
@@ -334,7 +337,9 @@ func (v *View) checkRoomToErase(reaches []Reach) error {
 // newErasure gives a delete its index.
 func (s *State) newErasure(table string, d *logpb.RowDelete, record *logpb.DeleteRecord, env jobs.Env) *logpb.Erasure {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
-	return &logpb.Erasure{Table: table, Delete: proto.CloneOf(d), Record: record, RowsUntil: s.rowsUntil(table, spans.Of(d), env)}
+	erasure := &logpb.Erasure{Table: table, Delete: proto.CloneOf(d), Record: record, RowsUntil: s.rowsUntil(table, spans.Of(d), env)}
+	stamp(erasure.Delete, env)
+	return erasure
 }
 
 // erase carries out a plan in one entry.

@@ -25,7 +25,7 @@ func (s *State) Admit(add, remove []model.File, env jobs.Env) error {
 		return err
 	}
 	for name, files := range byTable(remove) {
-		err := cmp.Or(s.Table(name).checkNamed(files), s.checkNotUndone(s.Table(name), files))
+		err := cmp.Or(s.Table(name).checkNoneRevocable(files), s.Table(name).checkNamed(files), s.checkNotUndone(s.Table(name), files))
 		if err == nil && len(add) > 0 {
 			err = s.Table(name).checkExpiredNamed(files)
 		}
@@ -183,6 +183,8 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		s.noteTouched(remove)
 	}
 	s.noteOvertaken(add)
+	s.noteWrites(add, env)
+	s.noteWrites(remove, env)
 	for name, files := range byTable(add) {
 		if env.TakenBack {
 			s.awaitTakeBack(s.Root(name))

@@ -64,6 +64,7 @@ func (s *State) lose(lost []model.File, env jobs.Env) {
 	spans, roots := map[string]spans.Timeline{}, map[string]bool{}
 	for i := range lost {
 		if name := lost[i].Table; !s.Table(name).HidesAll(&lost[i]) {
+			s.obstructMarks(name, lost[i].Span, "the loss of a file", env)
 			if !s.trusting && s.Table(name).Rollup == nil {
 				s.markGone(name, lost[i].Span)
 			}

@@ -102,7 +102,7 @@ func (s *State) finishErasures(table string, env jobs.Env) {
 		return
 	}
 	s.erasures = cow.Without(s.erasures, func(erasure *logpb.Erasure) bool {
-		if garbage.PartOf(erasure, table) < 0 || s.WaitsFor(erasure) != "" {
+		if IsRevocable(erasure.Delete) || garbage.PartOf(erasure, table) < 0 || s.WaitsFor(erasure) != "" {
 			return false
 		}
 		s.garbage.FinishErasure(erasure, env)
@@ -121,6 +121,9 @@ func reachOf(erasure *logpb.Erasure) model.Span {
 // WaitsFor names a table in which an open erasure has work left: a pending delete, a window to make again,
 // the old rows of such a window in a file that it shares with others, an older job that may copy them, or an undo whose hidden files may hold them.
 func (v *View) WaitsFor(erasure *logpb.Erasure) string {
+	if IsRevocable(erasure.Delete) {
+		return cmp.Or(v.Owing(erasure), erasure.Table)
+	}
 	remade := slices.ContainsFunc(erasure.Parts, (*logpb.Erasure_Part).GetRemade)
 	for _, part := range erasure.Parts {
 		t, span := v.Table(part.Table), reachOf(erasure)
@@ -129,7 +132,7 @@ func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 				return part.Table
 			}
 		}
-		if v.MayCopy(part.Table, span, erasure.Delete.Index) || v.inUndo(part.Table) {
+		if v.MayCopy(part.Table, span, FinalIndex(erasure.Delete)) || v.inUndo(part.Table) || slices.ContainsFunc(part.Awaits, t.isPending) {
 			return part.Table
 		}
 		for _, d := range t.deletesAfter(erasure.Delete.Index - 1) {
@@ -144,6 +147,27 @@ func (v *View) WaitsFor(erasure *logpb.Erasure) string {
 	return ""
 }
 
+// Owing names a rollup whose answers may still count the rows of an open erasure, since it has windows to make again.
+func (v *View) Owing(erasure *logpb.Erasure) string {
+	if !slices.ContainsFunc(erasure.Parts, (*logpb.Erasure_Part).GetRemade) {
+		return ""
+	}
+	for _, part := range erasure.Parts {
+		if r := v.Table(part.Table).Rollup; r != nil && r.windows.Owes(r.align(reachOf(erasure))) {
+			return part.Table
+		}
+	}
+	return ""
+}
+
+// Shielding returns the index of a revocable order whose hidden rows of a table keep a final erasure open, or zero.
+func (v *View) Shielding(erasure *logpb.Erasure, table string) uint64 {
+	if shields := v.Table(table).shields(reachOf(erasure)); len(shields) > 0 && !IsRevocable(erasure.Delete) {
+		return shields[0].Index
+	}
+	return 0
+}
+
 // WaitsForClaim reports whether a merge may copy rows that an open erasure is to remove.
 func (v *View) WaitsForClaim(erasure *logpb.Erasure, claim *logpb.Job) bool {
 	span := reachOf(erasure)
@@ -151,5 +175,5 @@ func (v *View) WaitsForClaim(erasure *logpb.Erasure, claim *logpb.Job) bool {
 		span = rollup.align(span)
 	}
 	inTable := func(part *logpb.Erasure_Part) bool { return part.Table == claim.Table }
-	return claim.Index < erasure.Delete.Index && spans.Of(claim).Overlaps(span) && slices.ContainsFunc(erasure.Parts, inTable)
+	return claim.Index < FinalIndex(erasure.Delete) && spans.Of(claim).Overlaps(span) && slices.ContainsFunc(erasure.Parts, inTable)
 }

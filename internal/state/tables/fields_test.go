@@ -101,7 +101,10 @@ func TestEveryFieldOfATableSurvivesEachWayThatItTravels(t *testing.T) {
 		"a switch": func(from *State) (*State, error) {
 			s, env := New(level.Newest), jobs.Env{Level: level.Newest}
 			s.undo, env.At.Index = &logpb.PendingUndo{Tables: filledTables, Frozen: 1}, from.Table("hours").Switched
-			to := from.SwitchTo(filledTables, 1)
+			to := &logpb.UndoStep_Switch{First: 1, Mixed: from.mixed, Standing: from.standing, Erasures: from.erasures}
+			for _, name := range filledTables {
+				to.Tables = append(to.Tables, from.Table(name).proto())
+			}
 			to.Order = &logpb.Order{Action: &logpb.Order_Undo{Undo: &logpb.Undone{}}}
 			return s, s.Switch(to, 0, env)
 		},
@@ -130,12 +133,12 @@ func recordsOf(s *State) proto.Message {
 func TestEachRecordBesideTheTablesIsSwitchedOrIsKnownToStay(t *testing.T) {
 	const (
 		switched = "tables erasures mixed standing"
-		// No order that can be undone changes these, but for unmerged, which the leader notes again.
-		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil textsUnknownUntil restoring unlimited unmerged undo lastSwitch"
+		// No order that level 6 can undo changes these, but for unmerged, which the leader notes again.
+		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil textsUnknownUntil restoring unlimited unmerged undo lastSwitch revocables"
 	)
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[View]()) {
 		if len(field.Index) == 1 && !slices.Contains(strings.Fields(switched+" "+staying), field.Name) {
-			t.Errorf("if View.%s says anything of a table, SwitchTo and Switch must carry it, and filled must set it", field.Name)
+			t.Errorf("if View.%s says anything of a table, Switch must carry it, and filled must set it", field.Name)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func HiddenFromProto(p *logpb.Hidden) Hidden {
 
 func deleteProto(d *model.Delete) *logpb.RowDelete {
 	p := &logpb.RowDelete{Id: d.ID[:], Index: d.Index, MinTime: d.Span.Min, MaxTime: d.Span.Max, Shard: d.Shard, Striping: spans.StripingProto(d.Striping)}
+	if d.Revocable {
+		p.FinalIndex = notFinal
+	}
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
 		p.Tags = append(p.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name]})
 	}

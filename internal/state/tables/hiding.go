@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -30,6 +31,7 @@ type PendingDelete struct {
 func pendingDelete(record *logpb.RowDelete) PendingDelete {
 	d := PendingDelete{model.Delete{Index: record.Index, Span: spans.Of(record), Shard: record.Shard, Striping: spans.StripingOf(record)}, record}
 	copy(d.ID[:], record.Id)
+	d.Revocable = record.FinalIndex == notFinal
 	if len(record.Tags) > 0 {
 		d.Tags = make(map[string]string, len(record.Tags))
 		for _, tag := range record.Tags {
@@ -48,9 +50,13 @@ func Preview(record *logpb.RowDelete) PendingDelete {
 
 // Touches reports whether the delete may hide rows of a file of its table.
 func (d *PendingDelete) Touches(f *model.File) bool {
-	return f.Seen() < d.Index && d.Span.Overlaps(f.Span) && (d.Record.Shard == nil || *d.Record.Shard == f.Shard) &&
-		f.Striping.Admits(d.Tags) && f.Striping.Overlaps(d.Striping) &&
+	return f.Seen() < d.Index && d.mayMatch(f) && f.Seen() >= d.Record.After && f.Cleaned < cmp.Or(d.Record.FinalIndex, d.Index) &&
 		!slices.ContainsFunc(d.Record.Spared, func(id []byte) bool { return string(id) == string(f.ID[:]) })
+}
+
+// mayMatch is Touches, whenever the file was written.
+func (d *PendingDelete) mayMatch(f *model.File) bool {
+	return d.Span.Overlaps(f.Span) && (d.Record.Shard == nil || *d.Record.Shard == f.Shard) && f.Striping.Admits(d.Tags) && f.Striping.Overlaps(d.Striping)
 }
 
 // Covers reports whether the delete hides every row of a file of its table.
@@ -88,7 +94,7 @@ func (h *hiding) MayHide(f *model.File) bool {
 // expiredOf returns the parts of a file that have expired since it was made.
 func (h *hiding) expiredOf(f *model.File) (parts []model.Span) {
 	for s := range h.expired.Within(f.Span) {
-		if s.Index > f.Seen() {
+		if s.Index > max(f.Seen(), f.Cleaned) {
 			parts = append(parts, spans.Clip(s.Span, f.Span))
 		}
 	}
@@ -110,9 +116,9 @@ func (h *hiding) HiddenSpan() (model.Span, bool) {
 // HidesAll reports whether a file of the table can be dropped unread.
 func (h *hiding) HidesAll(f *model.File) bool { return h.hides(f, f.Span) }
 
-// hides reports whether one delete or one expiry hides all that a file holds within a part of it.
+// hides reports whether one final delete or one expiry hides all that a file holds within a part of it.
 func (h *hiding) hides(f *model.File, part model.Span) bool {
-	if s, found := h.expired.First(part); found && s.Index > f.Seen() && s.Covers(part) {
+	if s, found := h.expired.First(part); found && s.Index > max(f.Seen(), f.Cleaned) && s.Covers(part) {
 		return true
 	}
 	return h.covering(f, part) != nil
@@ -121,7 +127,7 @@ func (h *hiding) hides(f *model.File, part model.Span) bool {
 func (h *hiding) covering(f *model.File, part model.Span) *PendingDelete {
 	deletes := h.deletesAfter(f.Seen())
 	for i := range deletes {
-		if deletes[i].covers(f, part) {
+		if !deletes[i].Revocable && deletes[i].covers(f, part) {
 			return &deletes[i]
 		}
 	}
@@ -232,7 +238,8 @@ func (s *State) Hidden() (hidden []Hidden) {
 		if f := one.Output; f != nil && told > maxToldBytes {
 			one = Hidden{Table: one.Table, Untold: true}
 		} else if f != nil {
-			if s.Table(f.Table).Annotate(f); len(f.PendingDeletes)+len(f.Expired) == 0 {
+			s.Table(f.Table).Annotate(f)
+			if s.Table(f.Table).Veil(f); len(f.PendingDeletes)+len(f.Expired) == 0 {
 				continue
 			}
 			told += one.Bytes()
@@ -258,9 +265,16 @@ func (s *State) noteExpiry(table string, span model.Span) {
 	s.hidden = append(s.hidden, Hidden{Table: table, Span: span})
 }
 
+// stamp gives a delete the index of its entry.
+func stamp(d *logpb.RowDelete, env jobs.Env) {
+	if d.Index, d.At = env.At.Index, env.Clock.Wall; env.Revocable {
+		d.FinalIndex = notFinal
+	}
+}
+
 // hide makes a delete pending in one table.
 func (s *State) hide(table string, d *logpb.RowDelete, env jobs.Env) {
-	d.Index, d.At = env.At.Index, env.Clock.Wall
+	stamp(d, env)
 	t := s.edit(table)
 	t.Deletes = append(slices.Clip(t.Deletes), pendingDelete(d))
 	s.noteDelete(table, &t.Deletes[len(t.Deletes)-1])

@@ -157,7 +157,7 @@ func (s level2) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err != nil {
 		return err
 	}
-	remove, more := earlierRollups(env.Catalog, into, span, model.Striping{})
+	remove, more := earlierRollups(env.Catalog, into, span, model.Striping{}, nil)
 	if more {
 		hide := &logpb.RowDelete{Id: job.Id, MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Revision: true}
 		if err := s.addDelete(into, hide, env); err != nil {

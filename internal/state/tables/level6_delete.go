@@ -25,7 +25,7 @@ func (v *View) planUnrecorded(table string, d *logpb.RowDelete, files jobs.Liste
 	if err != nil {
 		return nil, err
 	}
-	return p.reaches, v.checkRoomToErase(p.reaches)
+	return p.reaches, v.checkRoomToErase(p.reaches, false)
 }
 
 // eraseUnrecorded carries out what planUnrecorded has returned.

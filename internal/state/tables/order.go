@@ -21,10 +21,12 @@ func ValidateOrder(order *logpb.Order) error {
 	case nil:
 		return errUnknownOrder
 	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack,
-		*logpb.Order_Transferred, *logpb.Order_Removes, *logpb.Order_RemoveStandby:
+		*logpb.Order_Transferred, *logpb.Order_Removes, *logpb.Order_RemoveStandby, *logpb.Order_Finalize:
 		return nil
 	case *logpb.Order_AddStandby:
 		return garbage.ValidateStandby(action.AddStandby)
+	case *logpb.Order_Revoke:
+		return validateUndo(action.Revoke)
 	case *logpb.Order_Hold:
 		return garbage.ValidateHold(action.Hold)
 	case *logpb.Order_SweptPrefix:
@@ -76,6 +78,10 @@ func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
 		err = s.garbage.AddStandby(action.AddStandby, env)
 	case *logpb.Order_RemoveStandby:
 		err = s.garbage.RemoveStandby(action.RemoveStandby)
+	case *logpb.Order_Revoke:
+		err = s.revoke(order, env)
+	case *logpb.Order_Finalize:
+		err = s.finalizeEarly(order, env)
 	case *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_Transferred, *logpb.Order_Removes:
 	default:
 		return s.rules().obey(order, env)
@@ -94,12 +100,16 @@ type plan struct {
 }
 
 func (s *State) obey(order *logpb.Order, env jobs.Env) error {
+	order.Revocable = order.Revocable && env.UndoWindow > 0
 	plan, err := s.plan(order, env.Catalog, env.Clock)
-	if err == nil && plan.apply != nil {
-		plan.apply(s, env)
-		s.jobs.RecordOrder(order, env)
+	if err != nil || plan.apply == nil {
+		return err
 	}
-	return err
+	if order.Revocable && len(s.revocables) >= MaxRevocables && !s.unlimited {
+		return model.Refuse(model.Overloaded, "%d orders can still be undone, which is the limit: make this one final with --erase", MaxRevocables)
+	}
+	s.carryOut(order, plan, env)
+	return nil
 }
 
 // Check returns the refusal that the log would give an order about a table, or else what a delete, a
@@ -170,6 +180,9 @@ func (v *View) planErasure(order *logpb.Order, files jobs.Lister) (plan, error) 
 		return plan{reaches, func(s *State, env jobs.Env) { s.eraseUnrecorded(d, reaches, env) }}, err
 	}
 	reaches, record, err := v.planDelete(order.Table, d, files)
+	if err == nil {
+		err = v.checkRoomToErase(reaches, order.Revocable)
+	}
 	return plan{reaches, func(s *State, env jobs.Env) {
 		order.Record = record
 		s.erase(s.newErasure(order.Table, d, record, env), reaches, env)

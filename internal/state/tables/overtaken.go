@@ -2,7 +2,6 @@ package tables
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -49,34 +48,6 @@ func (v *View) Backdate(add []model.File, asOf uint64) error {
 		}
 	}
 	return nil
-}
-
-// BackdateAnyway is Backdate for a redo, which can make a finished delete pending again. It leaves out the files that a
-// delete takes whole. No entry of a log runs it.
-func (s *State) BackdateAnyway(add []model.File, asOf uint64) (left []model.File, err error) {
-	for _, file := range add {
-		file.AsOf = asOf
-		left = append(left, file)
-	}
-	for _, erasure := range slices.Collect(s.erasuresAfter(asOf)) {
-		if erasure == nil {
-			return nil, fmt.Errorf("the deletes since index %d are no longer all known", asOf)
-		}
-		d := pendingDelete(erasure.Delete)
-		left = slices.DeleteFunc(left, func(f model.File) bool { return f.Table == erasure.Table && d.Covers(&f) })
-		if slices.ContainsFunc(left, func(f model.File) bool { return f.Table == erasure.Table && d.Touches(&f) }) {
-			s.makePending(erasure)
-		}
-	}
-	return left, nil
-}
-
-// makePending puts a user's delete back among those of its table, if it has left them.
-func (s *State) makePending(erasure *logpb.Erasure) {
-	s.insertPending(erasure.Table, erasure.Delete)
-	if erasure.Finished != 0 {
-		s.reopenErasures(unfinished(erasure))
-	}
 }
 
 // insertPending is hide for a delete that has its index already, and may be pending.
@@ -146,8 +117,13 @@ func (v *View) DeletesAreAmong(index uint64, has func(id model.ID) bool) bool {
 // erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.
 func (v *View) erasuresAfter(index uint64) iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {
-		for erasure := range v.Erasures() {
-			if erasure.Finished != 0 && erasure.Finished <= index {
+		for i := len(v.erasures) - 1; i >= 0 && v.erasures[i].Delete.GetIndex() > index; i-- {
+			if !yield(v.erasures[i]) {
+				return
+			}
+		}
+		for erasure := range v.Erased() {
+			if erasure.Finished <= index {
 				return
 			}
 			if erasure.Delete.GetIndex() > index && !yield(erasure) {

@@ -84,7 +84,7 @@ func (v *View) planSet(order *logpb.Order, policy *logpb.Policy, files jobs.List
 		}
 		return plan{apply: func(s *State, env jobs.Env) {
 			stamp(s, env)
-			s.edit(table).Retention = policy
+			s.setRetention(table, policy, env)
 		}}, v.checkRoom(table)
 	}
 	if r := v.Table(policy.Into).Rollup; continues(r, table, policy) {
@@ -110,7 +110,7 @@ func (v *View) checkTarget(table string, policy *logpb.Policy, files jobs.Lister
 		return err
 	}
 	into, old := policy.Into, v.Table(policy.Into).Rollup
-	_, held := v.shows(files, into, model.AllTime())
+	_, held := v.showsUndropped(files, into, model.AllTime())
 	for above := range v.above(into) {
 		if !held {
 			_, held = v.shows(files, above.Into, model.AllTime())
@@ -201,7 +201,7 @@ func (v *View) planChange(order *logpb.Order, kind jobs.Kind, change func(*logpb
 		s.jobs.ForgetPolicy(kind, table, old.Into)
 		switch changed := change(old); {
 		case kind == jobs.Retention:
-			s.edit(table).Retention = changed
+			s.setRetention(table, changed, env)
 			s.tidy(table, env)
 		case changed != nil:
 			s.edit(old.Into).Rollup.Policy = changed

@@ -61,7 +61,9 @@ func (s *State) reopen(r *Tier, span model.Span, env jobs.Env) {
 			}
 		}
 	}
-	span = r.align(span)
+	if span = r.align(span); env.Revocable {
+		s.shield(r, span, env)
+	}
 	r.windows.Reopened(span)
 	s.grant(r, span)
 	s.markData(r, span, env)
@@ -103,6 +105,7 @@ func (v *View) planDrop(order *logpb.Order) (plan, error) {
 		for r := range s.RollupsOf(table) {
 			s.markDropped(r, env.Catalog)
 		}
+		reaches[0].Hidden.Shields = env.Revocable
 		if order.Record != nil {
 			order.Record = &logpb.DeleteRecord{Named: table, Raw: table, MinTime: all.Min, MaxTime: all.Max, Drop: true}
 		}
@@ -114,12 +117,12 @@ func (v *View) planDrop(order *logpb.Order) (plan, error) {
 		s.jobs.ForgetPolicy(jobs.Retention, table, "")
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.ForeignSince, t.announced = nil, "", "", false, 0, nil
-		t.rewroteOriginals, t.removals = false, nil
+		t.rewroteOriginals, t.removals, t.veiled = false, nil, spans.Timeline{}
 		s.setSchema(table, nil)
 		s.forgetUnmerged(table)
 		t.dropped = !s.trusting
 		t.forgetDrop()
-	}}, v.checkRoomToErase(reaches)
+	}}, v.checkRoomToErase(reaches, order.Revocable)
 }
 
 // forgetDrop lets a dropped table begin afresh, once no rollup is left that would have counted its old rows.

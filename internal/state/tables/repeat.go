@@ -84,7 +84,8 @@ type Repeated struct {
 
 // RepeatDelete takes the points that the record of an order names, from the raw table and all of its rollups. The order is
 // remembered even if that is refused, since a copy or an adoption must still leave those points out.
-func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (Repeated, error) {
+func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (repeated Repeated, err error) {
+	order.Revocable = order.Revocable && env.UndoWindow > 0
 	record, d, table := order.Record, proto.CloneOf(order.GetDelete()), order.Table
 	points := spans.Of(record)
 	if points.Min <= points.Max {
@@ -92,7 +93,6 @@ func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (Repeated, error)
 	}
 	erasure := s.newErasure(table, d, record, env)
 	p := deletePlan{View: &s.View, files: env.Catalog, delete: d, repeated: erasure}
-	var err error
 	switch r := s.rollupToDeleteFrom(table, d); {
 	case points.Min > points.Max:
 	case r == nil:
@@ -103,15 +103,17 @@ func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (Repeated, error)
 	if len(p.reaches) == 0 {
 		p.reaches = []Reach{{Table: table, below: true}}
 	}
-	for _, reach := range p.reaches {
-		for _, window := range reach.pinned {
-			s.freeze(s.Table(reach.Table).Rollup, window, env)
+	s.carryOut(order, plan{p.reaches, func(s *State, env jobs.Env) {
+		for _, reach := range p.reaches {
+			for _, window := range reach.pinned {
+				s.freeze(s.Table(reach.Table).Rollup, window, env)
+			}
 		}
-	}
-	repeated := s.noteUnasked(d, p.reaches)
-	s.erase(erasure, p.reaches, env)
-	s.markKeptOutside(erasure)
-	s.jobs.RecordOrder(order, env)
+		repeated = s.noteUnasked(d, p.reaches)
+		stamp(erasure.Delete, env)
+		s.erase(erasure, p.reaches, env)
+		s.markKeptOutside(erasure)
+	}}, env)
 	return repeated, err
 }
 
@@ -233,9 +235,15 @@ func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env jobs.Env
 
 // hideAgain takes a delete's series from some more windows of a rollup.
 func (s *State) hideAgain(r *Tier, id []byte, windows model.Span, tags []*logpb.RowDelete_Tag, env jobs.Env) {
-	// Swaps, folds and clients tell pending deletes apart by id, so each gets its own. It keeps the order's time.
-	own := sha256.Sum256(fmt.Appendf(nil, "%x %d %d %d %d", id, env.At.Index, windows.Min, windows.Max, len(s.Table(r.Into).Deletes)))
+	id = s.Table(r.Into).ownID(id, windows, env)
+	s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: windows.Min, MaxTime: windows.Max, Tags: tags, Revision: true, Erases: true}, env)
+}
+
+// ownID derives the id of a delete that is about to be pending over a span. Swaps, folds and clients tell those apart by
+// id, so each gets its own. It keeps the time of the id that it is given.
+func (t *Table) ownID(id []byte, span model.Span, env jobs.Env) []byte {
+	own := sha256.Sum256(fmt.Appendf(nil, "%x %d %d %d %d", id, env.At.Index, span.Min, span.Max, len(t.Deletes)))
 	id = slices.Clone(id)
 	copy(id[len(id)-8:], own[:])
-	s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: windows.Min, MaxTime: windows.Max, Tags: tags, Revision: true, Erases: true}, env)
+	return id
 }

@@ -72,13 +72,13 @@ func (v *View) holders(t *Table) []*Tier {
 	return slices.AppendSeq(above, v.feeders(t.Name))
 }
 
-// ExpirableSpans yields, in order, the spans that retention may take now.
+// expirableSpans yields, in order, the spans that retention may take now, outside of some that are spared.
 //
 // Where a table's rollups have windows of which none is a multiple of the others, a span's edge cuts one. That
 // freezes all of it, so a span stops short of an edge whose cut windows still wait for rows from below.
-func (v *View) ExpirableSpans(t *Table, now int64) iter.Seq[model.Span] {
+func (v *View) expirableSpans(t *Table, now int64, spared spans.Timeline) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
-		for span := range v.currentSpans(t, now) {
+		for span := range v.currentSpans(t, now, spared) {
 			first, last := spans.Window(span.Min, v.ExpiryGrain(t)), spans.Window(span.Max, v.ExpiryGrain(t))
 			if v.awaitsRows(t, last) {
 				span.Max = spans.Plus(last.Min, -1)
@@ -98,15 +98,17 @@ func (v *View) ExpirableSpans(t *Table, now int64) iter.Seq[model.Span] {
 
 // currentSpans yields, in order, the spans that a table's retention is past, and in which no holder is dirty or
 // awaits take-back.
-func (v *View) currentSpans(t *Table, now int64) iter.Seq[model.Span] {
+func (v *View) currentSpans(t *Table, now int64, spared spans.Timeline) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
 		if t.Retention == nil {
 			return
 		}
 		holders, grain := v.holders(t), v.ExpiryGrain(t)
 		for span := range v.awaited(t).Gaps(v.Past(t, t.Retention, now), grain) {
-			if !yieldCurrent(holders, span, grain, yield) {
-				return
+			for span := range spared.Gaps(span, grain) {
+				if !yieldCurrent(holders, span, grain, yield) {
+					return
+				}
 			}
 		}
 	}
@@ -199,7 +201,7 @@ func (v *View) RetentionAwaits(t *Table, files jobs.Lister, now time.Time) time.
 
 // overdue is how long ago a row of some time was to expire. Nothing is due before its policy was set, or before it was made.
 func (v *View) overdue(t *Table, row, made int64, now time.Time) time.Duration {
-	due := max(spans.Plus(spans.Window(row, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, made)
+	due := max(spans.Plus(spans.Window(row, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, t.released, made)
 	return max(0, now.Sub(time.Unix(0, due)))
 }
 
@@ -228,7 +230,9 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env jobs.
 		span = spans.Hull(span, jobs.HullOf(remove))
 	}
 	expired, err := s.expirableAround(t, span, env.Catalog, env.Clock.Now)
-	if err != nil {
+	if err != nil && len(remove) == 0 && s.veil(job.Table, env) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	rows := s.rowsAt(env.Catalog, job.Table, expired)
@@ -237,9 +241,11 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env jobs.
 	}
 	t = s.edit(job.Table)
 	t.expired.Put(spans.Stretch{Span: expired, Index: env.At.Index})
+	t.veiled.Cut(expired)
 	s.noteExpiry(job.Table, expired)
 	s.shed(job.Table, expired, rows, env)
 	s.jobs.RecordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: jobs.TotalBytes(remove)})
+	s.veil(job.Table, env)
 	s.forgetRewrites(job.Table, env)
 	s.tidy(job.Table, env)
 	return nil
@@ -250,9 +256,9 @@ func (v *View) expirableAround(t *Table, span model.Span, files jobs.Lister, now
 	if !v.Past(t, t.Retention, now).Covers(span) {
 		return span, model.Refuse(model.Conflict, "rows up to %s have not expired", spans.FormatTime(span.Max))
 	}
-	candidates := v.ExpirableSpans(t, now)
+	candidates := v.expirableSpans(t, now, spans.Timeline{})
 	if v.trusting {
-		candidates = v.currentSpans(t, now)
+		candidates = v.currentSpans(t, now, spans.Timeline{})
 	} else if v.level >= level.Six { // A late point may have come since the job was planned.
 		candidates = v.DueSpans(t, files, now)
 	}

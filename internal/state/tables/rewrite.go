@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -25,6 +26,9 @@ func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env jobs
 	}
 	if slices.ContainsFunc(add, func(f model.File) bool { return f.Shard != job.Shard }) {
 		return model.Refuse(model.Invalid, "the compaction adds a file outside its claim")
+	}
+	if err := s.Table(job.Table).carryMerged(add, remove, result.ReadIndex); err != nil {
+		return err
 	}
 	if err := s.swap(add, remove, env); err != nil {
 		return err
@@ -108,14 +112,18 @@ func (s *State) landDelete(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err != nil {
 		return err
 	}
-	if err := checkDistinct(dropped, rewritten, unchanged); err != nil {
+	if err := cmp.Or(checkDistinct(dropped, rewritten, unchanged), t.carryCopied(add, rewritten, result)); err != nil {
 		return err
 	}
 	if err := s.swap(add, slices.Concat(dropped, rewritten), env); err != nil {
 		return err
 	}
 	for _, file := range unchanged {
-		file.AsOf = max(file.Seen(), result.ReadIndex)
+		if result.ReadIndex >= max(file.Seen(), file.Cleaned) {
+			t.generationAt(&file, result.ReadIndex).date(&file, result.ReadIndex)
+		} else {
+			file.AsOf = file.Seen()
+		}
 		env.Catalog.Revise(file)
 		s.touch(job.Table)
 	}
@@ -167,7 +175,7 @@ func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rew
 	for i := range t.Deletes {
 		d := &t.Deletes[i]
 		for j := range rewritten {
-			if d.Index <= result.ReadIndex && d.Touches(&rewritten[j]) {
+			if FinalIndex(d.Record) <= result.ReadIndex && d.Touches(&rewritten[j]) {
 				count(d, 1, rewritten[j].Bytes, 0)
 			}
 		}
@@ -186,7 +194,7 @@ func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64,
 	t := s.Table(job.Table)
 	for i := len(t.Deletes) - 1; i >= 0; i-- {
 		d := t.Deletes[i]
-		if d.Index != pass.GetDelete() || d.Index > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
+		if d.Index != pass.GetDelete() || FinalIndex(d.Record) > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
 			continue
 		}
 		record := proto.CloneOf(d.Record)
@@ -260,6 +268,7 @@ func (t *Table) LeftOf(job *logpb.Job, files jobs.Lister) iter.Seq[model.File] {
 				continue
 			}
 			t.Annotate(&file)
+			KeepRevocable(&file)
 			left := named && len(file.PendingDeletes)+len(file.Expired) > 0 ||
 				slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Index == job.Cause })
 			if left && !yield(file) {

@@ -100,9 +100,10 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err != nil {
 		return err
 	}
-	remove, more := earlierRollups(env.Catalog, r.Into, span, striping)
+	shields := s.Table(r.Into).shields(span)
+	remove, more := earlierRollups(env.Catalog, r.Into, span, striping, shields)
 	standing := s.standingAt(r, span)
-	if pending := len(s.Table(r.Into).Deletes); (more || len(standing) > 0) && pending >= maxPending {
+	if pending := s.Table(r.Into).finalDeletes(); (more || len(standing) > 0) && pending >= maxPending {
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, pending)
 	}
 	if err := s.swap(add, remove, env); err != nil {
@@ -113,8 +114,9 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 		for i := range add {
 			revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))
 		}
-		s.hide(r.Into, revision, env)
+		s.hideAround(r.Into, revision, shields, env)
 	}
+	s.noteLanding(r, span, env)
 	if len(add) > 0 {
 		s.gotRows(r, r.align(jobs.HullOf(add)), result.Untagged)
 		for _, d := range standing {
@@ -175,11 +177,15 @@ func (s *State) deliver(r *Tier, made spans.Stretch, striping model.Striping, en
 }
 
 // earlierRollups returns the rollup files that lie within a job's windows and series, and whether other
-// files hold such rows too: those that compaction merged with others, or those beyond MaxFiles.
-func earlierRollups(catalog jobs.Catalog, table string, span model.Span, striping model.Striping) (whole []model.File, more bool) {
+// files hold such rows too: those that compaction merged with others, or those beyond MaxFiles. A file that is
+// shielded stays.
+func earlierRollups(catalog jobs.Catalog, table string, span model.Span, striping model.Striping, shields []PendingDelete) (whole []model.File, more bool) {
 	for file := range catalog.Files(model.Selection{Table: table, Shard: new(model.RollupShard), Span: span}) {
 		switch {
 		case !striping.Overlaps(file.Striping):
+		case slices.ContainsFunc(shields, func(d PendingDelete) bool { return d.covers(&file, spans.Clip(file.Span, span)) }):
+		case slices.ContainsFunc(shields, func(d PendingDelete) bool { return d.Touches(&file) }):
+			more = true
 		case len(whole) == jobs.MaxFiles:
 			return whole, true
 		case span.Covers(file.Span) && striping.Covers(file.Striping):

@@ -20,7 +20,7 @@ func hasFiles(files jobs.Lister, table string, span model.Span) bool {
 // maxPassedOver bounds the hidden files that one search for a visible row looks past.
 const maxPassedOver = 1024
 
-// visible yields the files that may show a row within a span.
+// visible yields the files that may show a row within a span, now or after an undo.
 func (t *Table) visible(files jobs.Lister, name string, span model.Span) iter.Seq[model.File] {
 	return func(yield func(model.File) bool) {
 		passed := 0
@@ -40,6 +40,31 @@ func (v *View) shows(files jobs.Lister, table string, span model.Span) (model.Sp
 		return spans.Clip(file.Span, span), true
 	}
 	return model.Span{}, false
+}
+
+// showsUndropped is shows, without the rows of a drop that can still be undone. Those keep nobody from using the table's name.
+func (v *View) showsUndropped(files jobs.Lister, table string, span model.Span) (model.Span, bool) {
+	t, dropped := v.Table(table), uint64(0)
+	for _, shield := range t.shields(model.AllTime()) {
+		if shield.Span == model.AllTime() {
+			dropped = shield.Index
+		}
+	}
+	if dropped == 0 {
+		return v.shows(files, table, span)
+	}
+	for file := range files.Files(model.Selection{Table: table, Span: span}) {
+		if part := spans.Clip(file.Span, span); file.Seen() >= dropped && !t.hides(&file, part) {
+			return part, true
+		}
+	}
+	return model.Span{}, false
+}
+
+// IsOccupied reports whether a table has rows among which a copy from a backup must not be put.
+func (v *View) IsOccupied(files jobs.Lister, table string) bool {
+	_, found := v.showsUndropped(files, table, model.AllTime())
+	return found
 }
 
 // shown returns the part of a span from the first row that a table may show there to the last, or nowhere.

@@ -20,6 +20,10 @@ const (
 	MaxDeletes = 1024
 	// MaxErasures bounds the deletes that have not finished, in all tables.
 	MaxErasures = 16_384
+	// MaxRevocables bounds the orders that are not final, which count towards neither.
+	MaxRevocables = 262_144
+	// MaxHidden bounds the deletes among them on one table.
+	MaxHidden = 16_384
 	// MaxRollups bounds the rollups above one table, at every height.
 	MaxRollups = 32
 
@@ -57,7 +61,9 @@ type View struct {
 	// unmerged is as in Unmerged.
 	unmerged []string
 	standing []*logpb.StandingDelete
-	// undo is nil unless one is under way.
+	// revocables holds the orders that are not final, oldest first.
+	revocables []*logpb.Revocable
+	// undo is nil unless one of level 6 is under way.
 	undo *logpb.PendingUndo
 	// lastSwitch is the highest Table.Switched that there has been.
 	lastSwitch uint64

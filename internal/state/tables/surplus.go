@@ -65,7 +65,7 @@ func (v *View) CheckResumable(table string, policy *logpb.Policy, files jobs.Lis
 		}
 		for span := range dropped.Spans(model.AllTime()) {
 			for frozen := range r.windows.FrozenWithin(span) {
-				if rows, found := v.shows(files, root.Name, frozen); found {
+				if rows, found := v.showsUndropped(files, root.Name, frozen); found {
 					return model.Refuse(model.Precondition, "rollup %q could not count the rows that %q has at %s, since it holds those from before that table was dropped: "+
 						"drop the rollup first, or roll up into a new table", r.Into, root.Name, spans.FormatTime(rows.Min))
 				}

@@ -34,7 +34,7 @@ type Table struct {
 	// announced holds the changes that are about to do so.
 	ForeignSince uint64
 	announced    []model.ID
-	// Switched is the index at which an undo last replaced the table's history. What was learnt of its files before is void.
+	// Switched is the index at which rows last came back into view, as by an undo. What was learnt of its files before is void.
 	Switched uint64
 	hiding
 	// gone holds the times at which a raw table has lost rows, other than by a delete. If dropped is set it has lost
@@ -54,6 +54,11 @@ type Table struct {
 	oldCopy bool
 	// textsUnknown holds its windows that may have counted strings as zeros. See old_doubts.go.
 	textsUnknown spans.Timeline
+
+	// guards is as in obstacles.go, and veiled and released as in veil.go.
+	guards   []uint64
+	veiled   spans.Timeline
+	released int64
 }
 
 // blank stands for every table that maintenance knows nothing about.
@@ -89,7 +94,7 @@ func (s *State) edit(name string) *Table {
 		if t = new(*t); t.Name == "" {
 			t.Name = name
 		}
-		share(&t.expired, &t.gone, &t.unchecked, &t.untouched, &t.textsUnknown)
+		share(&t.expired, &t.gone, &t.unchecked, &t.untouched, &t.textsUnknown, &t.veiled)
 		t.reserved = slices.Clone(t.reserved)
 		for i := range t.reserved {
 			t.reserved[i].windows.Share()
@@ -122,7 +127,7 @@ func (s *State) tidy(name string, env jobs.Env) {
 	s.unmix(name, env)
 	s.forgetOldCopy(name, env.Catalog)
 	t := s.Table(name)
-	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
+	if t == blank || len(t.Targets)+len(t.guards) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
 		return
 	}
 	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && !t.TrustsCompactors &&

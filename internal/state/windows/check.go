@@ -23,7 +23,7 @@ func (r *Record) Check(start int64, index uint64) error {
 	for _, set := range []struct {
 		name    string
 		windows *spans.Timeline
-	}{{"dirty", &r.dirty}, {"frozen", &r.frozen}, {"sealed", &r.sealed}, {"whole", &r.whole}, {"surplus", &r.surplus}, {"dropped", &r.dropped}} {
+	}{{"dirty", &r.dirty}, {"frozen", &r.frozen}, {"sealed", &r.sealed}, {"whole", &r.whole}, {"surplus", &r.surplus}, {"dropped", &r.dropped}, {"thinned", &r.thinned}} {
 		for span := range set.windows.Spans(model.AllTime()) {
 			if span.Min > span.Max || span != r.align(span) {
 				return fmt.Errorf("the %s span %s is not whole windows", set.name, spans.Format(span))

@@ -91,5 +91,5 @@ func (r *Record) Forgiven(owed spans.Stretch) {
 	r.dirty.Put(owed)
 }
 
-// Restarted forgets all but the dirty windows.
-func (r *Record) Restarted() { *r = Record{size: r.size, dirty: r.dirty} }
+// Restarted forgets all but the windows that may have to be made again.
+func (r *Record) Restarted() { *r = Record{size: r.size, dirty: r.dirty, thinned: r.thinned} }

@@ -7,7 +7,7 @@ import (
 
 // Share tells a copy of a record that the original still holds its stretches, so that an event leaves those alone.
 func (r *Record) Share() {
-	for _, t := range [...]*spans.Timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.surplus, &r.dropped, &r.short, &r.lapsed} {
+	for _, t := range [...]*spans.Timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.surplus, &r.dropped, &r.thinned, &r.short, &r.lapsed} {
 		t.Share()
 	}
 }
@@ -17,6 +17,7 @@ func (r *Record) Store(to *logpb.RollupRecord) {
 	to.Dirty, to.Frozen, to.Sealed = r.dirty.Proto(), r.frozen.Proto(), r.sealed.Proto()
 	to.Whole, to.Taken, to.Untagged = r.whole.Proto(), r.taken.Proto(), r.untagged
 	to.Surplus, to.SurplusOf, to.Dropped = r.surplus.Proto(), r.surplusOf, r.dropped.Proto()
+	to.Thinned = r.thinned.Proto()
 	to.Short, to.Lapsed = r.short.Proto(), r.lapsed.Proto()
 }
 
@@ -30,6 +31,7 @@ func Load(stored *logpb.RollupRecord) Record {
 	r.taken.Load(stored.Taken)
 	r.surplus.Load(stored.Surplus)
 	r.dropped.Load(stored.Dropped)
+	r.thinned.Load(stored.Thinned)
 	r.short.Load(stored.Short)
 	r.lapsed.Load(stored.Lapsed)
 	return r
@@ -38,5 +40,5 @@ func Load(stored *logpb.RollupRecord) Record {
 // AppendPatched appends the timelines that a reader is sent as patches, since they may be long. Their order is part of
 // that format. Any other travels within the stored form.
 func (r *Record) AppendPatched(to []*spans.Timeline) []*spans.Timeline {
-	return append(to, &r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed)
+	return append(to, &r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed, &r.thinned)
 }

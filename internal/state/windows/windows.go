@@ -1,7 +1,7 @@
 // Package windows keeps the record of one rollup's windows. Nothing else changes it: package tables reports what has
 // happened, and reads the result.
 //
-// A window is current, dirty or frozen. Apart from that it may be sealed, whole, taken, surplus or dropped.
+// A window is current, dirty or frozen. Apart from that it may be sealed, whole, taken, surplus, dropped or thinned.
 //
 //	Event       When                                          Its windows become
 //	Written     their inputs have changed                     dirty, unless they are frozen
@@ -19,6 +19,9 @@
 //	Withheld    they lack points for good                     neither whole nor taken
 //	Vouched     an operator says that they lack nothing       whole unless taken, and not surplus unless dropped
 //	Restarted   their source has begun afresh                 nothing but dirty, where they were that
+//	Thin        they were made without rows that may return   thinned
+//	Settled     those rows will not return                    not thinned
+//	Restore     an order has been undone                      what they were before it, and dirty where they are that
 //
 // Check states what holds after every entry of the log.
 package windows
@@ -35,6 +38,7 @@ type Record struct {
 	size int64
 
 	dirty, frozen, sealed, whole, taken, surplus, dropped spans.Timeline
+	thinned                                               spans.Timeline
 	surplusOf                                             Series
 	untagged                                              bool
 

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // readAhead is the most segments that are fetched at once. A reader starts with one, and gets one more for each that it
@@ -30,8 +30,17 @@ var (
 
 // Numbers lists the segments that are in the bucket, oldest first.
 func (c Chain) Numbers(ctx context.Context) ([]uint64, error) {
-	listed, err := c.versions(ctx)
-	return slices.Sorted(maps.Keys(listed)), err
+	var numbers []uint64
+	for o, err := range bucket.Objects(ctx, c.Store, layout.SegmentPrefix(c.Cluster, c.Epoch)) {
+		if err != nil {
+			return nil, err
+		}
+		if number, ok := layout.SegmentNumber(c.Cluster, c.Epoch, o.Key); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers), nil
 }
 
 // From yields, in order, the segments from the one that holds what follows an index to the one at end. The first may

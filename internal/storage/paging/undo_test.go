@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// A writer of the last release makes the undo.
 func TestATableThatWasHiddenInTheCheckpointIsListedOnceAnUndoShowsIt(t *testing.T) {
 	t.Parallel()
 	r, names := newRig(t, 5000, tiny), []string{"alarms"}
@@ -27,7 +28,7 @@ func TestATableThatWasHiddenInTheCheckpointIsListedOnceAnUndoShowsIt(t *testing.
 	step(&logpb.UndoStep{Step: &logpb.UndoStep_Stage_{Stage: &logpb.UndoStep_Stage{Files: staged}}})
 	r.checkpoint()
 	r.moveOn()
-	to := before.Jobs().SwitchTo(names, mistake)
+	to := &logpb.UndoStep_Switch{First: mistake}
 	to.Through, to.Order = r.log.State.Position().Index, &logpb.Order{Action: &logpb.Order_Undo{Undo: &logpb.Undone{}}}
 	step(&logpb.UndoStep{Step: &logpb.UndoStep_Switch_{Switch: to}})
 	if !slices.Contains(must(r.Tables(t.Context(), r.Replica.View())), "alarms") {

@@ -178,6 +178,11 @@ func (t *table) change(to func(Point, *standing)) {
 
 // Model is what every table must hold.
 type Model struct {
+	// Veils is set if the cluster has an undo window.
+	Veils bool
+	// Lag is how far the cluster's time is behind, since that moves by ticks.
+	Lag Time
+
 	tables map[string]*table
 	rules  Rules
 	// doubted holds the times that restores have gone back over.

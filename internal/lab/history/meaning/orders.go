@@ -324,3 +324,15 @@ func (m *Model) cutsFixed(t *table, span Span) bool {
 func (m *Model) halted(t *table, status Status) bool {
 	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return !below.raw() && below.filling == status })
 }
+
+// Hide follows an undo, or a Reopen that can still be undone. The rollups above a table may lack points in the span until
+// they have been made again, and must not claim to be whole there meanwhile.
+func (m *Model) Hide(name string, span Span) {
+	for _, t := range m.upward(m.table(name))[1:] {
+		t.change(func(p Point, s *standing) {
+			if t.row(p.Time).overlaps(span) && !m.halted(t, Cleared) {
+				s.shown = false
+			}
+		})
+	}
+}

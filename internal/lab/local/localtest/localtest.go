@@ -26,8 +26,16 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// New lays out a cluster that ends with the test, and shows its logs if the test fails.
+// New lays out a cluster that ends with the test, and shows its logs if the test fails. Few tests can wait three days for
+// rows to be removed, so it has no undo window unless its flags give one.
 func New(t testing.TB, config local.Config) *local.Cluster {
+	t.Helper()
+	config.NoUndoWindow = true
+	return NewAsShipped(t, config)
+}
+
+// NewAsShipped is New with the program's own undo window.
+func NewAsShipped(t testing.TB, config local.Config) *local.Cluster {
 	t.Helper()
 	if config.Dir == "" {
 		config.Dir = t.TempDir()

@@ -33,6 +33,7 @@ type Config struct {
 	Rate   float64       // a factor on the number of requests
 	Keep   time.Duration // the retention of the expiring table, at most 20 s
 	Settle time.Duration // how long the cluster may take over anything that it must do by itself
+	Erase  bool          // makes each order final at once, on a cluster that has an undo window
 }
 
 // Load is the clients of one run.

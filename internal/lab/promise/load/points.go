@@ -60,7 +60,9 @@ func (l *Load) selecting(op *record.Op) message {
 // ordering sends an order to the MaintenanceService, each time under the same id.
 func (l *Load) ordering(order record.Op, method string, request message) attempt {
 	order.ID = newID()
-	request["id"] = order.ID
+	if request["id"] = order.ID; l.Erase {
+		request["erase"] = true
+	}
 	return func(again bool) *record.Op {
 		op := order
 		op.Node, op.Again = l.anyNode(), again

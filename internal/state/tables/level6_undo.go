@@ -40,9 +40,6 @@ func (v *View) inUndo(table string) bool { return slices.Contains(v.undo.GetTabl
 // FrozenForUndo reports whether an undo keeps the jobs of a table from opening and landing.
 func (v *View) FrozenForUndo(table string) bool { return v.PreparesUndo() && v.inUndo(table) }
 
-// Drains reports whether nodes are asked to hold back changes to the tables that are frozen for an undo.
-func (v *View) Drains(clock jobs.Clock) bool { return v.PreparesUndo() && clock.Now < v.undo.DrainEnd }
-
 // checkUndoAllows holds when a job is opened, and again when it lands.
 func (v *View) checkUndoAllows(job *logpb.Job) error {
 	switch {

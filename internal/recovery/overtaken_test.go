@@ -2,10 +2,9 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -78,44 +77,32 @@ func TestAnUndoBringsBackTheRowsOfAWriteThatItsDeleteOvertook(t *testing.T) {
 		"two, the later first":       {[]erasure{{"wind", at(5)}, {"wind", at(6)}}, []int{1, 0}, []int64{5, 6}},
 		"two tables":                 {[]erasure{{"wind", at(5)}, {"gear", at(6)}}, []int{1, 0}, []int64{5, 6}},
 	} {
-		for _, way := range []string{"live", "by a restore", "live, with an upload between the deletes"} {
-			t.Run(name+", "+way, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					r := newRuin(t)
-					r.checkpoint(t)
-					var indexes []uint64
-					eraseUpTo := func(end int) {
-						for _, d := range c.deletes[len(indexes):end] {
-							indexes = append(indexes, r.eraseNothing(t, d.table, d.span))
-						}
-					}
-					events := []func(){func() { eraseUpTo(1) }, func() { eraseUpTo(len(c.deletes)) }}
-					if !strings.Contains(way, "between") {
-						events = events[1:]
-					}
-					check(t, r.writeAcross(t, events...))
-					for _, place := range c.undone {
-						if way == "by a restore" {
-							r = r.restore(t, undoing(indexes[place]))
-							r.checkpoint(t)
-						} else if named := r.undo(t, indexes[place]).GetUndo().Overtaken; len(named) > 0 {
-							t.Errorf("the undo names %v", named)
-						}
-					}
-					r.shows(t, c.want...)
-					if left := slices.Collect(r.State.View().Jobs().Erasures()); len(left) != len(c.deletes)-len(c.undone) {
-						t.Errorf("the deletes are %v", left)
-					}
-				})
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			r := newRuin(t)
+			var indexes []uint64
+			check(t, r.writeAcross(t, func() {
+				for _, d := range c.deletes {
+					indexes = append(indexes, r.byMistake().erase(t, d.table, d.span))
+				}
+			}))
+			for _, place := range c.undone {
+				r.undo(t, indexes[place])
+			}
+			r.shows(t, c.want...)
+			if left := slices.Collect(r.State.View().Jobs().Erasures()); len(left) != len(c.deletes)-len(c.undone) {
+				t.Errorf("the deletes are %v", left)
+			}
+		})
 	}
 }
 
-func TestAWriteLeavesOutNoRowForADeleteThatIsUndoneWhileItUploads(t *testing.T) {
+func TestAWriteLeavesOutNoRowForADeleteThatCanBeUndone(t *testing.T) {
 	r := newRuin(t)
-	r.checkpoint(t)
-	var mistake uint64
-	check(t, r.writeAcross(t, func() { mistake = r.eraseNothing(t, "wind", at(5)) }, func() { r.undo(t, mistake) }))
-	r.shows(t, 5, 6)
+	err := r.writeAcross(t, func() {
+		r.byMistake().erase(t, "wind", at(5))
+		r.eraseNothing(t, "gear", at(6))
+	})
+	if r.shows(t); !errors.Is(err, txn.ErrOvertaken) {
+		t.Errorf("the write got %v", err)
+	}
 }

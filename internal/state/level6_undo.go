@@ -150,21 +150,6 @@ func (s *State) lastTouch(after uint64) uint64 {
 	return last
 }
 
-// Drains reports whether an undo asks that a change be held back for a moment.
-func (v *View) Drains(change model.Change) bool {
-	return v.jobs.Drains(jobs.Clock(v.clock)) && isFrozen(v.jobs, change)
-}
-
-// DrainsCommand is Drains for a command of any kind.
-func (v *View) DrainsCommand(data []byte) bool {
-	encoded, ok := cutChange(data)
-	if !ok {
-		return false
-	}
-	change, _, _ := new(decoder).change(encoded)
-	return v.Drains(change)
-}
-
 // ListedAfter yields the files that were added after an index, and all those of the tables that an undo has switched since.
 // It may yield a file twice.
 func (v *View) ListedAfter(index uint64) iter.Seq[model.File] {

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -99,24 +98,6 @@ func (s *State) extendBeforeSetBack(wall int64) {
 		}
 		return time.Duration(spans.Plus(order.At, int64(graceOf(order, s.settings))) - wall)
 	})
-}
-
-// DescribeExtension says until when the longest extension of an order up to an index holds up deletion. It is empty if none does.
-// The orders come from the newest, so of those that end together it names the earliest, which holds up the most.
-func (v *View) DescribeExtension(through uint64) string {
-	var longest extension
-	if v.extensions.anyBefore(through + 1) {
-		for order := range v.undoable() {
-			if left := v.extensions.leftTo(order.Index); order.Index <= through && left >= longest.left {
-				longest = extension{order.Index, left}
-			}
-		}
-	}
-	if longest.left == 0 {
-		return ""
-	}
-	until := time.Unix(0, v.clock.Wall).Add(longest.left).UTC().Format(time.RFC3339)
-	return fmt.Sprintf("All objects that have left any table since index %d are kept until %s, or until that order is undone", longest.order, until)
 }
 
 func (e extensions) proto() (p []*logpb.Extension) {

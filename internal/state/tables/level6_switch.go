@@ -10,27 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// SwitchTo returns all that this history knows of some tables, for one that has parted from it at an index.
-func (v *View) SwitchTo(names []string, first uint64) *logpb.UndoStep_Switch {
-	others := func(name string) bool { return !slices.Contains(names, name) }
-	to := &logpb.UndoStep_Switch{First: first, Mixed: cow.Without(v.mixed, others)}
-	to.Standing = cow.Without(v.standing, func(d *logpb.StandingDelete) bool { return others(d.Root) && others(d.Table) })
-	for _, name := range names {
-		if t := v.Table(name); t != blank {
-			to.Tables = append(to.Tables, t.proto())
-		}
-	}
-	for erasure := range v.Erasures() {
-		if erasure.Finished != 0 && erasure.Finished < first {
-			break
-		}
-		if !others(erasure.Table) { // It must finish again, since the other history numbers its tombstones differently.
-			to.Erasures = append(to.Erasures, unfinished(erasure))
-		}
-	}
-	return to
-}
-
 // Switch moves the frozen tables to another history, unless that lacks the last entry which has touched them.
 func (s *State) Switch(to *logpb.UndoStep_Switch, touched uint64, env jobs.Env) error {
 	if touched > to.GetThrough() {

@@ -1,0 +1,80 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// keepUndoWindows is for a restore that goes back. What the old cluster could still undo, the new one can. What that had
+// made final is final from the start, or an undo would bring back rows that were called erased.
+func (r *Restore) keepUndoWindows() {
+	p := &r.past
+	open, ids := p.revocableDeletes(), revocableIDs(p.source)
+	for _, order := range p.source.Jobs().Revocables() {
+		id, deletes := ids[order.Index]
+		stands := deletes && open[id] || !deletes && p.isRevocable(order.Index)
+		if !stands && !slices.Contains(p.undone, order.Index) {
+			r.Final = append(r.Final, order.Index)
+		}
+	}
+	for i := range r.Deletes {
+		r.Deletes[i].Revocable = open[r.Deletes[i].id()]
+	}
+}
+
+// revocableDeletes returns the deletes and drops that the old cluster could still undo. It goes by their ids, since a restore
+// repeats them at other indexes.
+func (p *past) revocableDeletes() map[model.ID]bool {
+	open := map[model.ID]bool{}
+	for index, id := range revocableIDs(p.latest) {
+		open[id] = !p.isMadeFinal(index)
+	}
+	for _, order := range p.beyondLatest() {
+		if d, deletes := deleteIn(order); deletes && order.Revocable {
+			open[d.id()] = !p.isMadeFinal(order.Index)
+		}
+	}
+	return open
+}
+
+// revocableIDs returns those of a state's deletes and drops that are not final, by index.
+func revocableIDs(view *state.View) map[uint64]model.ID {
+	ids := map[uint64]model.ID{}
+	for _, erasure := range view.Jobs().OpenErasures() {
+		if tables.IsRevocable(erasure.Delete) {
+			ids[erasure.Delete.Index] = model.ID(erasure.Delete.Id)
+		}
+	}
+	return ids
+}
+
+// isRevocable is for any other order of the source. An earlier restore may have given it up before it was final.
+func (p *past) isRevocable(index uint64) bool {
+	return !p.isMadeFinal(index) && (p.latest.Jobs().Revocable(index) != nil || !mayHaveObeyed(p.latest, index))
+}
+
+func (p *past) isMadeFinal(index uint64) bool {
+	return slices.ContainsFunc(p.orders, func(order *logpb.Order) bool { return order.GetFinalize() == index })
+}
+
+// firstIndexes replaces each index at which a restore has repeated a delete with the index at which that was first saved.
+func (h *history) firstIndexes(ctx context.Context, indexes []uint64) ([]uint64, error) {
+	indexes = slices.Clone(indexes)
+	for i, index := range indexes {
+		epoch, err := h.epochOf(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		if report := h.reports[epoch]; report != nil {
+			if at := slices.IndexFunc(report.Deletes, func(d Delete) bool { return !d.Earlier && d.RepeatedAt == index }); at >= 0 {
+				indexes[i] = report.Deletes[at].Index
+			}
+		}
+	}
+	return indexes, nil
+}

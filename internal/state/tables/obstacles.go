@@ -1,0 +1,224 @@
+package tables
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// An undo puts back what its order has changed of policies and windows. That is exact only if no later entry has built on the
+// change. So such an order is a guard of its tables, and each later entry on them is held against it as it is applied.
+// A delete that only hides rows needs none of this.
+
+// maxObstacles bounds those that one order names. The last then stands for all the rest, and no undo removes it.
+const maxObstacles = 64
+
+// guardsOf returns those of one table, oldest first.
+func (v *View) guardsOf(table string) (guards []*logpb.Revocable) {
+	for _, index := range v.Table(table).guards {
+		guards = append(guards, v.Revocable(index))
+	}
+	return guards
+}
+
+// guardsAround returns those of every table that rollups join to some.
+func (v *View) guardsAround(tables ...string) (guards []*logpb.Revocable) {
+	for _, table := range tables {
+		for _, name := range v.family(table) {
+			for _, guard := range v.guardsOf(name) {
+				if !slices.Contains(guards, guard) {
+					guards = append(guards, guard)
+				}
+			}
+		}
+	}
+	return guards
+}
+
+// obstructedBy returns the guards that could not be undone after a later order, which describe has described.
+func (v *View) obstructedBy(later *logpb.Revocable, reaches []Reach) []*logpb.Revocable {
+	return slices.DeleteFunc(v.guardsAround(later.Table, later.Into), func(guard *logpb.Revocable) bool {
+		switch {
+		case guard.Kind == kindRetention:
+			return !buildsOnRetention(later, guard)
+		case guard.Kind == kindRollup:
+			return !v.buildsOnRollup(later, guard)
+		case dropsRollup(guard):
+			return !buildsOnDroppedRollup(later, guard)
+		default:
+			return !buildsOnMarks(later, reaches, guard)
+		}
+	})
+}
+
+func buildsOnRetention(later, guard *logpb.Revocable) bool {
+	if later.Kind == kindReopen { // It would have been refused, for a table that keeps nothing there.
+		return later.Spans[0].MinTime < cutoffAt(keepOf(guard.Policy), spans.Plus(guard.At, guard.Window))
+	}
+	return later.Table == guard.Table && (later.Kind == kindRetention || later.Kind == kindDrop)
+}
+
+func (v *View) buildsOnRollup(later, guard *logpb.Revocable) bool {
+	r := v.Table(guard.Into).Rollup
+	switch {
+	case later.Into == guard.Into, later.Kind == kindDrop && slices.Contains(guard.Tables, later.Table):
+		return true
+	case guard.Policy == nil:
+		return later.Table == guard.Into && later.Kind != logpb.Revocable_KIND_UNSPECIFIED
+	}
+	return r != nil && r.Cleared != guard.Cleared && len(later.Spans) > 0 // A cleared rollup has other rules for those.
+}
+
+// buildsOnDroppedRollup holds of every delete. Most then reach the rollup all the same: see dropped.go.
+func buildsOnDroppedRollup(later, guard *logpb.Revocable) bool {
+	source := beforeOf(guard, guard.Table).Rollup.Source
+	switch later.Kind {
+	case kindRetention:
+		return later.Table == guard.Table
+	case kindRollup:
+		return later.Table == guard.Table || later.Policy == nil && slices.Contains(guard.Tables, later.Into)
+	case kindDrop:
+		return slices.Contains([]string{guard.Table, source, guard.Tables[0]}, later.Table)
+	default:
+		return later.Kind == kindDelete || len(later.Spans) > 0
+	}
+}
+
+func buildsOnMarks(later *logpb.Revocable, reaches []Reach, guard *logpb.Revocable) bool {
+	remakes := func(reach Reach) bool {
+		return slices.ContainsFunc(reach.Remade, func(span model.Span) bool { return marks(guard, span) })
+	}
+	switch {
+	case slices.ContainsFunc(later.Spans, func(span *logpb.Span) bool { return marks(guard, spans.Of(span)) }):
+		return true
+	case later.Kind == kindRollup: // A new one has begun with what the guard had left.
+		return later.Policy == nil || later.Cleared
+	case later.Kind == kindDelete:
+		return guard.Kind == kindReopen && slices.ContainsFunc(reaches, remakes)
+	}
+	return later.Kind == kindRetention && guard.Kind == kindDrop && later.Table == guard.Table
+}
+
+// marks reports whether an order has changed what is known of a span.
+func marks(guard *logpb.Revocable, span model.Span) bool {
+	return slices.ContainsFunc(guard.Spans, func(marked *logpb.Span) bool { return spans.Of(marked).Overlaps(span) })
+}
+
+func dropsRollup(guard *logpb.Revocable) bool {
+	return guard.Kind == kindDrop && guard.Table != guard.Tables[0]
+}
+
+// obstruct notes that the present entry stands in the way of some orders.
+func (s *State) obstruct(guards []*logpb.Revocable, what string, env jobs.Env) {
+	for _, guard := range guards {
+		s.awaitShields(guard, env)
+		obstacle := &logpb.Revocable_Obstacle{Index: env.At.Index, What: what}
+		switch known := s.Revocable(guard.Index).Obstacles; {
+		case slices.ContainsFunc(known, func(o *logpb.Revocable_Obstacle) bool { return s.Revocable(o.Index) == nil }): // That one stays for good.
+			continue
+		case len(known) == maxObstacles:
+			obstacle = &logpb.Revocable_Obstacle{What: "more orders than can be named"}
+		}
+		record := s.amend(guard.Index)
+		record.Obstacles = append(record.Obstacles, obstacle)
+	}
+}
+
+// awaitShields is for a delete that has just been applied. It has not reached the rows behind the shields of an order that
+// it obstructs, so it is not finished until those have gone.
+func (s *State) awaitShields(guard *logpb.Revocable, env jobs.Env) {
+	last := len(s.erasures) - 1
+	if last < 0 || s.erasures[last].Delete.Index != env.At.Index || s.erasures[last].Record.GetDrop() || guard.Kind != kindReopen && !dropsRollup(guard) {
+		return
+	}
+	erasure := proto.CloneOf(s.erasures[last])
+	for _, name := range guard.Tables {
+		if !s.Table(name).isPending(guard.Index) {
+			continue
+		}
+		if garbage.PartOf(erasure, name) < 0 {
+			erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: name})
+		}
+		part := erasure.Parts[garbage.PartOf(erasure, name)]
+		part.Awaits = append(part.Awaits, guard.Index)
+	}
+	s.erasures = append(slices.Clone(s.erasures[:last]), erasure)
+}
+
+// obstructMarks is for an event that changes what is known of a table's rows in a span, as an undo would do again.
+func (s *State) obstructMarks(table string, span model.Span, what string, env jobs.Env) {
+	if len(s.revocables) > 0 {
+		s.obstruct(slices.DeleteFunc(s.guardsAround(table), func(guard *logpb.Revocable) bool { return !marks(guard, span) }), what, env)
+	}
+}
+
+// NoteRestore is for a restore that gives up points, and so puts windows in doubt that an undo would call whole again.
+func (s *State) NoteRestore(env jobs.Env) {
+	s.obstruct(slices.DeleteFunc(slices.Clone(s.revocables), func(g *logpb.Revocable) bool { return len(g.Spans) == 0 }), "a restore that went back", env)
+}
+
+// NoteCopy follows a copy from a backup, which is only allowed into a table with no rows.
+func (s *State) NoteCopy(table string, env jobs.Env) {
+	s.obstructMarks(table, model.AllTime(), "a copy from a backup", env)
+}
+
+// noteWrites takes the files that a client's change adds or removes.
+func (s *State) noteWrites(files []model.File, env jobs.Env) {
+	if len(s.revocables) == 0 {
+		return
+	}
+	for name, files := range byTable(files) {
+		guards := s.guardsOf(name)
+		s.noteChange(guards, jobs.HullOf(files).Min)
+		obstructed := slices.DeleteFunc(guards, func(guard *logpb.Revocable) bool {
+			return !slices.ContainsFunc(files, func(f model.File) bool { return wouldRefuse(guard, &f, env) })
+		})
+		if len(obstructed) > 0 {
+			s.obstruct(obstructed, fmt.Sprintf("a change of the files of %q", name), env)
+		}
+	}
+}
+
+// noteChange takes the earliest time at which rows have changed in the tables of some guards.
+func (s *State) noteChange(guards []*logpb.Revocable, from int64) {
+	for _, guard := range guards {
+		if len(guard.Spans) > 0 && (guard.WrittenFrom == nil || from < *guard.WrittenFrom) {
+			s.amend(guard.Index).WrittenFrom = &from
+		}
+	}
+}
+
+// wouldRefuse reports whether a file might have been refused, had an order not been given.
+func wouldRefuse(guard *logpb.Revocable, f *model.File, env jobs.Env) bool {
+	hasExpired := func(retention *logpb.Policy) bool {
+		return retention != nil && f.Span.Max < Cutoff(retention, env.Clock.Now)
+	}
+	isFrozen := func(before *logpb.TableRecord) bool {
+		return slices.ContainsFunc(before.Rollup.GetFrozen(), func(frozen *logpb.Stretch) bool { return spans.Of(frozen).Overlaps(f.Span) })
+	}
+	switch {
+	case guard.Kind == kindRetention:
+		return hasExpired(guard.Policy)
+	case guard.Kind == kindRollup:
+		return guard.Policy != nil && f.Table == guard.Into
+	case !marks(guard, f.Span):
+		return false
+	case f.Table != guard.Tables[0], slices.ContainsFunc(guard.Before, isFrozen), len(guard.Standing) > 0:
+		return true
+	}
+	raw := guard.Before[0]
+	return guard.Kind == kindDrop && !dropsRollup(guard) && (hasExpired(raw.Retention) || model.IsAlias(f.Key) || copiedWindow(raw.Origin) > 0)
+}
+
+func describeOrder(order *logpb.Order) string {
+	message := order.ProtoReflect()
+	action := message.WhichOneof(message.Descriptor().Oneofs().ByName("action")).Name()
+	return fmt.Sprintf("the order %q on table %q", action, order.Table)
+}

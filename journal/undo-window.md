@@ -1,0 +1,31 @@
+# An order destroys nothing until it is final
+
+## The problem
+
+A wrong delete on a Friday is found on the Monday. [The undo that replayed the log](live-undo.md) lasted 15 minutes, and could not last longer: it did again every merge and rollup since the mistake.
+It lived in ten packages, had [five mechanisms for its deadline](undo-promises.md), and was the root of seven known issues. A tester, which is a model, tried a backup and a script the next morning, and got back 30,030 of 44,640 points.
+
+## The design
+
+[The internals](../docs/internals/undo.md) have the rules. The old design is in the history of this repository, up to the commit that added this page. These choices were argued, and the losers were not built.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| What does a merge do with hidden rows? | It carries them, and its output has two indexes. | To leave such files alone stops all merges under a steady trickle of deletes. With one index, a delete that is final at once could never retire behind an earlier one that is not: its files would still look older than it. A list of finished files in the delete grows with the table. |
+| When does retention wait for a delete? | Only in windows that were made without its rows. | To wait wherever a delete reaches stops retention for good, since most erasures name all time. |
+| How is a shorter retention taken back? | It only veils rows for clients, and the state goes on under the old retention. | To expire as usual and save what that changed needs a copy for each step of the cutoff, interleaved with real expiries and with the retentions of the other tables of the chain. |
+| What does a longer retention do to veiled rows? | It shows them again. | To make the shortening final there would punish the most natural repair. |
+| How is a drop taken back? | Its record holds what was known before, and later entries that build on it are noted as they come. | A rollup that stays linked as a ghost must be hidden from every query and every rule. A shadow state for each order doubles the work of each entry. |
+| How does the window end? | By the sum of the ticks' elapsed time, once the archive has the order. | Destructive time can be confirmed ahead by an operator. |
+
+## Wrong guesses
+
+- **A dropped rollup's files need no protection, since nothing lands there.** Configuration management sets the rollup again within minutes, and its first landing would replace years of windows with nothing. That gave the shields, which then also made the undo of a reopen exact.
+- **A later delete may simply stand in the way of undoing the drop of a rollup.** With daily erasures no such drop could then be undone, and no erasure could finish for three days. The delete now reaches the dropped rollup.
+- **A pause can leave a veil in place.** The model of points found a rollup that made a veiled window again under a paused retention, hid the new rows, and called the window whole. A pause now lifts the veil.
+
+## What it costs
+
+- The model had to learn that a rollup may lack points, though not where it claims to be whole, between an undo and its next landing. The replay had gone back to the old files.
+- The replay could undo more orders whose successors built on them, such as the first of two changes of one retention. Those are now refused until both are named.
+- A merge cannot join rows from before and after a delete that would match both. Telling them apart would need an index in each row.
