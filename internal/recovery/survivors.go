@@ -179,11 +179,18 @@ func (r *Restore) followSnapshot(last tip, v *veteran) (_ tip, continues bool, _
 	}
 	view := s.View()
 	beyond, reaches := v.log.After(s.Position())
-	if !reaches || view.Jobs().Halt() != "" || isFork(view.Position(), view.Roster(), r.watcher.traces.end.Cursor) || !r.continues(view, last) {
+	if !reaches || view.Jobs().Halt() != "" || isFork(view.Position(), view.Roster(), r.watcher.traces.end.Cursor) {
 		return last, false, nil
 	}
-	r.watcher.roll.voters = append(r.watcher.roll.voters, view.Roster().Voters())
-	return tip{state: s, base: view}, true, r.applyAll(s, beyond)
+	known := r.watcher.roll.voters
+	r.watcher.roll.voters = append(known, view.Roster().Voters())
+	err = r.applyAll(s, beyond)
+	// A checkpoint is intended after its own index, so only the log may know of the tip's.
+	if !r.continues(view, last) && (err != nil || !r.continues(s.View(), last)) {
+		r.watcher.roll.voters = known
+		return last, false, nil
+	}
+	return tip{state: s, base: view}, true, err
 }
 
 // applyAll also notes each configuration that the entries lead through, since any of them may be the last that was committed.
