@@ -183,7 +183,7 @@ func (r *Restore) followSnapshot(last tip, v *veteran) (_ tip, continues bool, _
 		return last, false, nil
 	}
 	known := r.watcher.roll.voters
-	r.watcher.roll.voters = append(known, view.Roster().Voters())
+	r.watcher.roll.voters = append(r.watcher.roll.voters, view.Roster().Voters())
 	err = r.applyAll(s, beyond)
 	// A checkpoint is intended after its own index, so only the log may know of the tip's.
 	if !r.continues(view, last) && (err != nil || !r.continues(s.View(), last)) {
