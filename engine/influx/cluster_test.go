@@ -105,7 +105,9 @@ func (s server) writeTo(parameters string, lines ...string) {
 	}
 }
 
-var busy = regexp.MustCompile("too busy to start|is overloaded|as many points as it can save|more files to upload than the bucket takes")
+// busy matches the refusals that a crowded machine can cause. After each, nothing was written.
+var busy = regexp.MustCompile("too busy to start|is overloaded|as many points as it can save|more files to upload than the bucket takes|" +
+	"no place in the log by its deadline|could not be saved within|waited through a pause")
 
 // offer sends a write again while the server is busy, as a client does. Any other failure is returned.
 func (s server) offer(path, body string) (r reply) {

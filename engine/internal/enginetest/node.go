@@ -56,8 +56,8 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Unreservable error
 	// Skew is added to the cluster's clock.
 	Skew atomic.Int64
-	// stoppedAt is set while that clock stands still.
-	stoppedAt atomic.Pointer[time.Time]
+	// setUps counts the calls of MustWrite and MustLoad that are under way.
+	setUps atomic.Int32
 	// WallClock is the writers' clock, if that is not the cluster's.
 	WallClock func() time.Time
 	// WallKnown is when the node first knows that clock.
@@ -112,19 +112,12 @@ func (n *Node[I, Q, E]) Policy(table string) model.Policy {
 }
 
 // Now implements host.Catalog.
-func (n *Node[I, Q, E]) Now() time.Time {
-	now := time.Now()
-	if stopped := n.stoppedAt.Load(); stopped != nil {
-		now = *stopped
-	}
-	return now.Add(time.Duration(n.Skew.Load()))
-}
+func (n *Node[I, Q, E]) Now() time.Time { return time.Now().Add(time.Duration(n.Skew.Load())) }
 
-// stopClock keeps a write that only sets a test up from running out of time on a busy machine.
-func (n *Node[I, Q, E]) stopClock() (resume func()) {
-	now := new(time.Now())
-	n.stoppedAt.Store(now)
-	return func() { n.stoppedAt.CompareAndSwap(now, nil) }
+// setUp keeps the writes that only set a test up from running out of time on a busy machine.
+func (n *Node[I, Q, E]) setUp() (done func()) {
+	n.setUps.Add(1)
+	return func() { n.setUps.Add(-1) }
 }
 
 // Wall implements host.Catalog.
@@ -133,16 +126,17 @@ func (n *Node[I, Q, E]) Wall() (time.Time, bool) {
 	if n.WallClock != nil {
 		return n.WallClock(), known
 	}
-	return time.Now().Add(time.Duration(n.Skew.Load())), known
+	return n.Now(), known
 }
 
 // BeginWrite implements host.Catalog.
 func (n *Node[I, Q, E]) BeginWrite(r *http.Request) *txn.Write {
 	deadline, _ := txn.StatedDeadline(r.Header) // A real node has refused a bad one by now.
-	if deadline.IsZero() && n.stoppedAt.Load() != nil {
-		deadline = n.Now().Add(time.Hour) // The machine's own clock counts too.
+	arrived := n.Now()
+	if n.setUps.Load() > 0 {
+		arrived = arrived.Add(time.Hour) // Each limit counts from it.
 	}
-	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Deadline: deadline, Recheck: n.OnRecheck})
+	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: arrived, Deadline: deadline, Recheck: n.OnRecheck})
 }
 
 // Reserve implements txn.Log.
@@ -320,7 +314,7 @@ type Failer interface {
 // MustWrite saves line protocol, as a client that says how long it waits.
 func (n *Node[I, Q, E]) MustWrite(t Failer, text string) {
 	t.Helper()
-	defer n.stopClock()()
+	defer n.setUp()()
 	request := httptest.NewRequest(http.MethodPost, "/api/v2/write", strings.NewReader(text))
 	if reply := n.Serve(request); reply.Code != http.StatusNoContent {
 		t.Fatalf("writing %.200q: %d %s", text, reply.Code, reply.Body)
@@ -330,7 +324,7 @@ func (n *Node[I, Q, E]) MustWrite(t Failer, text string) {
 // MustLoad saves the texts in one flush.
 func (n *Node[I, Q, E]) MustLoad(t Failer, texts ...string) {
 	t.Helper()
-	defer n.stopClock()()
+	defer n.setUp()()
 	if err := n.Ingest.Load(texts...); err != nil {
 		t.Fatalf("loading: %v", err)
 	}
