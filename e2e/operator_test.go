@@ -63,7 +63,8 @@ func TestTheManualsQueryOfARollupIsAnswered(t *testing.T) {
 func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 3, TLS: true})
+	// A successor that a pause of the machine deposes at once leaves no term in the log.
+	c := start(t, local.Config{Writers: 3, TLS: true, Flags: []string{"--min-silence", "1s"}})
 	token := c.issue("token", "night-shift", "--right", "admin")
 	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--token", token).is(0) })
 	c.eventually("that is recorded", func(context.Context) error { return c.try("history").is(0, "transfer the lead") })
