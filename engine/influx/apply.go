@@ -16,6 +16,9 @@ func (e *evaluation) apply(c *influxql.Call, inputs []*input, stepsBack int) str
 	span := e.plan.spanOf(stepsBack, e.ascending)
 	switch functions[c.Name].shape {
 	case summarizing:
+		if _, ofPoints := c.Args[0].(*influxql.VarRef); ofPoints {
+			return e.filled(e.summarize(c, inputs, span, e.byStep(e.group.members, inputs, span)), c, inputs, span)
+		}
 		return e.filled(e.summarize(c, inputs, span, e.argument(c, inputs, stepsBack)), c, inputs, span)
 	case listing:
 		return e.list(c, inputs, span)
@@ -71,7 +74,7 @@ func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Spa
 }
 
 func (e *evaluation) list(c *influxql.Call, inputs []*input, span model.Span) stream {
-	from := e.merged(e.group.members, inputs)
+	from := e.byStep(e.group.members, inputs, span)
 	if len(rankedBy(c)) > 0 {
 		from = e.extremesByTags(inputs, span)
 	}
@@ -91,7 +94,7 @@ func (e *evaluation) extremesByTags(inputs []*input, span model.Span) stream {
 	}
 	var all []sample
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		extremes := e.reduce(e.merged(groups[id], inputs), span, func() reducer { return e.newReducer(inputs[0].function, nil) })
+		extremes := e.reduce(e.byStep(groups[id], inputs, span), span, func() reducer { return e.newReducer(inputs[0].function, nil) })
 		all = append(all, e.collect(extremes, 0)...)
 	}
 	return slices.Values(e.inOrder(all))
@@ -114,7 +117,7 @@ func (e *evaluation) reduce(from stream, span model.Span, begin func() reducer) 
 		var step model.Span
 		var held int
 		finish := func() bool {
-			defer e.free(held * e.sampleBytes())
+			defer e.free(held)
 			return r == nil || !slices.ContainsFunc(e.inOrder(r.values()), func(s sample) bool { return !yield(s) })
 		}
 		for s := range from {
@@ -124,9 +127,8 @@ func (e *evaluation) reduce(from stream, span model.Span, begin func() reducer) 
 				}
 				r, step, held = begin(), e.plan.stepOf(s.Time, span), 0
 			}
-			if kept := r.add(s); kept > held {
-				held++
-				if !e.hold(e.sampleBytes()) {
+			if grown := r.add(s) - held; grown > 0 {
+				if held += grown; !e.hold(grown) {
 					return
 				}
 			}

@@ -15,7 +15,7 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		return from
 	}
 	return func(yield func(sample) bool) {
-		span, fillsAnyway := e.presence.filledPart(e.group, c, span)
+		span, fillsAnyway := e.presence.filledPart(e.group.members[0], c, span)
 		f := filler{evaluation: e, span: span, result: e.resultType(c, inputs), constant: e.constantFill(c, inputs), yield: yield}
 		hasStart := span.Min > math.MinInt64
 		cut, hasValue := e.column.sure != model.AllTime(), fillsAnyway
@@ -26,7 +26,7 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		}()
 		for s := range from {
 			if !hasValue && e.column.sure.Holds(s.Time) {
-				hasValue = e.meter.fail(e.presence.note(e, c, s.Time)) == nil
+				hasValue = e.meter.fail(e.presence.note(e.plan, e.group.members[0], c, s.Time)) == nil
 			}
 			switch {
 			case f.last.Kind != 0:

@@ -101,6 +101,14 @@ func compare(a, b points.Point) int {
 	return cmp.Or(cmp.Compare(x.high, y.high), cmp.Compare(x.low, y.low))
 }
 
+// compareQuickly is compare, with a short cut for two floats.
+func compareQuickly(a, b *points.Point) int {
+	if a.Kind == points.Float && b.Kind == points.Float {
+		return cmp.Compare(math.Float64frombits(a.Bits), math.Float64frombits(b.Bits))
+	}
+	return compare(*a, *b)
+}
+
 // identityOf returns the same for equal values.
 func identityOf(p points.Point) points.Point {
 	switch {

@@ -41,7 +41,8 @@ type plainWriter struct {
 // plainColumn holds an input's next value for the series in hand, and the time of that value's row.
 type plainColumn struct {
 	aggregates
-	at int64
+	call *influxql.Call
+	at   int64
 	// filler is shown in a row for which it has no value.
 	filler points.Point
 }
@@ -60,7 +61,7 @@ func (s *selection) writePlain(p *plan, out rowSink) error {
 	}
 	for _, column := range p.computed {
 		position, _ := strconv.Atoi(column.(*influxql.VarRef).Val)
-		w.columns = append(w.columns, plainColumn{aggregates: aggregatesOf(p.inputs[position][0])})
+		w.columns = append(w.columns, plainColumn{aggregates: aggregatesOf(p.inputs[position][0]), call: p.calls[position].Call})
 	}
 	w.row = make([]points.Point, len(w.columns))
 	for _, m := range r.members {
@@ -72,15 +73,24 @@ func (s *selection) writePlain(p *plan, out rowSink) error {
 }
 
 func (w *plainWriter) writeSeries(m *member) error {
+	hasRows := false
 	for i := range w.columns {
 		c := &w.columns[i]
 		c.begin(m)
 		c.at, c.filler = noRow, points.Point{}
-		if w.advance(c); c.function == "count" && c.at != noRow && w.plan.fill == influxql.NullFill {
+		w.advance(c)
+		hasValues := c.at != noRow
+		if !hasValues {
+			_, hasValues = w.presence.filledPart(m, c.call, w.plan.own.span)
+		} else if err := w.presence.note(w.plan, m, c.call, c.at); err != nil {
+			return err
+		}
+		if hasValues && c.function == "count" && w.plan.fill == influxql.NullFill {
 			c.filler.Kind = points.Integer
 		}
+		hasRows = hasRows || hasValues
 	}
-	if w.earliest() == noRow {
+	if !hasRows {
 		return nil
 	}
 	for i := range w.head.tags {

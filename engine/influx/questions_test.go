@@ -195,6 +195,7 @@ func TestTheModelOfTheManualCatchesPlantedBugs(t *testing.T) {
 	for name, plant := range map[string][3]string{
 		"a subquery reads outside of the range": {"plan.go", "overlap(p.bounds, ", "overlap(model.AllTime(), "},
 		"a gap's area goes to one step":         {"integral.go", "a.nextEdge(at, to.Time), last", "to.Time, last"},
+		"a part does not fill a silent series":  {"parts.go", "s.presence.addSilent(p)", ""},
 		"the previous step is the later one":    {"fill.go", "earlier, later = later, earlier", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

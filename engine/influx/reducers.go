@@ -13,8 +13,8 @@ import (
 
 // reducer computes a function of the points of one step, of which it is given at least one.
 type reducer interface {
-	// add returns how many samples it keeps in a list.
-	add(sample) (kept int)
+	// add is given them in no order of time. It returns the memory of those that it keeps.
+	add(sample) (bytes int)
 	values() []sample
 }
 
@@ -28,29 +28,34 @@ func (e *evaluation) newReducer(name string, c *influxql.Call) reducer {
 	case "first", "last":
 		return &endPicker{keep: keepers[name]}
 	case "top", "bottom":
-		return &ranker{order: orders[extremeOf[name]], count: countOf(c)}
+		return &ranker{order: orders[extremeOf[name]], count: countOf(c), each: e.sampleBytes()}
 	case "sample":
-		return &sampler{random: e.random, count: countOf(c)}
+		return &sampler{random: e.random, count: countOf(c), each: e.sampleBytes()}
 	case "distinct":
-		return &distinct{seen: map[points.Point]bool{}}
+		return &distinct{positions: map[points.Point]int{}, precedes: e.precedes}
 	case "percentile":
 		percent := asNumber[float64](pointOf(influxql.Eval(c.Args[1], nil)))
-		return &holder{compute: func(all []sample) []sample { return percentile(all, percent) }}
+		return &holder{compute: func(all *ranking) []sample { return percentile(all, percent) }}
 	case "median":
 		return &holder{compute: median}
 	case "mode":
 		return &holder{compute: mode}
 	}
-	return &holder{compute: deviation}
+	return &deviation{}
 }
 
 // order is negative if it prefers the first of two samples.
-type order func(a, b sample) int
+type order func(a, b *points.Point) int
 
 // Of equal values the earlier is preferred.
 var orders = map[string]order{
-	"min": func(a, b sample) int { return cmp.Or(compare(a.Point, b.Point), cmp.Compare(a.Time, b.Time)) },
-	"max": func(a, b sample) int { return cmp.Or(compare(b.Point, a.Point), cmp.Compare(a.Time, b.Time)) },
+	"min": func(a, b *points.Point) int { return cmp.Or(compareQuickly(a, b), cmp.Compare(a.Time, b.Time)) },
+	"max": func(a, b *points.Point) int { return cmp.Or(compareQuickly(b, a), cmp.Compare(a.Time, b.Time)) },
+}
+
+func (o order) sort(all []sample) []sample {
+	slices.SortStableFunc(all, func(a, b sample) int { return o(&a.Point, &b.Point) })
+	return all
 }
 
 // keepers are the planner's own, since a rollup has stored their choice among the points of one instant.
@@ -104,8 +109,8 @@ type picker struct {
 }
 
 func (p *picker) add(s sample) int {
-	if p.best[0].Kind == 0 || p.order(s, p.best[0]) < 0 {
-		p.best[0] = s
+	if p.best[0].Kind == 0 || p.order(&s.Point, &p.best[0].Point) < 0 {
+		p.best[0] = s.kept()
 	}
 	return 0
 }
@@ -122,7 +127,7 @@ func (p *endPicker) add(s sample) int {
 	kept := p.best.Point
 	p.keep(&kept, s.Point)
 	if kept != p.best.Point {
-		p.best = s
+		p.best = s.kept()
 	}
 	return 0
 }
@@ -131,115 +136,124 @@ func (p *endPicker) values() []sample { return []sample{p.best.converted()} }
 
 // ranker keeps up to twice as many samples as it is to give, so that it seldom sorts.
 type ranker struct {
-	order order
-	count int
-	best  []sample
+	order       order
+	count, each int
+	best        []sample
+	// worst is the last of as many as it gives, once it has had to sort.
+	worst points.Point
 }
 
 func (r *ranker) add(s sample) int {
 	if len(r.best) == 2*r.count {
 		r.best = r.values()
+		r.worst = r.best[r.count-1].Point
 	}
-	r.best = append(r.best, s)
-	return len(r.best)
+	if r.worst.Kind == 0 || r.order(&s.Point, &r.worst) < 0 {
+		r.best = append(r.best, s.kept())
+	}
+	return len(r.best) * r.each
 }
 
-func (r *ranker) values() []sample {
-	slices.SortStableFunc(r.best, r.order)
-	return r.best[:min(len(r.best), r.count)]
-}
+func (r *ranker) values() []sample { return r.order.sort(r.best)[:min(len(r.best), r.count)] }
 
 // sampler keeps each sample with the same chance.
 type sampler struct {
-	random      *rand.Rand
-	count, seen int
-	kept        []sample
+	random            *rand.Rand
+	count, seen, each int
+	kept              []sample
 }
 
 func (r *sampler) add(s sample) int {
 	r.seen++
 	if len(r.kept) < r.count {
-		r.kept = append(r.kept, s)
+		r.kept = append(r.kept, s.kept())
 	} else if place := r.random.IntN(r.seen); place < r.count {
-		r.kept[place] = s
+		r.kept[place] = s.kept()
 	}
-	return len(r.kept)
+	return len(r.kept) * r.each
 }
 
 func (r *sampler) values() []sample { return r.kept }
 
-// distinct keeps the first sample of each value.
+// distinct keeps the sample of each value that comes first in the order of the answer.
 type distinct struct {
-	seen map[points.Point]bool
-	kept []sample
+	precedes  func(a, b int64) bool
+	positions map[points.Point]int
+	kept      []sample
+	// recent is the position of the last value that it was given, which the next one mostly repeats.
+	recent int
 }
 
 func (d *distinct) add(s sample) int {
-	if value := identityOf(s.Point); !d.seen[value] {
-		d.seen[value], d.kept = true, append(d.kept, s)
+	if len(d.kept) == 0 || s.Kind != d.kept[d.recent].Kind || s.Bits != d.kept[d.recent].Bits || s.Text != d.kept[d.recent].Text {
+		value, known := identityOf(s.Point), false
+		if d.recent, known = d.positions[value]; !known {
+			d.recent, d.positions[value], d.kept = len(d.kept), len(d.kept), append(d.kept, sample{Point: s.Point})
+		}
 	}
-	return len(d.kept)
+	if d.precedes(s.Time, d.kept[d.recent].Time) {
+		d.kept[d.recent].Point = s.Point
+	}
+	return len(d.kept) * heldPointBytes
 }
 
-func (d *distinct) values() []sample { return sorted(d.kept) }
+func (d *distinct) values() []sample { return orders["min"].sort(d.kept) }
 
 // holder serves the functions that need all samples at once.
 type holder struct {
-	compute func([]sample) []sample
-	all     []sample
+	compute func(*ranking) []sample
+	all     ranking
 }
 
-func (h *holder) add(s sample) int {
-	h.all = append(h.all, s)
-	return len(h.all)
-}
+func (h *holder) add(s sample) int { return h.all.add(s) }
 
-func (h *holder) values() []sample { return h.compute(h.all) }
+func (h *holder) values() []sample { return h.compute(&h.all) }
 
-func sorted(all []sample) []sample {
-	slices.SortFunc(all, orders["min"])
-	return all
-}
-
-func median(all []sample) []sample {
-	all = sorted(all)
-	low, high := asNumber[float64](all[(len(all)-1)/2].Point), asNumber[float64](all[len(all)/2].Point)
-	return only(pointOf(low+(high-low)/2), all[0].Time)
+func median(all *ranking) []sample {
+	lower, upper := all.at((all.Len()-1)/2), all.at(all.Len()/2)
+	low, high := asNumber[float64](lower.Point), asNumber[float64](upper.Point)
+	return only(pointOf(low+(high-low)/2), lower.Time)
 }
 
 // percentile picks the sample of the nearest rank, if there is one.
-func percentile(all []sample, percent float64) []sample {
-	rank := math.Round(float64(len(all)) * percent / 100)
-	if rank >= 1 && rank <= float64(len(all)) {
-		return sorted(all)[int(rank)-1 : int(rank)]
+func percentile(all *ranking, percent float64) []sample {
+	rank := math.Round(float64(all.Len()) * percent / 100)
+	if rank >= 1 && rank <= float64(all.Len()) {
+		return []sample{all.at(int(rank) - 1)}
 	}
 	return nil
 }
 
 // mode gives the most frequent value, and of several the one that came first.
-func mode(all []sample) []sample {
-	var best []sample
-	for left := sorted(all); len(left) > 0; {
-		same := 1
-		for same < len(left) && compare(left[same].Point, left[0].Point) == 0 {
-			same++
+func mode(all *ranking) []sample {
+	all.sort()
+	best, most := all.at(0), 0
+	for from, to := 0, 0; from < all.Len(); from = to {
+		first := all.at(from)
+		for to = from + 1; to < all.Len() && compare(all.at(to).Point, first.Point) == 0; {
+			to++
 		}
-		if same > len(best) || same == len(best) && left[0].Time < best[0].Time {
-			best = left[:same]
+		if to-from > most || to-from == most && first.Time < best.Time {
+			best, most = first, to-from
 		}
-		left = left[same:]
 	}
-	return best[:1]
+	return []sample{best}
 }
 
-// deviation gives the standard deviation of a sample. That of one point is no number, which is shown as null and not filled.
-func deviation(all []sample) []sample {
-	var mean, squares float64
-	for i, s := range all { // Welford's method
-		value := asNumber[float64](s.Point)
-		away := value - mean
-		mean += away / float64(i+1)
-		squares += away * (value - mean)
-	}
-	return only(pointOf(math.Sqrt(squares/float64(len(all)-1))), all[0].Time)
+// deviation gives the standard deviation of a sample, by Welford's method. That of one point is no number, which is shown as null and not filled.
+type deviation struct {
+	count, mean, squares float64
+	at                   int64
 }
+
+func (d *deviation) add(s sample) int {
+	value := asNumber[float64](s.Point)
+	away := value - d.mean
+	d.count++
+	d.mean += away / d.count
+	d.squares += away * (value - d.mean)
+	d.at = s.Time
+	return 0
+}
+
+func (d *deviation) values() []sample { return only(pointOf(math.Sqrt(d.squares/(d.count-1))), d.at) }

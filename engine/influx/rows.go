@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/influxdata/influxql"
@@ -156,6 +157,63 @@ func (c *rowCursor) passes() bool {
 	return present && holds(c.in.filter.test.expr, c)
 }
 
+// fullRows returns one field's times if every row has all of the fields, each of one kind that needs no change, and passes.
+// That is usual, and its samples then differ only in their times and values.
+func (c *rowCursor) fullRows() (times []int64) {
+	if c.selected < len(c.columns) || c.in.field != nil && c.columns[0].list == nil {
+		return nil
+	}
+	for i := range c.columns {
+		switch col := &c.columns[i]; {
+		case col.list == nil:
+		case col.cast != influxql.Unknown, len(col.list.Kinds) > 0, col.list.Kind == 0, times != nil && !slices.Equal(times, col.list.Times):
+			return nil
+		case i == 0 && c.in.field != nil && c.in.valueType != dataTypes[col.list.Kind] && c.in.valueType != influxql.String:
+			return nil
+		default:
+			times = col.list.Times
+		}
+	}
+	return times
+}
+
+// samplesOfFullRows makes the first sample as any other, and then changes only what differs.
+func (c *rowCursor) samplesOfFullRows(times []int64) samples {
+	row, stride := 0, 1
+	if !c.ascending {
+		row, stride = len(times)-1, -1
+	}
+	// Among thousands of series, each row costs a miss of the cache for each thing that it looks at.
+	type cell struct {
+		value *points.Point
+		bits  []uint64
+		texts []string
+	}
+	var cells []cell
+	return func(next *sample) bool {
+		if cells == nil {
+			c.advance()
+			*next = c.sample()
+			for i, value := range next.values(len(c.columns)) {
+				if l := c.columns[i].list; l != nil {
+					cells = append(cells, cell{value, l.Bits, l.Texts})
+				}
+			}
+			return true
+		}
+		if row += stride; row < 0 || row >= len(times) {
+			return false
+		}
+		for _, each := range cells {
+			if each.value.Bits = each.bits[row]; len(each.texts) > 0 {
+				each.value.Text = each.texts[row]
+			}
+		}
+		next.Time = times[row]
+		return true
+	}
+}
+
 // absent is the value of a field that a row lacks. No comparison with it holds, while the library would take nil for false.
 type absent struct{}
 
@@ -170,7 +228,7 @@ func (c *rowCursor) Value(position string) (any, bool) {
 
 // sample returns the row in hand. A tag that the series lacks is null.
 func (c *rowCursor) sample() sample {
-	if c.in.field != nil || c.aux == nil { // A function may keep its samples.
+	if c.aux == nil {
 		c.aux = make([]points.Point, len(c.in.aux))
 	}
 	s := sample{aux: c.aux}

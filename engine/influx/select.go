@@ -107,7 +107,7 @@ func (s *selection) scratch() (release func()) {
 // giveRows computes those of the outermost plan, which has been read. It gives the same each time.
 func (s *selection) giveRows(p *plan, out rowSink) error {
 	s.snapshot.EndTurn() // A stream may wait for its client.
-	if s.cut == nil && s.presence == nil && p.isPlain() {
+	if s.cut == nil && (s.presence == nil || s.presence.hasStart) && p.isPlain() {
 		return s.writePlain(p, out)
 	}
 	_, err := s.evaluate(p, headingSink{out})

@@ -22,6 +22,9 @@ func AppendTag(series, name, value []byte) []byte {
 // MayNameTag reports whether a name can be spelled in a series.
 func MayNameTag(name string) bool { return name != "" && !strings.Contains(name, separator) }
 
+// Len returns how many tags it has.
+func (s Series) Len() int { return strings.Count(string(s), separator) / 2 }
+
 // Tags yields each tag's name and value, in order of name.
 func (s Series) Tags() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {

@@ -321,7 +321,8 @@ func (a *aggregate) result() []Group {
 }
 
 func (s *shape) compareGroups(x, y points.Series) int {
-	if len(s.GroupBy) == 1 || x == y {
+	// Spellings that have the same names compare as their values do.
+	if len(s.GroupBy) == 1 || x == y || x.Len() == len(s.GroupBy) && y.Len() == len(s.GroupBy) {
 		return strings.Compare(string(x), string(y))
 	}
 	for _, name := range s.GroupBy {

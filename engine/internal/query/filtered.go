@@ -81,10 +81,17 @@ func (s *Snapshot) aggregateFiltered(ctx context.Context, selector Selector, how
 // That holds for nearly every series. So runs are tested and added as they are read, and memory does not grow with the points.
 // A series that proves otherwise is mingled. The files are then read again, and only such series are gathered, for the time in doubt.
 
-// filteredScan adds the points of a slice that pass a filter to an aggregate.
+// passingPoints takes the points that pass a filter. Those of one series may come in several turns, and in any order of those.
+type passingPoints interface {
+	addSettled(SeriesPoints) error
+	// restart drops all that it has taken.
+	restart()
+}
+
+// filteredScan gives the points of some files that pass a filter to whatever takes them.
 type filteredScan struct {
-	*aggregate
 	selector *Selector
+	into     passingPoints
 	sifter
 	series map[points.Series]*scannedSeries
 	memory answerSize
@@ -101,33 +108,27 @@ type filteredScan struct {
 
 type scannedSeries struct {
 	series points.Series
-	// group is the spelling of its group.
-	group string
-	seen  sightings
+	seen   sightings
 }
 
-func (e *execution) scanFiltered(ctx context.Context, l listed, how shape) (*aggregate, error) {
-	if hasWindows(l.files) {
-		return nil, refuseWindows(e.Table)
-	}
+func (s *Snapshot) sift(ctx context.Context, l listed, selector *Selector, into passingPoints) error {
+	l.files = byStart(l.files)
 	f := filteredScan{
-		selector: &e.Selector, memory: answerSize{held: e.service.memory.Empty()},
-		mingled: map[points.Series]bool{}, doubted: noTime,
-		fields: points.Lists{}, spare: points.Lists{},
+		selector: selector, into: into, series: map[points.Series]*scannedSeries{}, memory: answerSize{held: s.service.memory.Empty()},
+		mingled: map[points.Series]bool{}, doubted: noTime, fields: points.Lists{}, spare: points.Lists{},
 	}
 	defer f.memory.held.Release()
-	if err := f.addRuns(ctx, l, how); err != nil || len(f.mingled) == 0 {
-		return f.aggregate, err
+	if err := f.addRuns(ctx, l); err != nil || len(f.mingled) == 0 {
+		return err
 	}
 	f.known = true
-	if err := f.addRuns(ctx, l, how); err != nil {
-		return nil, err
+	into.restart()
+	if err := f.addRuns(ctx, l); err != nil {
+		return err
 	}
 	mingled := l.only(func(series points.Series) bool { return f.mingled[series] })
 	mingled.selection.Span = f.doubted
-	return f.aggregate, e.eachSettled(ctx, mingled, nil, func(one SeriesPoints) error {
-		return f.addPassing(ctx, one, string(f.GroupOf(one.Series)))
-	})
+	return s.eachSettled(ctx, mingled, nil, func(one SeriesPoints) error { return f.addPassing(ctx, one) })
 }
 
 // only narrows the listed points to those of some series.
@@ -139,9 +140,8 @@ func (l listed) only(wanted func(points.Series) bool) listed {
 	return l
 }
 
-// addRuns begins the aggregate anew. It leaves that unfinished once it finds a series mingled.
-func (f *filteredScan) addRuns(ctx context.Context, l listed, how shape) error {
-	f.aggregate, f.series, f.memory.memory = newAggregate(how, l.held), map[points.Series]*scannedSeries{}, 0
+// addRuns gives no more points once it finds a series mingled, unless those are known.
+func (f *filteredScan) addRuns(ctx context.Context, l listed) error {
 	return l.inTurn(ctx, func(g *reading.Group) error {
 		for _, run := range g.Runs {
 			if err := f.addRun(ctx, g, run); err != nil {
@@ -157,9 +157,9 @@ func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading
 	s, times := f.series[points.Series(f.spelled)], g.Times[run.From:run.To]
 	if s == nil {
 		s = &scannedSeries{series: points.Series(f.spelled)}
-		s.group, f.series[s.series] = string(f.GroupOf(s.series)), s
+		f.series[s.series] = s
 		const entryBytes = 128 + 16*mostSightings
-		if f.memory.grow(entryBytes+len(s.series)+len(s.group), 0, "") != nil {
+		if f.memory.grow(entryBytes+len(s.series), 0, "") != nil {
 			return errNoRoom
 		}
 	}
@@ -170,20 +170,20 @@ func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading
 	}
 	switch {
 	case len(f.mingled) == 0, f.known && !f.mingled[s.series]:
-		return f.addSettled(ctx, g, run, s)
+		return f.addAsItStands(ctx, g, run, s)
 	case !f.known:
 		return nil
 	}
 	before := sort.Search(len(times), func(i int) bool { return times[i] >= f.doubted.Min })
 	after := sort.Search(len(times), func(i int) bool { return times[i] > f.doubted.Max })
 	return cmp.Or(
-		f.addSettled(ctx, g, reading.Run{From: run.From, To: run.From + uint32(before)}, s),
-		f.addSettled(ctx, g, reading.Run{From: run.From + uint32(after), To: run.To}, s))
+		f.addAsItStands(ctx, g, reading.Run{From: run.From, To: run.From + uint32(before)}, s),
+		f.addAsItStands(ctx, g, reading.Run{From: run.From + uint32(after), To: run.To}, s))
 }
 
-func (f *filteredScan) addSettled(ctx context.Context, g *reading.Group, run reading.Run, s *scannedSeries) error {
+func (f *filteredScan) addAsItStands(ctx context.Context, g *reading.Group, run reading.Run, s *scannedSeries) error {
 	f.copyRun(g, run)
-	return f.addPassing(ctx, SeriesPoints{s.series, f.fields}, s.group)
+	return f.addPassing(ctx, SeriesPoints{s.series, f.fields})
 }
 
 // copyRun puts a run's cells in the fields.
@@ -213,11 +213,25 @@ func (f *filteredScan) copyRun(g *reading.Group, run reading.Run) {
 	}
 }
 
-func (f *filteredScan) addPassing(ctx context.Context, one SeriesPoints, group string) error {
+func (f *filteredScan) addPassing(ctx context.Context, one SeriesPoints) error {
 	f.sift(ctx, f.selector, one)
-	f.spelling = append(f.spelling[:0], group...)
+	return f.into.addSettled(one)
+}
+
+func (e *execution) scanFiltered(ctx context.Context, l listed, how shape) (*aggregate, error) {
+	if hasWindows(l.files) {
+		return nil, refuseWindows(e.Table)
+	}
+	rows := newAggregate(how, l.held)
+	return rows, e.sift(ctx, l, &e.Selector, rows)
+}
+
+func (a *aggregate) restart() { *a = *newAggregate(a.shape, a.held) }
+
+func (a *aggregate) addSettled(one SeriesPoints) error {
+	a.spelling = a.appendTags(a.spelling[:0], one.Series)
 	for field, list := range one.Fields {
-		if err := f.addList(field, list); err != nil {
+		if err := a.addList(field, list); err != nil {
 			return err
 		}
 	}

@@ -60,6 +60,12 @@ func (s *Snapshot) newGatherer(divisible bool) *gatherer {
 	}
 }
 
+// restart drops the points.
+func (g *gatherer) restart() {
+	clear(g.series)
+	g.weight, g.lists, g.memory.memory = 0, 0, 0
+}
+
 // release gives back the memory of the points.
 func (g *gatherer) release() { g.memory.held.Release() }
 
@@ -79,6 +85,11 @@ func (g *gatherer) gather(ctx context.Context, l listed) ([]SeriesPoints, error)
 	if err != nil {
 		return nil, err
 	}
+	return g.settle(ctx)
+}
+
+// settle returns what it has been given, in order of series.
+func (g *gatherer) settle(ctx context.Context) ([]SeriesPoints, error) {
 	return cores.Do(ctx, g.service.cores, func() ([]SeriesPoints, error) {
 		found := make([]SeriesPoints, 0, len(g.series))
 		for _, series := range slices.Sorted(maps.Keys(g.series)) {
@@ -134,26 +145,51 @@ func (g *gatherer) addCells(group *reading.Group, column *points.Column, from, t
 		return nil
 	}
 	cells := cellsOf(group, column, from, to, &g.times)
-	g.weight += weightOf(&cells)
+	return g.addList(column.Field, &cells, func(c *copies, position int) {
+		if len(group.Versions) == 0 {
+			c.noteVersion(position, version)
+		}
+		for cell := from; cell < to && len(group.Versions) > 0; cell++ {
+			c.noteVersion(position+cell-from, group.Versions[column.Row(cell)])
+		}
+	})
+}
+
+// addSettled takes points that no other write has the time of.
+func (g *gatherer) addSettled(one SeriesPoints) error {
+	g.spelling = append(g.spelling[:0], one.Series...)
+	for field, list := range one.Fields {
+		if list.Len() == 0 {
+			continue
+		}
+		if err := g.addList(field, list, func(c *copies, position int) { c.noteVersion(position, 0) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addList takes cells of the series in the spelling, and has their versions noted from a position on.
+func (g *gatherer) addList(field string, cells *points.List, noteVersions func(c *copies, position int)) error {
+	g.weight += weightOf(cells)
 	if g.divisible && g.load() > 1 {
 		return errPartTooLarge
 	}
 	if err := g.charge(cells.TextBytes()); err != nil { // The texts of a dictionary may come to a thousand times their row group.
 		return err
 	}
-	c, before := g.copiesOf(column.Field)
+	c, before := g.copiesOf(field)
 	held := c.Len()
 	c.mingled = c.mingled || held > 0 && cells.Times[0] <= c.Times[held-1]
-	c.Append(&cells)
+	c.Append(cells)
 	for i := held; i < len(c.Texts); i++ {
-		c.Texts[i] = strings.Clone(c.Texts[i]) // It would keep its whole page.
+		if i > 0 && c.Texts[i] == c.Texts[i-1] {
+			c.Texts[i] = c.Texts[i-1]
+		} else {
+			c.Texts[i] = strings.Clone(c.Texts[i]) // It would keep its whole page.
+		}
 	}
-	if len(group.Versions) == 0 {
-		c.noteVersion(held, version)
-	}
-	for cell := from; cell < to && len(group.Versions) > 0; cell++ {
-		c.noteVersion(held+cell-from, group.Versions[column.Row(cell)])
-	}
+	noteVersions(c, held)
 	return g.charge(c.bytes() - before)
 }
 
@@ -217,21 +253,46 @@ func (c *copies) settled() *points.List {
 		next := sort.Search(len(changes), func(i int) bool { return changes[i].position > int(position) })
 		return changes[next-1].version
 	}
-	order := make([]int32, c.Len())
-	for i := range order {
-		order[i] = int32(i)
-	}
-	slices.SortFunc(order, func(a, b int32) int {
-		if c.Times[a] != c.Times[b] {
-			return cmp.Compare(c.Times[a], c.Times[b])
-		}
-		return cmp.Or(cmp.Compare(versionOf(b), versionOf(a)), cmp.Compare(a, b))
-	})
+	order := orderOf(c.Times)
 	latest := &points.List{Times: make([]int64, 0, len(order)), Bits: make([]uint64, 0, len(order))}
-	for i, at := range order {
-		if i == 0 || c.Times[at] != c.Times[order[i-1]] {
-			latest.Add(c.At(int(at)))
+	for len(order) > 0 {
+		best, same := order[0], 1
+		for ; same < len(order) && c.Times[order[same]] == c.Times[best]; same++ {
+			if versionOf(order[same]) > versionOf(best) {
+				best = order[same]
+			}
 		}
+		latest.Add(c.At(int(best)))
+		order = order[same:]
 	}
 	return latest
+}
+
+// orderOf returns the positions of some times in their order, and those of equal ones in their own.
+// They are mostly a few long stretches that each rise, so it merges those in pairs.
+func orderOf(times []int64) []int32 {
+	order, merged := make([]int32, len(times)), make([]int32, 0, len(times))
+	var ends []int
+	for i := range order {
+		if order[i] = int32(i); i+1 == len(times) || times[i+1] < times[i] {
+			ends = append(ends, i+1)
+		}
+	}
+	for len(ends) > 1 {
+		joined := ends[:0]
+		for pair := range slices.Chunk(ends, 2) {
+			left, right := order[len(merged):pair[0]], order[pair[0]:pair[len(pair)-1]]
+			for len(left) > 0 && len(right) > 0 {
+				if times[right[0]] < times[left[0]] {
+					merged, right = append(merged, right[0]), right[1:]
+				} else {
+					merged, left = append(merged, left[0]), left[1:]
+				}
+			}
+			merged = append(append(merged, left...), right...)
+			joined = append(joined, len(merged))
+		}
+		order, merged, ends = merged, order[:0], joined
+	}
+	return order
 }

@@ -20,6 +20,9 @@ func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 		"a timeline that is cut too late":    {"cut.go", "BinarySearch(times, a.span.Min)", "BinarySearch(times, a.span.Min+1)"},
 		"a batch's later value is skipped":   {"execution.go", "earliest > result.lasts.Max", "earliest >= 0"},
 		"a last value from before the range": {"aggregate.go", "Last.Time < start", "Last.Time < min(start, 0)"},
+		"a key without the condition":        {"slice.go", "e.filterKey(), ", `"", `},
+		"a test before overwrites settle":    {"filtered.go", "again.Min <= again.Max", "again.Min < again.Max"},
+		"the older write of a point":         {"gather.go", "versionOf(order[same]) > ", "versionOf(order[same]) < "},
 		"a guess for an old window":          {"../tally/ends.go", " && at == w.first", ""},
 		"an end that nothing stored":         {"scan.go", "Point{Time: edge, Kind: points.Unrecorded}", "Point{}"},
 	} {

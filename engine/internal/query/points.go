@@ -2,8 +2,6 @@ package query
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
@@ -37,17 +35,17 @@ func (s *Snapshot) PointsOfPart(ctx context.Context, selector Selector, divisibl
 		if hasWindows(l.files) {
 			return refuseWindows(selector.Table)
 		}
-		if selector.Filter != nil {
-			found, load, err = s.gatherPassing(ctx, l, &selector, divisible)
-			return err
-		}
 		g := s.newGatherer(divisible)
 		defer g.release()
-		found, err = g.gather(ctx, l)
+		if selector.Filter == nil {
+			found, err = g.gather(ctx, l)
+		} else if err = s.sift(ctx, l, &selector, g); err == nil {
+			found, err = g.settle(ctx)
+		}
 		load = g.load()
 		return err
 	})
-	if err == nil && selector.Filter == nil {
+	if err == nil {
 		err = s.Grow(bytesOfPoints(found))
 	}
 	if err != nil {
@@ -72,42 +70,6 @@ func (s *Snapshot) CheckUnexpired(ctx context.Context, selector Selector) error 
 	selector.Filter = nil // A window cannot be tested.
 	_, _, err = s.plan(ctx, selector, Aggregation{}, planner.Query{Span: selector.Span, Points: true}, tiers)
 	return err
-}
-
-// gatherPassing holds the points that pass a selector's filter, and only one part's worth of the others.
-func (s *Snapshot) gatherPassing(ctx context.Context, l listed, selector *Selector, divisible bool) (found []SeriesPoints, load float64, _ error) {
-	all := map[points.Series]points.Lists{}
-	var sifter sifter
-	err := s.eachSettled(ctx, l, nil, func(one SeriesPoints) error {
-		sifter.sift(ctx, selector, one)
-		bytes := 0
-		for field, passing := range one.Fields {
-			if passing.Len() == 0 {
-				continue
-			}
-			if all[one.Series] == nil {
-				all[one.Series], bytes = points.Lists{}, seriesBytes+len(one.Series)
-			}
-			list := all[one.Series][field]
-			if list == nil {
-				list = &points.List{}
-				all[one.Series][field] = list
-			} else {
-				bytes -= list.Bytes()
-			}
-			list.Append(passing)
-			bytes += list.Bytes() + passing.TextBytes()
-			load += float64(weightOf(passing)) / float64(s.service.PartPoints)
-		}
-		if divisible && load > 1 {
-			return errPartTooLarge
-		}
-		return s.Grow(int64(bytes))
-	})
-	for _, series := range slices.Sorted(maps.Keys(all)) {
-		found = append(found, SeriesPoints{series, all[series]})
-	}
-	return found, load, err
 }
 
 // eachSettled visits the listed points that are wanted, on a core. It holds one part of their time at once, so a series may come several times.

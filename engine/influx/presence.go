@@ -1,0 +1,107 @@
+package influx
+
+import (
+	"math"
+	"slices"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// presence holds which series of an answer have a value for which calls. All steps of those are filled, also in a part in which they are silent.
+// One pass over the parts finds them, and the next uses them. Its methods do nothing for nil, which stands for a plan in one piece.
+type presence struct {
+	held     model.Reservation
+	hasStart bool
+	grouping query.Aggregation
+	series   map[seriesKey]*presentSeries
+	ended    bool
+}
+
+type seriesKey struct {
+	table string
+	tags  points.Series
+}
+
+type presentSeries struct {
+	// read is the position of one of its reads.
+	read int
+	// firsts has the time of each call's first value.
+	firsts map[*influxql.Call]int64
+}
+
+func newPresence(whole *plan, held model.Reservation) *presence {
+	return &presence{
+		held: held, hasStart: whole.own.span.Min > math.MinInt64,
+		grouping: query.Aggregation{GroupBy: slices.DeleteFunc(slices.Clone(whole.tags), func(name string) bool { return !points.MayNameTag(name) })},
+		series:   map[seriesKey]*presentSeries{},
+	}
+}
+
+func (p *presence) keyOf(m *member) seriesKey {
+	return seriesKey{m.table, p.grouping.GroupOf(m.series)}
+}
+
+func (p *presence) end() {
+	if p != nil {
+		p.ended = true
+	}
+}
+
+// note is told that a call has a value for the series to which a member of a part belongs.
+func (p *presence) note(part *plan, m *member, c *influxql.Call, at int64) error {
+	if p == nil || p.ended {
+		return nil
+	}
+	key, bytes := p.keyOf(m), 0
+	series := p.series[key]
+	if series == nil {
+		series = &presentSeries{read: slices.Index(part.reads, m.read), firsts: map[*influxql.Call]int64{}}
+		p.series[key], bytes = series, seriesBytes+len(key.tags)
+	}
+	if _, known := series.firsts[c]; !known {
+		series.firsts[c] = at
+		bytes += valueBytes
+	}
+	if bytes > 0 && !p.held.Grow(int64(bytes)) {
+		return errNoMemory
+	}
+	return nil
+}
+
+// filledPart returns the part of a span whose steps must be filled for a call of a member's series, though it may have no value there.
+func (p *presence) filledPart(m *member, c *influxql.Call, span model.Span) (_ model.Span, found bool) {
+	if p == nil || !p.ended {
+		return span, false
+	}
+	series := p.series[p.keyOf(m)]
+	if series == nil {
+		return span, false
+	}
+	first, found := series.firsts[c]
+	if found && !p.hasStart {
+		span.Min = max(span.Min, first)
+	}
+	return span, found && span.Min <= span.Max
+}
+
+// addSilent gives a member with no point to each series that a part has not found.
+func (p *presence) addSilent(part *plan) {
+	if p == nil || !p.ended {
+		return
+	}
+	found := make(map[*presentSeries]bool, len(p.series))
+	for _, r := range part.reads {
+		for _, m := range r.members {
+			found[p.series[p.keyOf(m)]] = true
+		}
+	}
+	for key, series := range p.series {
+		if !found[series] {
+			part.reads[series.read].addMember(key.tags)
+		}
+	}
+}
