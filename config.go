@@ -52,6 +52,9 @@ type Config struct {
 	Bucket string
 	// S3Endpoint is the URL of a store other than Amazon S3.
 	S3Endpoint string
+	// SameStore says that S3Endpoint is a new address of the store that this writer's directory has used, and no copy of it.
+	// A writer needs it for its first start at that address.
+	SameStore bool
 	// BucketQuota is how many bytes the store lets Bucket hold, if it has such a limit. Objects.Upload then fails from nine
 	// tenths of it on, so that retention can still make room. A writer lists the bucket to find out.
 	BucketQuota int64
@@ -164,7 +167,7 @@ func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits, UndoWindow: max(0, cmp.Or(c.UndoWindow, roster.DefaultUndoWindow))},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
-		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Place: store.Place(), BucketFaults: store.Faults,
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Place: store.Place(), SameStore: c.SameStore, BucketFaults: store.Faults,
 	}
 }
 

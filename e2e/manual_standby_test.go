@@ -19,7 +19,7 @@ func TestTheTranscriptsOfTheStandbyAreTrueOnSeaweedFS(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	seaweed := buckettest.SeaweedFS(t)
-	for _, name := range []string{"standby.md", "lost-region.md"} {
+	for _, name := range []string{"standby.md", "lost-region.md", "move-the-bucket.md"} {
 		t.Run(name, func(t *testing.T) {
 			page, err := os.ReadFile(path.Join("../docs/operating", name))
 			if err != nil {

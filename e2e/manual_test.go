@@ -46,7 +46,7 @@ var scenes = map[string]func(*stage){
 	"operating/overloaded.md":            (*stage).open,
 	"operating/restart.md":               (*stage).open,
 	"operating/backups.md":               (*stage).openWithData,
-	"operating/move-the-bucket.md":       (*stage).openWithData,
+	"operating/move-the-bucket.md":       (*stage).openWithStandby,
 	"operating/undo.md":                  (*stage).openWithData,
 	"operating/standby.md":               (*stage).openBesideASecondBucket,
 	"operating/lost-region.md":           (*stage).openWithStandby,
@@ -142,18 +142,6 @@ var cues = map[string]func(*stage){
 	"Restart writer-1 with --delete-grace 1h.": func(s *stage) {
 		s.Node("writer-1").Flags = []string{"--delete-grace", "1h"}
 		s.check(s.Node("writer-1").Restart())
-	},
-	"Stop every node, copy the bucket, and start the nodes on the copy.": func(s *stage) {
-		s.check(s.Stop())
-		copied := filepath.Join(filepath.Dir(s.Bucket.Data), "copy")
-		s.check(os.CopyFS(copied, os.DirFS(s.Bucket.Data)))
-		address, err := s.Bucket.ReserveAddress()
-		s.check(err)
-		s.Bucket.Data, s.Bucket.Listen, s.Store.URL = copied, address, "http://"+address
-		for _, n := range s.Nodes() {
-			n.S3Endpoint = s.Store.URL
-		}
-		s.check(s.Start(s.ctx()))
 	},
 	"The rollup is whole up to the present again.": func(s *stage) {
 		present, everything := time.Now(), model.Selection{Table: "wind_1s", Span: model.AllTime()}

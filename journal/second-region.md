@@ -28,3 +28,10 @@ ten random instants. With each segment after the objects that it makes live, all
 
 `TestStandbys` runs one or two mirrors through a storm, with kills, pauses and faults of both buckets, a trimmed archive, a restore of the cluster, and promotions that are broken off. After each segment it
 demands the objects of that state. After each delete, each change of the claim and one segment in twenty, it promotes a copy and compares the rows. Five bugs are planted for it.
+
+## The move by hand
+
+Writers could be started, with their directories, on a copy of their bucket. To make that safe they guessed whether the copy was recent and whole, recorded the move, and held back every change while a majority could still go back.
+That took three more states in the epoch's machine, a search of the whole catalog, and a known issue. A promotion gives the same with evidence, and with no outage for the copying. So a directory now belongs to one place.
+
+A new address of the same store takes `--same-store`. No test from the inside can replace that word: writers that all restart on a copy see each other at work there, just as on the store itself. One that has the flag gets the checks of its usual place.

@@ -32,6 +32,7 @@ type serveCommand struct {
 	Zone      string `env:"KEELSON_ZONE" help:"The availability zone, or other group of machines that fail together."`
 	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
 	place
+	SameStore     bool          `env:"KEELSON_SAME_STORE" help:"Say that --s3-endpoint is a new address of the store that this writer has used, and no copy of it."`
 	Credentials   string        `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
 	ExpectWriters int           `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
 	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms, which is the default, to 1s. Use 500ms on shared machines."`
@@ -51,7 +52,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 	}
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
-		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, BucketQuota: int64(c.BucketQuota), Credentials: c.Credentials,
+		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, SameStore: c.SameStore, BucketQuota: int64(c.BucketQuota), Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, UndoWindow: c.undoWindow(), ArchiveCommits: c.ArchiveCommits,
 		MinSilence: c.MinSilence, Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,
 		Logger: c.logger(console), Version: release(),

@@ -36,9 +36,6 @@ func checkerOf(landing []byte, peers []roster.Member, status roster.Status) (ros
 // confirm has a landing checked by the writer that it falls to, since one compactor may make most merges and has one
 // feed. If that peer is slow or says anything but yes, this writer checks too, and so gives every refusal its reason.
 func (w *writer) confirm(landing []byte) error {
-	if err := w.node.awaitMove(w.ctx); err != nil {
-		return model.Refuse(model.NoMajority, "%v", err)
-	}
 	status := w.node.Status()
 	checker, byPeer := checkerOf(landing, w.helpers.heard(status.Near), status)
 	if !byPeer {

@@ -36,13 +36,14 @@ import (
 type cluster struct {
 	uptime func() (string, time.Duration)
 	*testing.T
-	converts bool
-	bucket   *flakyBucket
-	place    bucket.Place
-	dir      string
-	writers  int
-	nodes    map[string]*member
-	saved    []model.ID
+	converts  bool
+	bucket    *flakyBucket
+	place     bucket.Place
+	sameStore bool
+	dir       string
+	writers   int
+	nodes     map[string]*member
+	saved     []model.ID
 	// lastTerms holds, by name, the term in which a node was last stopped.
 	lastTerms map[string]uint64
 	// sockets, if it is not nil, keeps each node's address across restarts, as writers with no bucket need.
@@ -151,7 +152,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers, Convert: c.converts,
-		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: transfer.New(machine.System(), nodesBucket{c.bucket, c, name}, 256), Place: c.place, Uptime: c.uptime,
+		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: transfer.New(machine.System(), nodesBucket{c.bucket, c, name}, 256), Place: c.place, SameStore: c.sameStore, Uptime: c.uptime,
 		Revocations: c.revocations[name], Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})
 	if err != nil {

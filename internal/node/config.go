@@ -72,6 +72,8 @@ type Config struct {
 	Bucket transfer.Store
 	// Place is where Bucket is.
 	Place bucket.Place
+	// SameStore says that Place's endpoint leads to the store that the directory has used under another.
+	SameStore bool
 
 	// The simulator sets these low, so that a short run meets them. Zero means the default.
 	Tail             voter.Tail

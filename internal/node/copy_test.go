@@ -29,8 +29,8 @@ func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testin
 			c := newSettledCluster(t)
 			c.stop("w1")
 			c.stop("w2")
-			before := c.witnessed("w3")
-			c.await("w3 has witnessed all that it will apply", func() bool { return c.witnessed("w3") >= before+2 })
+			before := c.witnessedByW3()
+			c.await("w3 has witnessed all that it will apply", func() bool { return c.witnessedByW3() >= before+2 })
 			early := c.copyBucket()
 			c.bucket.swapDelay.Store(int64(delay))
 			c.stop("w3")
@@ -47,29 +47,6 @@ func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testin
 			}
 		})
 	}
-}
-
-func TestNoWriterServesOnACopyThatLacksAnObject(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	c.save("w1")
-	c.uploadSaved()
-	c.checkSaved()
-	c.stopAll()
-	partial, lacking := c.copyBucket(), "t/"+c.saved[1].String()
-	partial.sockets = c.sockets
-	c.must(partial.bucket.Delete(t.Context(), []string{lacking}))
-	for range 2 { // A supervisor starts them again.
-		partial.startWriters(threeWriters...)
-		partial.awaitMostToRefuse(lacking)
-		partial.stopAll()
-	}
-
-	whole := c.copyBucket()
-	whole.sockets = c.sockets
-	whole.startWriters(threeWriters...)
-	whole.save("w1")
-	whole.checkSaved()
 }
 
 func (c *cluster) awaitMostToRefuse(words string) {
@@ -344,16 +321,17 @@ func (s careless) Create(ctx context.Context, key string, body []byte) (string, 
 	return bucket.Replace(ctx, s.Store, key, body, etag)
 }
 
-func TestWritersCanGoBackFromAStoreThatTheyRefuse(t *testing.T) {
+func TestWritersCanGoBackFromAnEndpointThatTheyRefuse(t *testing.T) {
 	need.Long(t)
 	c := newSettledCluster(t)
 	c.uploadSaved()
 	c.stopAll()
 	unfit := c.copyBucket()
-	unfit.sockets, unfit.bucket.Store = c.sockets, careless{unfit.bucket.Store}
+	unfit.sockets, unfit.bucket.Store = c.sockets, careless{c.bucket.Store}
 	unfit.startWriters(threeWriters...)
 	unfit.awaitMostToRefuse(bucket.ErrUnfit.Error())
 	unfit.stopAll()
+	c.sameStore = true
 	c.startWriters(threeWriters...)
 	c.save("w1")
 	c.checkSaved()

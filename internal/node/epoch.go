@@ -18,7 +18,7 @@ import (
 
 var errEpochUnseen = errors.New("cannot read " + layout.ClaimKey)
 
-// ConfirmEpoch returns nil if this node may upload an object. A writer must first have recorded any move.
+// ConfirmEpoch returns nil if this node may upload an object.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
 	if n.checkNotBehind(ctx) != nil { // On an older copy, keepWitness ends the process.
 		return model.Refuse(model.Unreachable, "%s has restarted, and its bucket has not yet shown that it is no older copy", n.cfg.Name)
@@ -31,21 +31,16 @@ func (n *Node) awaitPlace(ctx context.Context) error {
 	if err := n.awaitRecent(ctx); err != nil {
 		return model.Refuse(model.Unreachable, "%s has restarted, and has not found the objects of its newest files: %v", n.cfg.Name, err)
 	}
-	return n.awaitMove(ctx)
+	return nil
 }
-
-// moving reports whether this is a writer in a new place, which its directory and those of a majority may yet leave for the old one.
-func (n *Node) moving() bool { return n.epoch.Load().Place != epoch.Settled }
 
 // mayArchive reports whether the bucket is known to be the one that the other writers use, and not a copy of it.
-func (n *Node) mayArchive() bool {
-	return n.epoch.Load().Place != epoch.Arrived && n.doubt.Load() == nil
-}
+func (n *Node) mayArchive() bool { return n.doubt.Load() == nil }
 
-// confirmed reports whether the bucket has shown the epoch, and in a new place that it is no older copy.
-func (n *Node) confirmed() bool { return n.epoch.Load().Sighted && !n.inUncomparedPlace() }
+// confirmed reports whether the bucket has shown the epoch.
+func (n *Node) confirmed() bool { return n.epoch.Load().Sighted }
 
-// seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.
+// seeEpoch returns nil if the bucket shows just now that the epoch stands.
 func (n *Node) seeEpoch(ctx context.Context, id identity) error {
 	reading := n.cfg.Runtime.NewGroup()
 	var ending error
@@ -56,10 +51,8 @@ func (n *Node) seeEpoch(ctx context.Context, id identity) error {
 		return errEpochUnseen
 	case err != nil && !errors.Is(err, errNoCluster): // The writers fill an emptied bucket again.
 		return err
-	case ending != nil:
-		return ending
 	}
-	return n.checkNewPlace(ctx)
+	return ending
 }
 
 // checkHead fails while a restore is ending the epoch. It replaces the head first and the claim last, and in
@@ -114,8 +107,6 @@ func (w *writer) awaitsBucket() string {
 		return log.waiting
 	case w.node.named.Load() != nil && !w.compared.Load() && !w.bucketFails.Load() && !w.wasReady:
 		return "looking for the end of the archive that its log names"
-	case w.node.moving():
-		return "recording the move to another bucket, which must show most writers at work and have every file"
 	case !w.wasReady && !w.bucketFails.Load():
 		if _, label := w.cfg.Replica.Read(w.cfg.Runtime.Now()); label.Staleness == model.UnknownStaleness {
 			return "catching up with the bucket, which must show that no restore has begun"

@@ -2,15 +2,10 @@ package node_test
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,46 +254,6 @@ func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
 	}
 }
 
-func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	c.save("w3") // The witnesses are behind the disks.
-	c.save("w3")
-	c.stopAll()
-	moved := c.copyBucket()
-	moved.sockets = c.sockets
-	moved.startWriters("w1", "w2")
-	moved.save("w1")
-
-	left := c.start("w3", model.Writer)
-	c.await("it is ready or complains", func() bool {
-		waiting := left.Status().Waiting
-		return waiting == "" || strings.Contains(waiting, "one of the two is a copy")
-	})
-	time.Sleep(2 * timers.Witness) // Its witness there catches up with its disk, which makes the copy no older.
-	if left.Status().Waiting == "" {
-		t.Fatal("it has joined")
-	}
-	c.stop("w3")
-	moved.startWriters("w3")
-	moved.awaitReady()
-	moved.checkSaved()
-}
-
-func TestNoWriterStartsOnACopyThatIsBehind(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	early := c.copyBucket()
-	c.save("w1")
-	c.checkSaved()
-	for name := range c.nodes {
-		before := c.witnessed(name)
-		c.await(name+" has witnessed the change", func() bool { return c.witnessed(name) >= before+3 })
-	}
-	c.stopAll()
-	c.checkRefused(early)
-}
-
 func TestNoWriterStartsOnACopyFromJustBeforeItsStop(t *testing.T) {
 	c := newSettledCluster(t)
 	early := c.copyBucket()
@@ -331,193 +286,7 @@ func TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate(t *testing.T) {
 	c.checkSaved()
 }
 
-func TestNothingIsTakenOnACopyThatHasShownOnlyItsClaim(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	early := c.copyBucket()
-	c.save("w1")
-	c.checkSaved()
-	c.stopAll()
-	early.sockets = c.sockets
-	early.bucket.witnessesDown.Store(true)
-	early.bucket.down.Store(true)
-	early.startWriters(threeWriters...)
-	early.awaitReady()
-	early.bucket.down.Store(false)
-	for name, n := range early.nodes {
-		if n.ConfirmEpoch(t.Context()) == nil {
-			t.Errorf("%s may upload", name)
-		}
-		if err := early.order(name); !refusedFor(err, model.Unreachable) {
-			t.Errorf("an order through %s got %v", name, err)
-		}
-	}
-	early.checkNoCommit()
-}
-
-func TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	c.stopAll()
-	moved := c.copyBucket()
-	moved.sockets = c.sockets
-	moved.bucket.down.Store(true)
-	moved.startWriters(threeWriters...)
-	moved.awaitReady()
-	moved.bucket.down.Store(false)
-	moved.save("w1")
-	moved.checkSaved()
-	for _, name := range threeWriters {
-		before := moved.witnessed(name)
-		c.await(name+" has witnessed the change", func() bool { return moved.witnessed(name) >= before+3 })
-	}
-	moved.stopAll()
-	moved.checkRefused(c)
-}
-
-func TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne(t *testing.T) {
-	c := newSettledCluster(t)
-	c.stopAll()
-	moved := c.copyBucket()
-	moved.sockets = c.sockets
-	moved.startWriters(threeWriters...)
-	moved.await("w1 has started", func() bool { return moved.nodes["w1"].Status().Leader != "" })
-	moved.await("w1 may upload", func() bool { return moved.nodes["w1"].ConfirmEpoch(t.Context()) == nil })
-	identity, err := os.ReadFile(filepath.Join(c.dir, "w1", "identity.json"))
-	c.must(err)
-	moved.stopAll()
-	c.must(os.WriteFile(filepath.Join(c.dir, "w1", "identity.json"), identity, 0o600)) // as a crash would have left it
-	n := c.start("w1", model.Writer)
-	c.await("it stops or waits for its peers", func() bool { return len(n.ended) > 0 || strings.Contains(n.Status().Waiting, "too few") })
-	if len(n.ended) == 0 {
-		t.Fatal("it runs on the old store")
-	}
-	if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
-		t.Errorf("it ended with %v", err)
-	}
-}
-
-func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
-	need.Long(t)
-	for name, hasLanded := range map[string]func(moved *cluster, head string) bool{
-		"a commit": func(moved *cluster, _ string) bool {
-			_, command := moved.newChange()
-			_, err := moved.nodes["w1"].Propose(moved.Context(), command)
-			return err == nil
-		},
-		"maintenance": func(moved *cluster, head string) bool {
-			_, etag, _ := layout.ReadHead(moved.Context(), moved.bucket)
-			return etag != head
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newSettledCluster(t)
-			c.stopAll()
-			moved := c.copyBucket()
-			_, head, _ := layout.ReadHead(t.Context(), moved.bucket)
-			witnessed := func() (indexes []string) {
-				for _, name := range threeWriters {
-					identity, err := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
-					c.must(err)
-					indexes = append(indexes, regexp.MustCompile(`"witnessed":"\d+"`).FindString(string(identity)))
-				}
-				return indexes
-			}
-			before, recorded := witnessed(), 0
-			moved.startWriters(threeWriters...)
-			moved.await("it has landed", func() bool { return hasLanded(moved, head) })
-			for i, index := range witnessed() {
-				if index != before[i] {
-					recorded++
-				}
-			}
-			if recorded < 2 {
-				t.Errorf("%d writers have recorded the move", recorded)
-			}
-		})
-	}
-}
-
-func TestAWriterThatRestartsAfterRecordingAMoveAloneLandsNoMaintenance(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	c.stopAll()
-	moved := c.copyBucket()
-	moved.sockets = c.sockets
-	headTag := func() string {
-		_, etag, err := layout.ReadHead(t.Context(), moved.bucket)
-		if !errors.Is(err, bucket.ErrNotFound) {
-			c.must(err)
-		}
-		return etag
-	}
-	before, obstacles := headTag(), []string{filepath.Join(c.dir, "w2", "identity.json.tmp"), filepath.Join(c.dir, "w3", "identity.json.tmp")}
-	for _, path := range obstacles {
-		c.must(os.Mkdir(path, 0o700))
-	}
-	moved.startWriters(threeWriters...)
-	moved.await("w1 has recorded the move", func() bool {
-		identity, _ := os.ReadFile(filepath.Join(c.dir, "w1", "identity.json"))
-		return bytes.Contains(identity, []byte(strconv.Quote(moved.place.String())))
-	})
-	moved.stop("w1")
-	moved.startWriters("w1")
-	moved.await("w1 leads", func() bool {
-		_, _ = moved.nodes["w1"].Transfer(t.Context(), "w1") // It is asked for again.
-		return moved.nodes["w1"].Status().Leading
-	})
-	time.Sleep(3 * time.Second)
-	if headTag() != before {
-		t.Fatal("maintenance has passed the gate")
-	}
-	for _, path := range obstacles {
-		c.must(os.Remove(path))
-	}
-	moved.await("maintenance passes the gate", func() bool { return headTag() != before })
-	moved.save("w1")
-	moved.checkSaved()
-}
-
-// pairingStore answers no read of the claim before it has been asked for a witness.
-type pairingStore struct {
-	bucket.Store
-	asked     chan struct{}
-	ask       func()
-	abandoned *atomic.Bool
-}
-
-func (s pairingStore) Get(ctx context.Context, key string) ([]byte, string, error) {
-	if strings.HasPrefix(key, "_keelson/writers/") {
-		s.ask()
-	} else if key == layout.ClaimKey {
-		select {
-		case <-s.asked:
-		case <-ctx.Done():
-			select {
-			case <-s.asked:
-			default:
-				s.abandoned.Store(true)
-			}
-		}
-	}
-	return s.Store.Get(ctx, key)
-}
-
-func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
-	c := newSettledCluster(t)
-	c.stopAll()
-	moved := c.copyBucket()
-	store := pairingStore{Store: moved.bucket.Store, asked: make(chan struct{}), abandoned: new(atomic.Bool)}
-	store.ask = sync.OnceFunc(func() { close(store.asked) })
-	moved.bucket.Store = store
-	moved.startWriters(threeWriters...)
-	moved.save("w1")
-	if store.abandoned.Load() {
-		t.Error("no witness was asked for until a read of the claim had been given up")
-	}
-}
-
-func TestADamagedWitnessStopsNoMove(t *testing.T) {
+func TestADamagedWitnessStopsNoChangeOfTheEndpoint(t *testing.T) {
 	c := newSettledCluster(t)
 	c.stopAll()
 	moved := c.copyBucket()
@@ -532,7 +301,7 @@ func TestADamagedWitnessStopsNoMove(t *testing.T) {
 	moved.checkSaved()
 }
 
-func TestAReaderThatHasMovedFollowsARestoreInItsNewPlace(t *testing.T) {
+func TestAReaderAtANewEndpointFollowsARestoreThere(t *testing.T) {
 	need.Long(t)
 	c := newSettledCluster(t)
 	awaitPlace := func(c *cluster) {
@@ -562,26 +331,6 @@ func TestAReaderThatHasMovedFollowsARestoreInItsNewPlace(t *testing.T) {
 	if len(reader.ended) > 0 {
 		t.Errorf("it ended with %v", <-reader.ended)
 	}
-}
-
-func TestAWriterThatWasAloneOnACopyThatAnsweredLateGoesBack(t *testing.T) {
-	need.Long(t)
-	c := newSettledCluster(t)
-	c.stop("w3")
-	stray := c.copyBucket()
-	stray.sockets = c.sockets
-	stray.bucket.down.Store(true)
-	c.bucket.down.Store(true) // Otherwise the others would see that it is on another store.
-	stray.startWriters("w3")
-	stray.awaitReady()
-	c.bucket.down.Store(false)
-	stray.bucket.down.Store(false)
-	count := stray.witnessed("w3")
-	c.await("w3 has written to the copy", func() bool { return stray.witnessed("w3") >= count+3 })
-	stray.stop("w3")
-	c.startWriters("w3")
-	c.save("w3")
-	c.checkSaved()
 }
 
 // checkRefused starts the writers on an older copy of the bucket, and then on their own.

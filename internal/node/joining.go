@@ -38,7 +38,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	if fresh = errors.Is(err, fs.ErrNotExist); fresh {
 		id, err = n.createIdentity()
 	}
-	if err != nil {
+	if err = cmp.Or(err, n.checkHome()); err != nil {
 		return id, false, err
 	}
 	n.uncompared.Store(nil)
@@ -46,15 +46,11 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	n.logEnd.Store(nil)
 	n.named.Store(nil)
 	n.objectsLost.Store(id.ObjectsLost)
-	if id.Role == model.Writer && (n.maintainer.private || id.ObjectsLost) && id.Epoch != 0 && !n.away() { // A move has a search of its own.
+	if id.Role == model.Writer && (n.maintainer.private || id.ObjectsLost) && id.Epoch != 0 {
 		n.vouched.Store(id.Index)
 		n.unchecked.Store(&unchecked{lookingForObjects})
 	}
-	status := epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer}
-	if id.Role == model.Writer && n.away() {
-		status.Place = epoch.Arrived
-	}
-	n.epoch.Store(&status)
+	n.epoch.Store(&epoch.Status{Sighted: id.Epoch == 0 || id.Role != model.Writer})
 	if id.Epoch != 0 {
 		if id.Role != model.Writer {
 			return id, false, n.awaitConversion(ctx, id)
@@ -104,19 +100,8 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 		})
 		defer seeing.Wait()
 	}
-	comparing := n.cfg.Runtime.NewGroup()
-	defer comparing.Wait()
-	if n.inUncomparedPlace() {
-		comparing.Go(func() { _ = n.checkNewPlace(attempts) }) // If it passes, that below needs no call.
-	}
 	for {
 		reached, err := n.checkClaim(attempts, id)
-		if reached && err == nil {
-			comparing.Wait()
-			if behind := n.checkNewPlace(ctx); errors.Is(behind, errOlderCopy) {
-				return behind
-			}
-		}
 		if reached || !moved || n.cfg.Runtime.Sleep(attempts, claimRetry) != nil {
 			n.doubtBucket(moved && reached)
 			return err

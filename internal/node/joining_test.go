@@ -26,6 +26,7 @@ var threeWriters = []string{"w1", "w2", "w3"}
 func (c *cluster) copyBucket() *cluster {
 	site := newSite(c.T, bucket.NewMemory(time.Now), c.writers)
 	site.place.Endpoint, site.dir, site.saved = "copy", c.dir, c.saved
+	site.sameStore = true // An operator who says so wrongly is left to the checks of an older copy.
 	for _, key := range c.keys("") {
 		if body, _, err := c.bucket.Get(c.Context(), key); err == nil {
 			site.put(key, body)
@@ -116,7 +117,7 @@ func TestAnotherEndpointOfTheBucketIsNoCopy(t *testing.T) {
 	need.Long(t)
 	c := newCluster(t, 3)
 	c.stop("w3")
-	c.place.Endpoint = "other"
+	c.place.Endpoint, c.sameStore = "other", true
 	c.startWriters("w3", "w4")
 	c.start("r1", model.Reader)
 	c.awaitReady()
@@ -130,15 +131,47 @@ func TestAnotherEndpointOfTheBucketIsNoCopy(t *testing.T) {
 	c.awaitReady()
 }
 
-func TestAStoppedClusterMovesToACopyOfItsBucket(t *testing.T) {
-	c := newCluster(t, 3)
-	c.save("w1")
+func TestAWritersDirectoryStaysInItsPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix, endpoint string
+		sameStore        bool
+		refusal          string
+	}{
+		"another prefix":                    {"new/", "", false, "Correct the bucket"},
+		"another prefix, on the same store": {"new/", "copy", true, "Correct the bucket"},
+		"another endpoint":                  {"", "copy", false, "--same-store"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			home := newSettledCluster(t)
+			home.stopAll()
+			copied := home.copyBucket()
+			copied.place.Prefix, copied.place.Endpoint, copied.sameStore = copied.place.Prefix+c.prefix, c.endpoint, c.sameStore
+			copied.startWriters(threeWriters...)
+			copied.awaitMostToRefuse(c.refusal)
+			copied.stopAll()
+			home.startWriters(threeWriters...)
+			home.save("w1")
+			home.checkSaved()
+		})
+	}
+}
+
+func TestAWriterIsToldOnlyOnceThatAnEndpointIsItsStores(t *testing.T) {
+	c := newSettledCluster(t)
 	c.stopAll()
-	moved := c.copyBucket()
-	moved.place.Prefix = "new/"
-	moved.startWriters(threeWriters...)
-	moved.save("w1")
-	moved.checkSaved()
+	c.place.Endpoint = "other"
+	for _, c.sameStore = range []bool{true, false} {
+		c.startWriters(threeWriters...)
+		c.save("w1")
+		c.checkSaved()
+		for _, name := range threeWriters {
+			c.await(name+" has recorded its bucket", func() bool {
+				identity, _ := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
+				return strings.Contains(string(identity), " at other")
+			})
+		}
+		c.stopAll()
+	}
 }
 
 func TestALostClaimFoundsNoSecondClusterAndIsPutBack(t *testing.T) {
@@ -200,8 +233,8 @@ func TestADamagedDirectoryStaysUntilTheClusterSavesWithoutIt(t *testing.T) {
 			c.startWriters(threeWriters...)
 			c.awaitWaiting("w1", "stays in place")
 			c.awaitWaiting("w2", "stays in place")
-			before := c.witnessed("w3")
-			c.await("the sound writer has long run", func() bool { return c.witnessed("w3") >= before+4 })
+			before := c.witnessedByW3()
+			c.await("the sound writer has long run", func() bool { return c.witnessedByW3() >= before+4 })
 			if aside, _ := filepath.Glob(filepath.Join(c.dir, "*", "set-aside")); len(aside) > 0 {
 				t.Fatalf("with no majority, these were set aside: %v", aside)
 			}
@@ -215,12 +248,12 @@ func TestADamagedDirectoryStaysUntilTheClusterSavesWithoutIt(t *testing.T) {
 	}
 }
 
-// witnessed counts the writes of a writer's witness.
-func (c *cluster) witnessed(name string) uint64 {
+// witnessedByW3 counts the writes of a writer's witness.
+func (c *cluster) witnessedByW3() uint64 {
 	witnesses, err := discovery.AllWitnesses(c.Context(), machine.System(), c.bucket)
 	c.must(err)
 	for _, w := range witnesses {
-		if w.Name == name && w.Address == c.nodes[name].Status().Self.Address {
+		if w.Name == "w3" && w.Address == c.nodes["w3"].Status().Self.Address {
 			return w.Count
 		}
 	}

@@ -55,11 +55,11 @@ type Node struct {
 	unchecked atomic.Pointer[unchecked]
 	// logEnd is where a writer's log ended at the start, or nil until it has been opened.
 	logEnd atomic.Pointer[model.Position]
-	// named is the segment that a writer's log named at the start, or nil. In a new place it is nil, since a move has a search of its own.
+	// named is the segment that a writer's log named at the start, or nil.
 	named atomic.Pointer[logpb.SegmentName]
 	// objectsLost is the identity's ObjectsLost.
 	objectsLost atomic.Bool
-	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
+	// home is the place that the identity names by now, which may be "". A copy of the identity may be out of date.
 	home atomic.Pointer[string]
 	// converts is set on a writer that takes part in a conversion. Only takePart uses it.
 	converts bool

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/inventory"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -63,7 +65,7 @@ func (w *writer) keepCheckingRecent(ctx context.Context) {
 func (n *Node) awaitRecent(ctx context.Context) error {
 	for began := n.cfg.Runtime.Now(); ; {
 		err := n.checkRecent(ctx)
-		if !errors.Is(err, errLogNotApplied) || n.cfg.Runtime.Now().Sub(began) >= movePatience || n.cfg.Runtime.Sleep(ctx, timers.Tick) != nil {
+		if !errors.Is(err, errLogNotApplied) || n.cfg.Runtime.Now().Sub(began) >= witnessPatience || n.cfg.Runtime.Sleep(ctx, timers.Tick) != nil {
 			return err
 		}
 	}
@@ -101,9 +103,8 @@ func (n *Node) checkRecent(ctx context.Context) error {
 
 // absentOfNewest returns those of the newest files through an index whose objects should be there, and are not.
 func (n *Node) absentOfNewest(ctx context.Context, view *state.View, through uint64) ([]model.File, error) {
-	search := n.objectSearch()
 	if n.maintainer.private {
-		absent, err := search.ask(ctx, newestFiles(view, n.vouched.Load(), through, n.maintainer.owns))
+		absent, err := n.absentOf(ctx, newestFiles(view, n.vouched.Load(), through, n.maintainer.owns))
 		if err != nil || len(absent) > 0 {
 			return absent, err
 		}
@@ -117,17 +118,23 @@ func (n *Node) absentOfNewest(ctx context.Context, view *state.View, through uin
 		return !dropped && (!n.maintainer.private || !n.maintainer.owns(file))
 	}
 	newest := newestFiles(view, 0, through, isOther)
-	absent, err := search.ask(ctx, newest)
+	absent, err := n.absentOf(ctx, newest)
 	if err != nil || len(absent) < len(newest) || len(newest) == 0 {
 		return absent, err
 	}
-	// A program may keep its objects elsewhere. So, as after a move, such files count only if some have objects here.
+	// A program may keep its objects elsewhere. So such files count only if some have objects here.
 	sample := firstFiles(view, isOther)
-	alsoAbsent, err := search.ask(ctx, sample)
+	alsoAbsent, err := n.absentOf(ctx, sample)
 	if err != nil || len(alsoAbsent) == len(sample) {
 		return nil, err
 	}
 	return absent, nil
+}
+
+// absentOf leaves out an object that is denied or has changed, which fails only its own queries.
+func (n *Node) absentOf(ctx context.Context, files []model.File) ([]model.File, error) {
+	found, err := inventory.Ask(ctx, n.cfg.Runtime, n.cfg.Bucket.As(transfer.Archive), files)
+	return found.Absent, err
 }
 
 // firstFiles returns the first recentFiles of a kind, in the order of the catalog.

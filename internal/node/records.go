@@ -129,9 +129,6 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 1 }
 
 func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
-	if err := w.node.checkNewPlace(ctx); err != nil {
-		return err
-	}
 	defer func() {
 		if keeper.Held() && !w.tenured.Swap(true) {
 			w.tell(func(c *voter.Core) { c.Epoch.Witnessed() })

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/cluster/epoch"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/timers"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // doubtPatience is when a node says that its bucket may be a copy. Until then it searches often.
@@ -42,8 +42,8 @@ func (n *Node) mayTalkTo(m roster.Member) bool {
 }
 
 // checkSameStore rejects a writer that reaches its bucket by another endpoint, unless its witness in this
-// node's store names that place. After a move to a copy the old store has only witnesses from before it, so
-// a node that was left there talks to nobody. A store that does not answer proves nothing.
+// node's store names that place. So a node on a copy talks to nobody.
+// A store that does not answer proves nothing.
 func (n *Node) checkSameStore(ctx context.Context, writer roster.Member, place string) error {
 	if _, shown := n.sharing.Load(place); shown {
 		return nil
@@ -97,12 +97,10 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
 	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && *n.home.Load() == n.cfg.Place.String() }
-	readWitnesses, end := n.beginWitnesses(ctx, id)
-	defer end()
 	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
 		return err
 	}
-	witnesses, err := readWitnesses()
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
 	if err != nil {
 		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
 		return nil
@@ -114,24 +112,6 @@ func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roste
 		}
 	}
 	return nil
-}
-
-// beginWitnesses returns what reads the witnesses. A writer that moves begins at once, since its first save
-// waits for several searches. Any other node spares a bucket that has not answered for the claim.
-func (n *Node) beginWitnesses(ctx context.Context, id identity) (read func() ([]discovery.Witness, error), end func()) {
-	if !n.moving() {
-		return func() ([]discovery.Witness, error) {
-			return discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
-		}, func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var witnesses []discovery.Witness
-	var err error
-	reading := n.cfg.Runtime.NewGroup()
-	reading.Go(func() {
-		witnesses, err = discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster, n.cfg.Replica.Roster().Writers()...)
-	})
-	return func() ([]discovery.Witness, error) { reading.Wait(); return witnesses, err }, func() { cancel(); reading.Wait() }
 }
 
 func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
@@ -156,23 +136,37 @@ func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
 }
 
 // endDoubt follows from a leader that was reached through users of the bucket alone. The directory
-// records the place, so that its next start needs no bucket. A writer that has moved leaves that to recordMove, or
-// a restart would pass over its checks.
+// records the place, so that its next start needs no bucket.
 func (n *Node) endDoubt() {
-	if n.doubt.Swap(nil) != nil && n.epoch.Load().Place != epoch.Arrived {
-		n.recordPlace(discovery.Mark{})
+	if n.doubt.Swap(nil) != nil {
+		n.recordPlace()
 	}
 }
 
-// recordPlace reports whether it has recorded the place, and the mark that a writer's witness has reached there, if any.
-func (n *Node) recordPlace(witnessed discovery.Mark) bool {
+func (n *Node) recordPlace() {
 	place := n.cfg.Place.String()
-	if err := n.amendIdentity(func(id *identity) { id.Bucket, id.Mark = place, id.Max(witnessed) }); err != nil {
+	if err := n.amendIdentity(func(id *identity) { id.Bucket = place }); err != nil {
 		n.cfg.Logger.Warn("could not record the bucket's place", "error", err)
-		return false
+		return
 	}
 	n.home.Store(&place)
-	return true
+}
+
+// checkHome keeps a writer's directory in the one place where its saved files are. Nothing shows a copy to be whole, or keeps
+// the writers from going back. Nor does anything tell a copy at another endpoint from the store itself, but the operator's word.
+func (n *Node) checkHome() error {
+	home, place := *n.home.Load(), n.cfg.Place
+	switch {
+	case n.cfg.Role != model.Writer || !n.away():
+		return nil
+	case !place.IsNamedBy(home):
+		return fmt.Errorf("this directory belongs to %s, and not to %v. Correct the bucket. To join a copy that has been promoted or restored, "+
+			"start on an empty directory", home, place)
+	case !n.cfg.SameStore:
+		return fmt.Errorf("this directory belongs to %s, and not to %v. If that is the same store at another address, start it once with --same-store. "+
+			"To join a copy that has been promoted or restored, start on an empty directory", home, place)
+	}
+	return nil
 }
 
 // away reports whether the directory knows its cluster in another place than this node's.

@@ -67,8 +67,9 @@ func (n *Node) awaitsTakeBackAtLevel3(ctx context.Context, epoch uint64) (bool, 
 	case !newest.View().Jobs().Sweep().Held:
 		return false, nil
 	}
-	for files := range slices.Chunk(left, askWidth) {
-		absent, err := n.objectSearch().ask(ctx, files)
+	const atOnce = 64
+	for files := range slices.Chunk(left, atOnce) {
+		absent, err := n.absentOf(ctx, files)
 		if err != nil || len(absent) < len(files) {
 			return true, err
 		}

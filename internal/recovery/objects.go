@@ -105,7 +105,7 @@ func absentDeadKeys(inventory *Inventory, view *state.View) map[string]bool {
 	absent := map[string]bool{}
 	keys, _ := view.Jobs().DeadKeys()
 	for key := range keys {
-		size := inventory.sizeOf(key)
+		size := inventory.Size(key)
 		if size == Absent || size == 0 { // That is a seal.
 			absent[key] = true
 		}

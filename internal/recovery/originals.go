@@ -62,7 +62,7 @@ func (v *Inventory) recognize(ctx context.Context, store bucket.Store) error {
 
 func (v *Inventory) doubts(key string) bool {
 	alias, adopted := model.ParseAlias(key)
-	return adopted && (alias.VersionID != "" || v.sizeOf(key) == Absent || v.archived[v.hash(key)])
+	return adopted && (alias.VersionID != "" || v.Size(key) == Absent || v.IsArchived(key))
 }
 
 func (v *Inventory) take(file model.File, outcome bucket.Recognition) {
@@ -76,9 +76,9 @@ func (v *Inventory) take(file model.File, outcome bucket.Recognition) {
 	case bucket.Unrecognized:
 		v.Unrecognized = append(v.Unrecognized, model.ObjectKey(file.Key))
 	case bucket.Locked:
-		size = v.sizeOf(file.Key)
+		size = v.Size(file.Key)
 		v.Locked = append(v.Locked, model.ObjectKey(file.Key))
 	case bucket.Resized, bucket.Vacant:
 	}
-	v.find(file.Key).size = size
+	v.Correct(file.Key, size)
 }

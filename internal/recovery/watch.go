@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -175,8 +174,7 @@ func (w *watcher) hearRoll(witnesses []discovery.Witness, answers answers) error
 
 // wroteHere leaves the endpoint out, since two may lead to one store. The first release names no place.
 func (w *watcher) wroteHere(witness discovery.Witness) bool {
-	location := w.Watch.Place.Location.String()
-	return witness.Bucket == "" || witness.Bucket == location || strings.HasPrefix(witness.Bucket, location+" at ")
+	return witness.Bucket == "" || w.Watch.Place.IsNamedBy(witness.Bucket)
 }
 
 // isCopy reports whether every known writer has used another bucket, and so cannot be running on this one.

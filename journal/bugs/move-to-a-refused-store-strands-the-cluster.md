@@ -10,4 +10,4 @@
 
 **Cost.** On a slow store, a move waits for one more test of it.
 
-**Test.** `TestWritersCanGoBackFromAStoreThatTheyRefuse`.
+**Test.** `TestWritersCanGoBackFromAnEndpointThatTheyRefuse`.

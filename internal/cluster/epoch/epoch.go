@@ -43,23 +43,9 @@ const (
 // Confirms reports whether a writer of this standing may tell a client that a change is saved, or a read current.
 func (s Standing) Confirms() bool { return s == Borrowed || s == Trusted }
 
-// Place says whether the writers could still go back to another bucket. That would leave behind what they have saved
-// in this one, so a writer that has moved takes no proof until it would refuse to go back.
-type Place uint8
-
-const (
-	// Settled is the bucket that the directory knows, and that a majority would not leave for an older copy.
-	Settled Place = iota
-	// Arrived is another bucket than the last run's.
-	Arrived
-	// Recorded is such a bucket once the directory would refuse the old one.
-	Recorded
-)
-
 // Status is what a Machine has concluded.
 type Status struct {
 	Standing Standing
-	Place    Place
 	// Sighted is set if the bucket has shown the epoch since this run began, and since any standstill ended.
 	Sighted bool
 	// Look, unless it is zero, asks for a sight of the epoch in the bucket. It is answered by Machine.Saw.
@@ -77,7 +63,6 @@ type Machine struct {
 	// doubted is when this writer last had no trust, by the awake clock.
 	doubted time.Duration
 
-	place   Place
 	sighted bool
 	ended   bool
 }
@@ -104,8 +89,8 @@ type Facts struct {
 
 	Voters   roster.Voters
 	Vouchers []Voucher
-	// Outvoted is set if so many peers are in doubt that the rest are no majority, and MayGoBack if so many have yet to record a move.
-	Outvoted, MayGoBack bool
+	// Outvoted is set if so many peers are in doubt that the rest are no majority.
+	Outvoted bool
 }
 
 // Tick applies the rules.
@@ -119,13 +104,10 @@ func (m *Machine) Tick(f Facts) {
 		m.own = worked
 	}
 	m.proven = later(m.proven, m.timeline.before(f.Archived))
-	if m.sighted && m.place != Arrived {
+	if m.sighted {
 		m.own = later(m.own, m.proven)
 	}
 	m.loan = later(m.loan, m.borrow(f.Voters, f.Vouchers))
-	if m.place == Recorded && m.sighted && !f.MayGoBack {
-		m.place = Settled
-	}
 }
 
 // Expire ends what has lapsed. A writer that may have been paused must call it before it answers anybody.
@@ -140,7 +122,7 @@ func (m *Machine) Expire(now Instant) {
 // so a loan is shorter than the time between that and the end of a restore's watch.
 //
 // A lender may have been frozen through a restore along with its clocks. So a loan takes a majority, or two lenders whose
-// clocks are not behind, and one such can renew it. On another bucket it takes a majority, which has then recorded the move.
+// clocks are not behind, and one such can renew it.
 func (m *Machine) borrow(voters roster.Voters, vouchers []Voucher) Instant {
 	var lenders []uint64
 	var newest Instant
@@ -154,7 +136,7 @@ func (m *Machine) borrow(voters roster.Voters, vouchers []Voucher) Instant {
 		}
 	}
 	lends := func(id uint64) bool { return slices.Contains(lenders, id) }
-	if punctual >= 1 && !m.loan.IsZero() || punctual >= 2 && m.place == Settled || voters.Quorum(lends) {
+	if punctual >= 1 && !m.loan.IsZero() || punctual >= 2 || voters.Quorum(lends) {
 		return newest
 	}
 	return Instant{}
@@ -191,11 +173,8 @@ func (m *Machine) Extended(unproven Instant) { m.proven = later(m.proven, unprov
 // Fenced says that this writer or a peer has met a restore's fence.
 func (m *Machine) Fenced() { m.ended = true }
 
-// RecordedMove says that the directory would now refuse the bucket that this run has left.
-func (m *Machine) RecordedMove() { m.place = Recorded }
-
 // New returns the Machine of a run that begins as the node has found its bucket.
-func New(place Place, sighted bool) Machine { return Machine{place: place, sighted: sighted} }
+func New(sighted bool) Machine { return Machine{sighted: sighted} }
 
 // Standing returns how far the writer could rely on its epoch at the last Tick or Expire.
 func (m *Machine) Standing() Standing {
@@ -212,7 +191,7 @@ func (m *Machine) Standing() Standing {
 
 // Status returns what the Machine has concluded.
 func (m *Machine) Status() Status {
-	s := Status{Standing: m.Standing(), Place: m.place, Sighted: m.sighted}
+	s := Status{Standing: m.Standing(), Sighted: m.sighted}
 	if m.timeline.noticed && !m.sighted {
 		s.Look = m.timeline.active
 	}

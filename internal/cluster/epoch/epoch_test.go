@@ -26,16 +26,16 @@ type writer struct {
 	lenders map[uint64]time.Duration
 }
 
-func start(t *testing.T, place epoch.Place) *writer {
+func start(t *testing.T) *writer {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	return &writer{T: t, Machine: epoch.New(place, true), facts: epoch.Facts{
+	return &writer{T: t, Machine: epoch.New(true), facts: epoch.Facts{
 		Now: epoch.Instant{Now: now, Wall: now}, Self: self, Leader: leader, Saved: model.Position{Index: 10, Term: 2},
 		Archived: 10, Voters: roster.Voters{New: []uint64{1, 2, 3, 4, 5}},
 	}}
 }
 
 func trusted(t *testing.T) *writer {
-	w := start(t, epoch.Settled)
+	w := start(t)
 	w.saving, w.archiving = true, true
 	w.is(epoch.Trusted, time.Second)
 	w.saving, w.archiving = false, false
@@ -72,7 +72,7 @@ func (w *writer) pause(d time.Duration) {
 }
 
 func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
-	w := start(t, epoch.Settled)
+	w := start(t)
 	w.Witnessed()
 	w.archiving = true
 	w.is(epoch.InDoubt, time.Second)
@@ -85,7 +85,7 @@ func TestOnlyANewEntryInTheArchiveEndsADoubt(t *testing.T) {
 }
 
 func TestAnEmptySegmentIsProofOnlyAfterANewEntryAndOnlyFromThen(t *testing.T) {
-	w := start(t, epoch.Settled)
+	w := start(t)
 	if w.is(epoch.InDoubt, time.Second); !w.Unproven().IsZero() {
 		t.Fatal("a writer that can save nothing would keep a restore from ever ending")
 	}
@@ -100,7 +100,7 @@ func TestAnEmptySegmentIsProofOnlyAfterANewEntryAndOnlyFromThen(t *testing.T) {
 }
 
 func TestAnEntryFromBeforeTheStartIsNoProofHoweverLateItIsApplied(t *testing.T) {
-	w := start(t, epoch.Settled)
+	w := start(t)
 	w.Tick(w.facts)
 	late := model.Position{Index: 20, Term: 2}
 	w.Heard(leader, 1, late)
@@ -138,18 +138,15 @@ func TestWhoCanLend(t *testing.T) {
 	const late = timers.Loan
 	for name, test := range map[string]struct {
 		lenders map[uint64]time.Duration
-		place   epoch.Place
 		want    epoch.Standing
 	}{
-		"one":                          {map[uint64]time.Duration{2: 0}, epoch.Settled, epoch.InDoubt},
-		"two":                          {map[uint64]time.Duration{2: 0, 3: 0}, epoch.Settled, epoch.Borrowed},
-		"two, of which one is behind":  {map[uint64]time.Duration{2: 0, 3: late}, epoch.Settled, epoch.InDoubt},
-		"a majority that is behind":    {map[uint64]time.Duration{2: late, 3: late, 4: late}, epoch.Settled, epoch.Borrowed},
-		"two, on another bucket":       {map[uint64]time.Duration{2: 0, 3: 0}, epoch.Arrived, epoch.InDoubt},
-		"a majority on another bucket": {map[uint64]time.Duration{2: 0, 3: 0, 4: 0}, epoch.Arrived, epoch.Borrowed},
+		"one":                         {map[uint64]time.Duration{2: 0}, epoch.InDoubt},
+		"two":                         {map[uint64]time.Duration{2: 0, 3: 0}, epoch.Borrowed},
+		"two, of which one is behind": {map[uint64]time.Duration{2: 0, 3: late}, epoch.InDoubt},
+		"a majority that is behind":   {map[uint64]time.Duration{2: late, 3: late, 4: late}, epoch.Borrowed},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := start(t, test.place)
+			w := start(t)
 			w.lenders = test.lenders
 			w.is(test.want, time.Minute)
 		})
@@ -158,7 +155,7 @@ func TestWhoCanLend(t *testing.T) {
 
 func TestALoanLapsesUnlessItIsRenewedOrWorkFollows(t *testing.T) {
 	borrow := func() *writer {
-		w := start(t, epoch.Settled)
+		w := start(t)
 		w.lenders = map[uint64]time.Duration{2: 0, 3: 0}
 		w.is(epoch.Borrowed, time.Second)
 		return w
@@ -175,7 +172,7 @@ func TestALoanLapsesUnlessItIsRenewedOrWorkFollows(t *testing.T) {
 }
 
 func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
-	w := start(t, epoch.Settled)
+	w := start(t)
 	w.is(epoch.InDoubt, time.Second)
 	w.pause(timers.Loan)
 	for id := range uint64(4) {
@@ -183,20 +180,6 @@ func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
 	}
 	w.Tick(w.facts)
 	w.is(epoch.InDoubt, 0)
-}
-
-func TestAWriterThatHasMovedTakesNoProofUntilItHasRecordedThat(t *testing.T) {
-	w := start(t, epoch.Arrived)
-	w.saving, w.archiving, w.facts.MayGoBack = true, true, true
-	w.is(epoch.InDoubt, time.Second)
-	w.RecordedMove()
-	if w.is(epoch.Trusted, step); w.Status().Place != epoch.Recorded {
-		t.Fatal("it has settled while a majority could go back")
-	}
-	w.facts.MayGoBack = false
-	if w.is(epoch.Trusted, step); w.Status().Place != epoch.Settled {
-		t.Fatal("it has not settled")
-	}
 }
 
 func TestNothingUndoesAFence(t *testing.T) {

@@ -41,7 +41,7 @@ func (c *Core) reviewEpoch() {
 		Now:  epoch.Instant{Awake: c.awake, Now: c.Clock.Now, Wall: c.Clock.Wall.Round(0)},
 		Self: c.Self.ID, Last: c.last, Saved: c.applied,
 		Archived: c.archived(),
-		Voters:   c.quorums.Voters, Vouchers: room[:0], Outvoted: c.outvoted(c.mayAnswer, doubts), MayGoBack: c.outvoted(c.mayAnswer, mayGoBack),
+		Voters:   c.quorums.Voters, Vouchers: room[:0], Outvoted: c.outvoted(c.mayAnswer, doubts),
 	}
 	if c.applied.Term == c.term() {
 		facts.Leader = c.lead
@@ -71,9 +71,6 @@ func (c *Core) outvoted(in func(id uint64) bool, trouble func(*peerpb.Pulse) boo
 // doubts is the trouble of a writer that may have noticed a standstill which this one was frozen through.
 func doubts(p *peerpb.Pulse) bool { return p.GetEpochInDoubt() }
 
-// mayGoBack is the trouble of a writer that has come to this bucket from another, and has not recorded that.
-func mayGoBack(p *peerpb.Pulse) bool { return p.GetEpochInDoubt() && !p.GetEpochPlaced() }
-
 // epochRefusal says why the writers for which in holds may be those of an ended cluster, or nil.
 func (c *Core) epochRefusal(in func(id uint64) bool) error {
 	switch standing := c.Epoch.Standing(); {
@@ -91,25 +88,23 @@ func (c *Core) mayAnswer(id uint64) bool { return id == c.Self.ID || c.peers.byI
 // holdInDoubt returns what tells the requests that must stay out of the log for now. Most doubts end within a call to the
 // bucket, so it refuses only those that have waited for long.
 //
-// The steps of jobs go on, since the archive may need a checkpoint before it can end the doubt. They wait only while a
-// majority could go back to another bucket, with a log that lists objects of this one.
+// The steps of jobs go on, since the archive may need a checkpoint before it can end the doubt.
 func (c *Core) holdInDoubt() (held func(*requests.Request) bool) {
 	cause := cmp.Or(c.epochRefusal(c.mayAnswer), c.epochRefusal(c.live))
 	if cause == nil {
 		return func(*requests.Request) bool { return false }
 	}
-	status := c.Epoch.Status()
-	holdsJobs := status.Standing == epoch.Ended || status.Place == epoch.Arrived || c.outvoted(c.live, mayGoBack)
-	holdsClients := holdsJobs || !c.doubtWillPass()
+	ended := c.Epoch.Standing() == epoch.Ended
+	holdsClients := ended || !c.doubtWillPass()
 	held = func(r *requests.Request) bool {
 		command := r.Op.GetCommand()
 		if isClients(command) {
 			return holdsClients
 		}
-		return holdsJobs && state.MayListObjects(command)
+		return ended && state.MayListObjects(command)
 	}
 	c.requests.Serve(func(r *requests.Request) bool {
-		late := (c.awake-r.Since >= timers.NoLeader || status.Standing == epoch.Ended) && held(r)
+		late := (c.awake-r.Since >= timers.NoLeader || ended) && held(r)
 		if late {
 			r.Fail(cause)
 		}
@@ -141,17 +136,6 @@ func (c *Core) awaitsFirstProof() bool {
 }
 
 func isClients(command []byte) bool { return state.IsChange(command) || state.IsOrder(command) }
-
-// checkOrder refuses an order on a writer that may have restarted on an older copy of the bucket.
-func (c *Core) checkOrder(command []byte) error {
-	switch {
-	case c.Epoch.Status().Place != epoch.Arrived, !state.IsOrder(command):
-		return nil
-	case !c.quorums.Quorum(c.live): // No sight of the bucket would help.
-		return requests.ErrNoMajority
-	}
-	return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", c.Self.Name)
-}
 
 // doubted is the outcome of a client's command that this leader has applied and may not yet confirm.
 type doubted struct {

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -123,27 +122,6 @@ func TestTheLossOfAChangeThatOnlyRolledBackDisksHeldHaltsTheCluster(t *testing.T
 		unnoticed = fmt.Errorf("a change that was saved at %v is taken as new at %v", saved, again.At)
 	}
 	known.Needs(t, known.SomeDiskKeepsAChange, unnoticed)
-}
-
-// A move is recorded only after an election and a further write of the witness, and changes wait for that.
-func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	const call = 2 * time.Second
-	var worst time.Duration
-	for seed := range uint64(3) {
-		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed, Place: bucket.Place{Location: bucket.Location{Bucket: "old"}}})
-		s.Run(15 * time.Second)
-		all(s, (*sim.Node).Terminate)
-		s.Await("all have stopped", promised, func() bool { return len(s.Select((*sim.Node).Up)) == 0 })
-
-		s.Place.Bucket, s.Manners.Even = "new", true
-		all(s, func(n *sim.Node) { n.BucketLatency = call })
-		all(s, (*sim.Node).Start)
-		worst = max(worst, outage(s, 100*ms, time.Minute, s.Nodes...))
-	}
-	atMost(t, "time with no change saved, against eight calls", worst, 8*call)
-	known.Bug(t, beyond("time with no change saved", worst, promised))
 }
 
 // Only leading shows that a writer's entries do not get out, and each takes as long as the first to find that out.

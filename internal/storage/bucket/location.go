@@ -57,6 +57,11 @@ func (l Location) Overlaps(other Location) bool {
 	return l.Bucket == other.Bucket && (strings.HasPrefix(l.Prefix, other.Prefix) || strings.HasPrefix(other.Prefix, l.Prefix))
 }
 
+// IsNamedBy reports whether the text of a Place has this location, at whichever endpoint.
+func (l Location) IsNamedBy(place string) bool {
+	return place == l.String() || strings.HasPrefix(place, l.String()+" at ")
+}
+
 // Place is a Location as one node reaches it. Two endpoints may lead to one store, or to two.
 type Place struct {
 	Location

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"path"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -87,6 +89,35 @@ func (l *Listing) take(o bucket.Object, other func(bucket.Object) error) error {
 
 // Size returns that of the object of a key that was looked for, or Absent.
 func (l *Listing) Size(key string) int64 { return l.find(key).size }
+
+// Sought reports whether a key was looked for.
+func (l *Listing) Sought(key string) bool { return l.find(key) != nil }
+
+// IsArchived reports whether a key's object is of a class that cannot be read without being restored.
+func (l *Listing) IsArchived(key string) bool { return l.archived[l.hash(key)] }
+
+// Correct takes what has since been found out of a key that was looked for.
+func (l *Listing) Correct(key string, size int64) { l.find(key).size = size }
+
+// Confirm takes no file for absent on the word of the listing. Where that has ended early, it goes on from the file's folder.
+func (l *Listing) Confirm(ctx context.Context, runtime machine.Runtime, store bucket.Store, absent []model.File, other func(bucket.Object) error) error {
+	found, err := Ask(ctx, runtime, store, absent)
+	if err = cmp.Or(err, found.Denial); err != nil {
+		return err
+	}
+	slices.SortFunc(found.Present, func(a, b model.File) int { return cmp.Compare(a.Key, b.Key) })
+	for _, file := range found.Present {
+		if file.Key > l.last {
+			if err := l.listFrom(ctx, store, max(l.last, path.Dir(file.Key)+"/"), other); err != nil {
+				return err
+			}
+		}
+		if l.Size(file.Key) == Absent {
+			l.Correct(file.Key, int64(file.Bytes))
+		}
+	}
+	return nil
+}
 
 // hash knows an original by its content too, so one that has been replaced is absent.
 func (l *Listing) hash(key string) uint64 {
