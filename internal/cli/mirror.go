@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine"
@@ -16,6 +17,10 @@ import (
 
 // mirrorCallLimit ends a call that a silent store would keep for ever, so that the mirror says what holds it up.
 const mirrorCallLimit = 2 * time.Minute
+
+// mirrorGarbage is the percentage by which garbage may grow the heap. That is mostly the catalog and objects, which hold no
+// pointers, so a collection costs little.
+const mirrorGarbage = 20
 
 type mirrorCommand struct {
 	place
@@ -42,6 +47,7 @@ func (c *mirrorCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	debug.SetGCPercent(mirrorGarbage)
 	if c.Once {
 		return copyOnce(ctx, console, cfg)
 	}

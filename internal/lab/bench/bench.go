@@ -148,12 +148,16 @@ func (r *run) measure(ctx context.Context, system System, scenarios []scenario) 
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 	r.writers, r.readers = r.cluster.Writers(), r.cluster.Readers()
-	if err := r.loadHistory(ctx); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.background.Wait()
 	defer cancel()
+	if s := scenarios[0]; s.bare {
+		r.tell("%s", s.name)
+		return r.skipIfUnsupported(s.run(r, ctx), s)
+	}
+	if err := r.loadHistory(ctx); err != nil {
+		return err
+	}
 	if err := r.startBackground(ctx, &r.background); err != nil {
 		return err
 	}

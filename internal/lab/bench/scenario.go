@@ -19,6 +19,8 @@ type scenario struct {
 	alone bool
 	// farm is set if it leaves the farm running.
 	farm bool
+	// bare is set if it ends the cluster. It then runs with nothing beside it, and checks its own answers.
+	bare bool
 }
 
 var allScenarios = []scenario{
@@ -60,6 +62,8 @@ var allScenarios = []scenario{
 	{name: "zone", run: (*run).zone, alone: true},
 	{name: "outside", run: (*run).outside, alone: true},
 	{name: "undo", run: (*run).undo, alone: true},
+	{name: "lose-region", run: (*run).loseRegion, alone: true, bare: true},
+	{name: "move-region", run: (*run).moveRegion, alone: true, bare: true},
 	{name: "ladder", run: (*run).ladder},
 	{name: "ceiling", run: (*run).ceiling, alone: true},
 	{name: "fleet", run: (*run).fleet, alone: true},
