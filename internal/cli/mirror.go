@@ -18,10 +18,6 @@ import (
 // mirrorCallLimit ends a call that a silent store would keep for ever, so that the mirror says what holds it up.
 const mirrorCallLimit = 2 * time.Minute
 
-// mirrorGarbage is the percentage by which garbage may grow the heap. That is mostly the catalog and objects, which hold no
-// pointers, so a collection costs little.
-const mirrorGarbage = 20
-
 type mirrorCommand struct {
 	place
 	Profile      string `env:"KEELSON_PROFILE" placeholder:"NAME" help:"The AWS profile that has the keys and the region of --bucket, in place of the usual AWS_* settings."`
@@ -47,7 +43,7 @@ func (c *mirrorCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(mirrorGarbage)
+	debug.SetGCPercent(mirror.GCPercent)
 	if c.Once {
 		return copyOnce(ctx, console, cfg)
 	}

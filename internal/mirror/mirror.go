@@ -41,6 +41,10 @@ const (
 	copyPatience = 30 * time.Second
 )
 
+// GCPercent is the percentage by which garbage may grow the heap. That is mostly the catalog and objects, which hold no
+// pointers, so a collection costs little.
+const GCPercent = 20
+
 // ErrPromoted ends a mirror whose work is done.
 var ErrPromoted = errors.New("the standby has been promoted")
 
