@@ -12,6 +12,7 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -145,7 +146,7 @@ func (r *Restore) uploadSeed(ctx context.Context) error {
 		return nil
 	}
 	draft := checkpoint.Plan(r.source.View(), nil, r.newID)
-	if err := each(r.cfg.Runtime, draft.Packs, uploadWidth, func(_ int, pack *snapshot.Pack) error { return create(pack.Name(), pack.Bytes()) }); err != nil {
+	if err := machine.EachAtMost(r.cfg.Runtime, draft.Packs, uploadWidth, func(_ int, pack *snapshot.Pack) error { return create(pack.Name(), pack.Bytes()) }); err != nil {
 		return err
 	}
 	manifest, err := draft.Manifest.Encode()

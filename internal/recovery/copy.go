@@ -39,7 +39,7 @@ type Copier struct {
 // row keeps its rank, so a value that was overwritten stays so, in whatever order the copies are committed.
 func (c Copier) Copy(ctx context.Context, files []model.File, span model.Span, into string) ([]model.File, error) {
 	copies := make([][]model.File, len(files))
-	err := each(c.Runtime, files, copyWidth, func(i int, file model.File) (err error) {
+	err := machine.EachAtMost(c.Runtime, files, copyWidth, func(i int, file model.File) (err error) {
 		copies[i], err = c.copy(ctx, file, span, into)
 		if errors.Is(err, model.ErrNoObject) {
 			copies[i], err = c.copyMoved(ctx, file, span, into)

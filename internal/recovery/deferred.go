@@ -30,7 +30,7 @@ func (d *deferred) Do(ctx context.Context, request bucket.Request) (bucket.Reply
 
 // flush makes the writes, which must not depend on each other.
 func (d *deferred) flush(ctx context.Context, runtime machine.Runtime) error {
-	return each(runtime, d.writes, uploadWidth, func(_ int, request bucket.Request) error {
+	return machine.EachAtMost(runtime, d.writes, uploadWidth, func(_ int, request bucket.Request) error {
 		_, err := d.Client.Do(ctx, request)
 		return err
 	})

@@ -100,7 +100,7 @@ func askForCopies(ctx context.Context, runtime machine.Runtime, store bucket.Sto
 // divide tests so many files at once.
 func divide(runtime machine.Runtime, files []model.File, width int, isThere func(model.File) (bool, error)) (there, gone []model.File, err error) {
 	found := make([]bool, len(files))
-	err = each(runtime, files, width, func(i int, file model.File) (err error) {
+	err = machine.EachAtMost(runtime, files, width, func(i int, file model.File) (err error) {
 		found[i], err = isThere(file)
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -46,7 +47,7 @@ func (v *Inventory) recognize(ctx context.Context, store bucket.Store) error {
 		}
 	}
 	outcomes := make([]bucket.Recognition, len(doubted))
-	err := each(v.runtime, doubted, recognizeWidth, func(i int, file model.File) (err error) {
+	err := machine.EachAtMost(v.runtime, doubted, recognizeWidth, func(i int, file model.File) (err error) {
 		alias, _ := model.ParseAlias(file.Key)
 		outcomes[i], err = bucket.Recognize(ctx, store, alias, int64(file.Bytes))
 		return err

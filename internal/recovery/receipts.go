@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -54,7 +55,7 @@ func readReceipts(ctx context.Context, cfg Config, view *state.View, after uint6
 		return nil, err
 	}
 	orders := make([]*logpb.Order, len(keys))
-	err = each(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
+	err = machine.EachAtMost(cfg.Runtime, keys, askWidth, func(i int, key string) (err error) {
 		orders[i], err = archive.ReadOrder(ctx, cfg.Store, view.Roster().Cluster, key)
 		return err
 	})

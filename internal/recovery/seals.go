@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 )
 
@@ -21,7 +22,7 @@ func (r *Restore) sealOldJobs(ctx context.Context) {
 			keys = append(keys, job.Outputs...)
 		}
 	}
-	err := each(r.cfg.Runtime, keys, uploadWidth, func(_ int, key string) error {
+	err := machine.EachAtMost(r.cfg.Runtime, keys, uploadWidth, func(_ int, key string) error {
 		_, err := fence.Seal(ctx, r.cfg.Store, key)
 		return err
 	})
