@@ -22,6 +22,9 @@ const (
 	mergeFiles = 1000
 	// partBytes is the least that a merge splits off. One request reads such a file whole.
 	partBytes = 512 << 10
+	// A panel reads one field of a rollup's file, which is a small part of it. If that takes one request, a part has
+	// 1/byFieldParts of a merge, and up to twice that. So the six that make up the next wider slot still fit one merge.
+	byFieldParts = 13
 	// denseGain is about how many times smaller a dense file is than plain flushes of its points.
 	denseGain = 4
 	// A dense flush has about flushPercent of a plain one's bytes. The same points are to be split as finely.
@@ -52,9 +55,18 @@ type picker struct {
 	plain bool
 	// mostBytes, if set, is the most that a merge has the memory to read.
 	mostBytes uint64
+	// byField is set if the merged files of a rollup are laid out field by field.
+	byField bool
 }
 
 func (p picker) mergeBytes() uint64 { return min(cmp.Or(p.mostBytes, mergeBytes), mergeBytes) }
+
+func (p picker) partBytes() uint64 {
+	if p.byField && p.rollup() {
+		return max(p.mergeBytes()/byFieldParts, partBytes)
+	}
+	return partBytes
+}
 
 func (p picker) pick() model.Merge {
 	files := slices.DeleteFunc(slices.Clone(p.Files), func(f model.File) bool {
@@ -64,7 +76,7 @@ func (p picker) pick() model.Merge {
 	// Sparse history goes straight to its widest slot.
 	for _, width := range slices.Backward(widths) {
 		for _, slot := range slots(files, width) {
-			if len(slot) > 1 && len(slot) <= mergeFiles && p.weight(slot...) < partBytes && p.ended(slot, width, 0) && p.quiet(slot) {
+			if len(slot) > 1 && len(slot) <= mergeFiles && p.weight(slot...) < p.partBytes() && p.ended(slot, width, 0) && p.quiet(slot) {
 				return model.Merge{Inputs: slot}
 			}
 		}
@@ -116,7 +128,7 @@ func slots(files []model.File, width time.Duration) (groups [][]model.File) {
 func (p picker) within(b block, files []model.File, width time.Duration) model.Merge {
 	var own []model.File
 	var halves [2][]model.File
-	small := p.weight(files...) < partBytes
+	small := p.weight(files...) < p.partBytes()
 	// A rollup's file that lies across the halves joins them if they fit one merge. By itself it would stay apart for good.
 	joins := p.rollup() && bytesOf(files) <= p.mergeBytes() && slices.ContainsFunc(files, func(f model.File) bool { return p.blockOf(&f) == b })
 	for _, file := range files {
@@ -143,21 +155,21 @@ func (p picker) within(b block, files []model.File, width time.Duration) model.M
 
 func (p picker) among(b block, files []model.File, width time.Duration) model.Merge {
 	if b != allStripes && len(files) > 0 && (width < partWidth || !p.ended(files, width, settlePeriod)) {
-		files = slices.DeleteFunc(files, func(f model.File) bool { return p.weight(f) >= partBytes/2 })
+		files = slices.DeleteFunc(files, func(f model.File) bool { return p.weight(f) >= p.partBytes()/2 })
 	}
 	if len(files) == 0 || !p.ripe(files, width) {
 		return model.Merge{}
 	}
 	merge := model.Merge{Inputs: p.worthMerging(files)}
 	// A file by itself must be well over the size at which parts are joined again.
-	if largest := slices.MaxFunc(files, bySize); len(merge.Inputs) == 0 && p.StripeTag != "" && b.count > 1 && largest.Bytes >= 4*partBytes {
+	if largest := slices.MaxFunc(files, bySize); len(merge.Inputs) == 0 && p.StripeTag != "" && b.count > 1 && largest.Bytes >= 4*p.partBytes() {
 		merge.Inputs = []model.File{largest}
 	}
 	bytes := bytesOf(merge.Inputs)
 	if b == allStripes && files[0].Shard != model.RollupShard {
 		bytes = bytes * 100 / flushPercent
 	}
-	if parts := bytes / partBytes; parts > 0 && !p.plain {
+	if parts := bytes / p.partBytes(); parts > 0 && !p.plain {
 		merge.Files = min(1<<(bits.Len64(parts)-1), b.count)
 	}
 	return merge

@@ -17,6 +17,9 @@ type fileMaker func() (*parquetfile.Writer, error)
 // stays in the format that is quicker to decode.
 func (e *Executor) chooseFormat(ctx context.Context, reader reading.Reader, inputs []model.File, schema parquetfile.Schema) (fileMaker, error) {
 	level := e.catalog.Level() // A row group may go into any of the outputs, so all have one format.
+	if e.laysOutByField() && schema.Summarises() {
+		return func() (*parquetfile.Writer, error) { return parquetfile.NewWriterByField(inputs[0].Table, schema) }, nil
+	}
 	if level < parquetfile.DenseLevel || schema.Packed() || schema.Summarises() {
 		return func() (*parquetfile.Writer, error) { return parquetfile.NewWriter(inputs[0].Table, schema) }, nil
 	}
@@ -29,6 +32,9 @@ func (e *Executor) chooseFormat(ctx context.Context, reader reading.Reader, inpu
 		return file, err
 	}, err
 }
+
+// laysOutByField reports whether a rollup's merged files are laid out so. They are then larger too.
+func (e *Executor) laysOutByField() bool { return e.catalog.Level() >= parquetfile.ByFieldLevel }
 
 // digitsOf returns the digits of each field's floats. A column has one type throughout its file, whose start is
 // uploaded before its last rows are read, so doubles have to be read beforehand. Decimals have their digits in the footer.

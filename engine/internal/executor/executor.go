@@ -72,7 +72,9 @@ func (e *Executor) Pick(now time.Time, candidates []model.File) []model.File {
 }
 
 // PickMerge implements model.Merger.
-func (e *Executor) PickMerge(offer model.Offer) model.Merge { return e.pick(picker{Offer: offer}) }
+func (e *Executor) PickMerge(offer model.Offer) model.Merge {
+	return e.pick(picker{Offer: offer, byField: e.laysOutByField()})
+}
 
 func (e *Executor) pick(p picker) model.Merge {
 	if len(p.Files) == 0 {

@@ -1,6 +1,10 @@
 package parquetfile
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"slices"
+)
 
 // Missing returns about how many bytes Fetch will ask for. With none, it does not wait.
 func (g *Group) Missing() (bytes int64) {
@@ -35,27 +39,45 @@ func (g *Group) Fetch(ctx context.Context) (err error) {
 		g.adopted.source, err = g.file.object.sourceWith(ctx, g.adoptedRanges())
 		return err
 	}
-	g.findStrips()
-	var ranges []byteRange
-	for i, position := range g.wanted {
-		if !g.hasStrip(i) {
-			ranges = append(ranges, g.chunks[position].bytes)
-		}
-	}
-	fetched, err := g.file.object.getAll(ctx, ranges)
-	if err != nil {
-		return err
-	}
-	return g.take(fetched)
+	return FetchTogether(ctx, []*Group{g})
 }
 
-// take is given an extent for each wanted column that has no strip.
-func (g *Group) take(fetched []extent) (err error) {
+// FetchTogether is Fetch for some groups of one file, whose neighbouring chunks share a request.
+func FetchTogether(ctx context.Context, groups []*Group) error {
+	if groups[0].adopted != nil { // It is never laid out by field, and so comes alone.
+		return groups[0].Fetch(ctx)
+	}
+	var ranges []byteRange
+	for _, g := range groups {
+		g.findStrips()
+		for i, position := range g.wanted {
+			if !g.hasStrip(i) {
+				ranges = append(ranges, g.chunks[position].bytes)
+			}
+		}
+	}
+	slices.SortFunc(ranges, compareRanges)
+	fetched, err := groups[0].file.object.getAll(ctx, ranges)
+	for i := 0; i < len(groups) && err == nil; i++ {
+		err = groups[i].take(func(chunk byteRange) extent {
+			at, _ := slices.BinarySearchFunc(ranges, chunk, compareRanges)
+			return fetched[at]
+		})
+	}
+	return err
+}
+
+func compareRanges(a, b byteRange) int {
+	return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end))
+}
+
+// take asks for the extent of each wanted column that has no strip.
+func (g *Group) take(extentOf func(byteRange) extent) (err error) {
 	defer recoverDamage(&err)
 	g.extents = make([]extent, len(g.wanted))
 	for i, position := range g.wanted {
 		if !g.hasStrip(i) {
-			g.extents[i], fetched = fetched[0], fetched[1:]
+			g.extents[i] = extentOf(g.chunks[position].bytes)
 		}
 		if !g.hasStrip(i) && g.shelves(position) {
 			g.strips[i] = stripOf(g.chunks[position].bytes, g.extents[i])

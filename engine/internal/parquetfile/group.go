@@ -37,10 +37,15 @@ func (p Projection) omits(kind points.Kind) bool {
 		return p.NoFirst
 	case kind.IsLast():
 		return p.NoLast
-	case kind == points.Min || kind == points.Max || kind >= points.MinInteger:
+	case isBound(kind):
 		return p.NoSums || p.NoBounds
 	}
 	return p.NoSums && kind > points.Count && kind != points.TextCount && kind != points.IntegerCount
+}
+
+// isBound is for a kind that is no part of a first or last value.
+func isBound(kind points.Kind) bool {
+	return kind == points.Min || kind == points.Max || kind >= points.MinInteger
 }
 
 func (p Projection) picks(field string) bool {

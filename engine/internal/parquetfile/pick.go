@@ -1,6 +1,7 @@
 package parquetfile
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -54,6 +55,41 @@ func (g *Group) KeepDirectory(v *points.Vectors) {
 	}
 }
 
+// mostEagerBytes bounds what MakeDirectory decodes of one group, since nothing is reserved for that.
+const mostEagerBytes = 1 << 20
+
+// LacksDirectory reports whether MakeDirectory would make one, with no request and little memory. The tags of a rollup come
+// with its footer, so its directories can tell which row groups are worth a request.
+func (r *Reader) LacksDirectory(number int) bool {
+	if r.shelf == nil || r.groups[number].directory == nil || r.groups[number].keptDirectory() != nil {
+		return false
+	}
+	g := r.Group(number, Projection{NoCells: true, NoVersions: true})
+	return g.Missing() == 0 && g.DecodedBytes() <= mostEagerBytes
+}
+
+// MakeDirectory is for a group that LacksDirectory.
+func (r *Reader) MakeDirectory(ctx context.Context, number int) error {
+	g, v := r.Group(number, Projection{NoCells: true, NoVersions: true}), scratchVectors.Get().(*points.Vectors)
+	defer scratchVectors.Put(v)
+	if err := g.Fetch(ctx); err != nil {
+		return err
+	}
+	_, err := g.decodeDirectory(v)
+	return err
+}
+
+// decodeDirectory uses the vectors, and leaves them empty.
+func (g *Group) decodeDirectory(v *points.Vectors) (*directory, error) {
+	v.Reset()
+	defer v.Reset()
+	v.Changes = v.Changes.Reset(g.rows)
+	if err := g.decode(v, func(c column) bool { return c.Role == tagRole }); err != nil {
+		return nil, err
+	}
+	return g.newDirectory(v), nil
+}
+
 func (g *Group) newDirectory(v *points.Vectors) *directory {
 	d := directoryOf(v, g.rows)
 	if g.file.shelf.Grow(FooterOffset, d.size()) {
@@ -70,16 +106,13 @@ func (g *Group) pickedBytes() float64 {
 }
 
 // pickRows is DecodeRows. It uses the vectors to make the directory, if nobody has.
-func (g *Group) pickRows(v *points.Vectors) error {
+func (g *Group) pickRows(v *points.Vectors) (err error) {
 	if !g.Picked() {
 		d := g.keptDirectory()
 		if d == nil {
-			v.Changes = v.Changes.Reset(g.rows)
-			if err := g.decode(v, func(c column) bool { return c.Role == tagRole }); err != nil {
+			if d, err = g.decodeDirectory(v); err != nil {
 				return err
 			}
-			d = g.newDirectory(v)
-			v.Reset()
 		}
 		g.picking.from, g.picking.runs = d, d.runsOf(g.picking.sought)
 	}

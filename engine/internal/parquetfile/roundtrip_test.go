@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -155,5 +156,40 @@ func TestWhatTheLibraryWritesIsRead(t *testing.T) {
 		must(w.WriteRows(libraryRows(v)))
 		must(0, w.Close())
 		checkDecodes(t, body.Bytes(), libraryRows(v))
+	}
+}
+
+func TestAFileThatIsLaidOutByFieldHasTheSameRowsForTheLibrary(t *testing.T) {
+	read := func(newWriter func(string, Schema) (*Writer, error)) (rows []parquet.Row, byField bool) {
+		var w *Writer
+		for _, seed := range []uint64{2, 5, 3} {
+			v, schema := sample(seed)
+			v.Columns = v.Columns[:1]
+			maps.DeleteFunc(schema, func(c column, _ bool) bool { return c.holdsCells() })
+			for _, field := range []string{"f", "g"} {
+				for _, kind := range []points.Kind{points.Count, points.Sum, points.Max, points.FirstFloat, points.LastFloat} {
+					v.Columns = append(v.Columns, points.Column{Field: field, Kind: kind, Rows: v.Columns[0].Rows, Bits: slices.Clone(v.Columns[0].Bits)})
+					v.Columns[len(v.Columns)-1].Bits[0] = uint64(len(v.Columns))
+					schema.AddField(field, kind)
+				}
+			}
+			if v.Columns = v.Columns[1:]; w == nil {
+				w = must(newWriter("m", schema))
+			}
+			must(0, w.Write(v))
+		}
+		body := must(w.Finish()).Body
+		file := must(parquet.OpenFile(bytes.NewReader(body), int64(len(body))))
+		all := parquet.NewRowBuffer[any](file.Schema())
+		for _, group := range file.RowGroups() {
+			must(parquet.CopyRows(all, group.Rows()))
+		}
+		rows = make([]parquet.Row, all.NumRows())
+		n, _ := all.Rows().ReadRows(rows)
+		return rows[:n], w.layout.ByField
+	}
+	want, _ := read(NewWriter)
+	if got, byField := read(NewWriterByField); !byField || len(got) < 2*pageRows || !slices.EqualFunc(got, want, parquet.Row.Equal) {
+		t.Errorf("it reads %d other rows; by field: %v", len(got), byField)
 	}
 }

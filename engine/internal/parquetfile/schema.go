@@ -42,6 +42,8 @@ type layout struct {
 	Dense    bool               `json:"dense,omitempty"`
 	Quick    bool               `json:"quick,omitempty"`
 	Decimals map[string]*Digits `json:"decimals,omitempty"`
+	// ByField says that the chunks of its row groups lie field by field.
+	ByField bool `json:"byField,omitempty"`
 	// Microseconds says that every time is a whole number of those. Its absence says nothing.
 	Microseconds bool `json:"microseconds,omitempty"`
 	// unread counts the leaves after the Columns of a parsed layout.

@@ -34,9 +34,10 @@ type Writer struct {
 	failure     error
 	held        []byte
 	// keys holds the chunks of times and tags that go just before the footer.
-	keys   []byte
-	sealer sealer
-	span   model.Span
+	keys    []byte
+	section section
+	sealer  sealer
+	span    model.Span
 	// nanoseconds is set if the file keeps them, and coarseGroups then numbers the row groups that have none.
 	nanoseconds  *format.SchemaElement
 	coarseGroups []int
@@ -121,17 +122,36 @@ func (w *Writer) Append(group Encoded) {
 		w.coarseGroups = append(w.coarseGroups, len(w.footer.RowGroups))
 	}
 	group.meta.Columns = slices.Clone(group.meta.Columns)
-	keys, keyBytes := group.meta.Columns[:w.keyColumns()], int64(0)
+	if w.layout.ByField {
+		if w.section = (section{append(w.section.groups, group), w.section.bytes + group.Len()}); w.section.bytes >= sectionBytes {
+			w.layOut()
+		}
+		return
+	}
+	keyBytes := w.setKeysApart(&group)
+	move(group.meta.Columns[w.keyColumns():], w.length()-keyBytes)
+	group.meta.FileOffset = w.length()
+	w.held = append(w.held, group.data[keyBytes:]...)
+	w.record(&group)
+}
+
+// setKeysApart returns how many of the group's first bytes it has taken.
+func (w *Writer) setKeysApart(group *Encoded) (keyBytes int64) {
+	keys := group.meta.Columns[:w.keyColumns()]
 	for i := range keys {
 		keyBytes += keys[i].MetaData.TotalCompressedSize
 	}
 	move(keys, int64(len(w.keys)))
-	move(group.meta.Columns[len(keys):], w.length()-keyBytes)
-	w.keys, group.data, group.meta.FileOffset = append(w.keys, group.data[:keyBytes]...), group.data[keyBytes:], w.length()
+	w.keys = append(w.keys, group.data[:keyBytes]...)
+	return keyBytes
+}
+
+// record puts a group whose chunks have their places into the footer.
+func (w *Writer) record(group *Encoded) {
 	written, err := writeGroup(&group.meta)
 	w.footerBytes, w.failure = w.footerBytes+int64(len(written.data)), cmp.Or(w.failure, err)
 	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, written), w.footer.NumRows+group.meta.NumRows
-	w.held, w.span = append(w.held, group.data...), model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
+	w.span = model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
 }
 
 func (w *Writer) length() int64 { return w.sealer.length + int64(len(w.held)) }
@@ -168,7 +188,7 @@ func (w *Writer) pageRows() int {
 func (w *Writer) Grow(bytes int) { w.held = slices.Grow(w.held, bytes) }
 
 // Len returns the size of the file so far.
-func (w *Writer) Len() int64 { return w.length() + int64(len(w.keys)) + w.footerBytes }
+func (w *Writer) Len() int64 { return w.length() + int64(len(w.keys)+w.section.bytes) + w.footerBytes }
 
 // Held returns the number of bytes that Take would.
 func (w *Writer) Held() int { return len(w.held) }
@@ -183,6 +203,9 @@ func (w *Writer) Take() []byte {
 
 // Finish ends the file, and returns the bytes that were not taken. A file with no rows has none.
 func (w *Writer) Finish() (model.Output, error) {
+	if len(w.section.groups) > 0 {
+		w.layOut()
+	}
 	if w.footer.NumRows == 0 || w.failure != nil {
 		return model.Output{}, w.failure
 	}

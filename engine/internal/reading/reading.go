@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
@@ -273,8 +274,8 @@ func (p *pipeline) fetch(ctx context.Context) error {
 		if len(numbers) == 0 {
 			p.closeFile(f)
 		}
-		for g := range p.groupsOf(f, numbers, hider) {
-			if err := p.start(ctx, g); err != nil {
+		for batch := range p.batchesOf(f.reader, p.groupsOf(f, numbers, hider)) {
+			if err := p.start(ctx, batch); err != nil {
 				return err
 			}
 		}
@@ -292,12 +293,36 @@ func (p *pipeline) prepare(ctx context.Context, f *openFile) ([]int, error) {
 	if p.Opened != nil {
 		p.Opened(f.reader)
 	}
+	if err := p.makeDirectories(ctx, f); err != nil {
+		return nil, err
+	}
 	numbers := slices.DeleteFunc(p.inQuestion(f), func(number int) bool { return p.Wants != nil && !p.Wants(f.position, number) })
 	numbers, err := f.reader.RuleOut(ctx, numbers, p.Tags, p.cores, p.rowGroups)
 	if err != nil || len(numbers) == 0 || p.NoCells {
 		return numbers, err
 	}
 	return numbers, f.reader.Prepare(ctx, numbers, p.Projection, p.cores, p.rowGroups)
+}
+
+// makeDirectories spares a read of a few series the requests for the groups that lack them.
+func (p *pipeline) makeDirectories(ctx context.Context, f *openFile) error {
+	if len(p.sought) == 0 {
+		return nil
+	}
+	core := cores.Turn{Cores: p.cores}
+	defer core.End()
+	for _, number := range p.inQuestion(f) {
+		if !f.reader.LacksDirectory(number) {
+			continue
+		}
+		if err := core.Begin(ctx); err != nil {
+			return err
+		}
+		if err := f.reader.MakeDirectory(ctx, number); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
@@ -333,26 +358,6 @@ func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider) iter.Seq[*
 			}
 		}
 	}
-}
-
-func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
-	g.fetched, g.done = make(chan struct{}), make(chan struct{})
-	if g.held, err = p.chunks.take(ctx, g.stored.Missing()); err != nil {
-		return err
-	}
-	fetch := func() error {
-		if err := g.stored.Fetch(ctx); err != nil {
-			return Blame(p.Files[g.File], err)
-		}
-		close(g.fetched)
-		return nil
-	}
-	if g.held > 0 {
-		p.tasks.Go(fetch)
-	} else if err := fetch(); err != nil {
-		return err
-	}
-	return send(ctx, p.groups, g)
 }
 
 func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
