@@ -48,11 +48,12 @@ func (g *Group) hasDirectory() bool { return g.file.shelf != nil && g.directory 
 // Picked reports whether the rows to be picked are known, so that decoding the group costs about as much as they do.
 func (g *Group) Picked() bool { return g.picking != nil && g.picking.from != nil }
 
-// KeepDirectory readies a group for reads of a few series, given all of its rows.
-func (g *Group) KeepDirectory(v *points.Vectors) {
-	if g.hasDirectory() && g.picking == nil && g.keptDirectory() == nil {
-		g.newDirectory(v)
+// KeepDirectory readies a fetched group for reads of a few series. It uses the vectors.
+func (g *Group) KeepDirectory(v *points.Vectors) (err error) {
+	if g.hasDirectory() && g.keptDirectory() == nil {
+		_, err = g.decodeDirectory(v)
 	}
+	return err
 }
 
 // mostEagerBytes bounds what MakeDirectory decodes of one group, since nothing is reserved for that.
@@ -75,8 +76,7 @@ func (r *Reader) MakeDirectory(ctx context.Context, number int) error {
 	if err := g.Fetch(ctx); err != nil {
 		return err
 	}
-	_, err := g.decodeDirectory(v)
-	return err
+	return g.KeepDirectory(v)
 }
 
 // decodeDirectory uses the vectors, and leaves them empty.
@@ -87,15 +87,11 @@ func (g *Group) decodeDirectory(v *points.Vectors) (*directory, error) {
 	if err := g.decode(v, func(c column) bool { return c.Role == tagRole }); err != nil {
 		return nil, err
 	}
-	return g.newDirectory(v), nil
-}
-
-func (g *Group) newDirectory(v *points.Vectors) *directory {
 	d := directoryOf(v, g.rows)
 	if g.file.shelf.Grow(FooterOffset, d.size()) {
 		g.directory.Store(d)
 	}
-	return d
+	return d, nil
 }
 
 // pickedBytes is DecodedBytes once the rows to be picked are known.

@@ -73,7 +73,7 @@ func (s *Service) tablesByDigest(ctx context.Context) (map[digest]string, error)
 	return tables, err
 }
 
-// follow reads what the next query of a shape would. If that picks some series, it reads them all.
+// follow reads what the next query of a shape would. If that picks some series, it fetches them all.
 func (s *Service) follow(ctx context.Context, h hint, table string) error {
 	snapshot, err := s.Snapshot(ctx, model.Freshness{})
 	if err != nil {

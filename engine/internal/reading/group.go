@@ -98,11 +98,11 @@ func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group)
 func (g *Group) visitRows(selection *Selection, file *model.File, visit func(*Group) error) error {
 	g.Decoded = scratch.Get().(*Decoded)
 	defer scratch.Put(g.Decoded)
+	if selection.Rehearses {
+		return Blame(file, g.stored.KeepDirectory(&g.Vectors))
+	}
 	if err := g.stored.DecodeRows(&g.Vectors); err != nil {
 		return Blame(file, err)
-	}
-	if selection.Rehearses {
-		g.stored.KeepDirectory(&g.Vectors)
 	}
 	g.findRuns(selection)
 	if g.ctx.Err() != nil { // Some runs may be missing.

@@ -66,7 +66,7 @@ type Selection struct {
 	// Match, if set, must accept the series too. It is called from several goroutines at once, and may give any answer once its context has ended.
 	Match    func(context.Context, points.Series) bool
 	Striping model.Striping
-	// Rehearses readies the cache for reads of any few series.
+	// Rehearses readies the cache for reads of any few series, and visits nothing.
 	Rehearses bool
 	parquetfile.Projection
 }
