@@ -44,3 +44,12 @@ type StripedFold interface {
 	// and may be called again. Finish still works, by reading all of its Inputs.
 	Close()
 }
+
+// DraftingFold is a StripedFold that can do a part of Finish beforehand. Add may also give it the outputs of a job that has
+// yet to land, as they will be listed but for their indexes and deletes.
+type DraftingFold interface {
+	StripedFold
+	// Draft encodes some of the outputs of the sums as they are, for a Finish whose budget has so many files. It does no I/O,
+	// takes only a moment, and reports whether nothing is left to encode. Finish uses what is still right by then.
+	Draft(ctx context.Context, files int) (done bool, err error)
+}

@@ -65,7 +65,7 @@ type call struct {
 	// live is set if it makes a live window.
 	live bool
 	// send, if set, takes over the upload of each output as soon as that is whole, unless it reports false. It must not block.
-	send func(object) bool
+	send func(object, model.Output) bool
 }
 
 type executorCall func(context.Context, *watchedObjects, model.Sink) (model.Rewritten, error)

@@ -41,6 +41,9 @@ type fold struct {
 	// current is the last time at which the sums held every file that was ready to be read.
 	current atomic.Pointer[time.Time]
 	reads   foldReads
+	// coming is set by the job of a window below. wake ends the rest between two steps.
+	coming atomic.Pointer[coming]
+	wake   machine.Signal
 
 	// turn guards the rest. The trail is nil until the fold has started.
 	turn  machine.Semaphore
@@ -49,13 +52,16 @@ type fold struct {
 	changed, updatedFor time.Time
 	// updated is when the last update ended. The next may begin at rested.
 	updated, rested time.Time
+	// draftedFor is the change that the outputs were last drafted for, and awaited what the sums hold of an open job.
+	draftedFor time.Time
+	awaited    *coming
 }
 
 func (w *Runner) beginFold(ctx context.Context, folder model.Folder, task model.RollupTask) *fold {
 	ctx, stop := context.WithCancel(ctx)
 	deps := w.deps
 	task.Budget = model.Budget{Memory: deps.foldMemory(), Splittable: true}
-	f := &fold{Deps: deps, runner: w, folder: folder, task: task, stop: stop, turn: deps.Runtime.NewSemaphore(1)}
+	f := &fold{Deps: deps, runner: w, folder: folder, task: task, stop: stop, turn: deps.Runtime.NewSemaphore(1), wake: deps.Runtime.NewSignal()}
 	f.reads.runtime, f.reads.bucket = deps.Runtime, deps.objectsFor(task.Table, true)
 	f.reads.beginCall()
 	f.limit.Store(task.Budget.Memory)
@@ -95,7 +101,11 @@ func (f *fold) closeSums() {
 func (f *fold) run(ctx context.Context) {
 	for f.turn.Acquire(ctx) == nil {
 		f.reads.beginCall()
-		err := guard.Call(func() error { return f.step(ctx) })
+		var more bool
+		err := guard.Call(func() (err error) {
+			more, err = f.step(ctx)
+			return err
+		})
 		if err != nil {
 			f.trail = nil
 			f.broken.Store(true)
@@ -104,45 +114,47 @@ func (f *fold) run(ctx context.Context) {
 			f.Logger.Warn("the running sums of a window failed, so it is read when it is due", "table", f.task.Table, "into", f.task.Into, "error", err)
 		}
 		f.turn.Release()
-		if err != nil || f.Runtime.Sleep(ctx, foldPause) != nil {
+		if err != nil || !more && f.wake.WaitUntil(ctx, f.Runtime.Now().Add(foldPause)) != nil {
 			return
 		}
 	}
 }
 
-// step makes the one call to the executor that is most needed. It fails only if the fold is of no more use. A file
-// that cannot be read is left for the job, which has the means to say so.
-func (f *fold) step(ctx context.Context) error {
+// step makes the one call to the executor that is most needed, and reports whether the next should follow at once. It fails
+// only if the fold is of no more use. A file that cannot be read is left for the job, which has the means to say so.
+func (f *fold) step(ctx context.Context) (more bool, err error) {
 	began, view := f.Runtime.Now(), f.Replica.View()
 	f.catchUp(view)
 	sums, striped := f.trail.fold.(model.StripedFold)
 	if err := f.account(ctx); err != nil {
-		return err
+		return false, err
 	}
-	if f.size.Load() > 0 && plan.Settling(view, f.task) { // One that is cold has nothing to lose.
+	awaits := f.takeComing(view)
+	if !awaits && f.size.Load() > 0 && plan.Settling(view, f.task) { // One that is cold has nothing to lose.
 		f.current.Store(&began)
-		return nil
+		return false, nil
 	}
-	var err error
-	rested, outdated := !began.Before(f.rested), f.updatedFor != f.changed
+	rested, outdated := !awaits && !began.Before(f.rested), f.updatedFor != f.changed
 	switch {
 	case f.trail.astray && !rested:
 	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
 		err = f.call(func() error { return f.update(ctx, view) })
 	case len(f.trail.unread) > 0:
-		err = f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.unread)...) })
+		more, err = awaits, f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.unread)...) })
+	default:
+		more, err = f.draft(ctx, view)
 	}
 	if errors.Is(err, model.ErrTooLarge) {
-		return err
+		return false, err
 	}
 	if err := f.account(ctx); err != nil {
-		return err
+		return false, err
 	}
 	if f.trail.astray = f.trail.astray || striped && err != nil; !f.trail.astray {
 		f.current.Store(&began)
 	}
 	f.trail.unread = nil
-	return nil
+	return more, nil
 }
 
 // account has what the sums have gained counted among the memory of all folds, and drops what then exceeds their share.

@@ -22,12 +22,16 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput, live: true}
 	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup()}
 	room := size + budget.Memory // The stripes that the fold lacks may make any amount, which must then wait for the bucket.
-	c.send = func(o object) bool {
+	var sent []model.File        // The sink calls send for one output at a time.
+	c.send = func(o object, output model.Output) bool {
 		room -= int64(len(o.body))
 		if room < 0 {
 			return false
 		}
-		f.passUp(o)
+		for _, above := range f.foldsAbove() {
+			above.reads.fresh.add(o, f.Runtime.Now())
+		}
+		sent = append(sent, f.fileOf(job, o, output))
 		uploads.start(ctx, o)
 		return true
 	}
@@ -46,18 +50,24 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget
 		task.StripeTag = f.task.StripeTag // The record of a job for every stripe names no tag.
 		return model.Rewritten{}, f.finish(f.runner.folding(ctx), view, task, sink)
 	})
-	uploads.tasks.Wait()
+	handsUp := err == nil && len(sent) > 0 && len(outputs.uploads) == 0
+	if handsUp {
+		f.handUp(f.Replica.View(), coming{job.Id, sent})
+	}
+	if uploads.tasks.Wait(); handsUp {
+		f.handUp(f.Replica.View(), coming{job.Id, sent}.stored(term))
+	}
 	e := rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)
 	uploads.rest, e.write = e.uploads, uploads.outcome
 	return e
 }
 
-// passUp gives an output to the folds of the rollups above this one.
-func (f *fold) passUp(o object) {
-	for _, window := range f.runner.folds.Windows() {
-		if above, kept := window.Fold.(*fold); kept && above.task.Table == f.task.Into && above.task.Span.Overlaps(f.task.Span) {
-			above.reads.fresh.add(o, f.Runtime.Now())
-		}
+// fileOf returns what an output will be listed as, though with an earlier index.
+func (f *fold) fileOf(job *logpb.Job, o object, output model.Output) model.File {
+	id, _ := model.KeyID(o.key) // checked when it was reserved
+	return model.File{
+		ID: id, Key: o.key, Table: f.task.Into, Shard: o.shard, Span: output.Span, Rows: output.Rows, Bytes: uint64(len(o.body)), Meta: output.Meta,
+		Striping: model.Striping{Tag: f.task.StripeTag, Stripes: output.Stripes}, Index: job.Index,
 	}
 }
 
@@ -83,6 +93,7 @@ func (f *fold) awaitTurn(ctx context.Context) error {
 // finish may fail or be cut short by the end of its term. The fold then catches up by itself, for the next attempt.
 func (f *fold) finish(ctx context.Context, view *state.View, task model.RollupTask, sink model.Sink) error {
 	f.catchUp(view)
+	f.takeComing(view)
 	_, striped := f.trail.fold.(model.StripedFold)
 	if !striped && f.trail.astray {
 		f.start(view)

@@ -64,6 +64,7 @@ func (w *Runner) Executing() bool { return w.calls.awaited.Load() > 0 }
 func (w *Runner) Lead(ctx context.Context, term Term) error {
 	w.terms.Add(1)
 	defer w.terms.Add(-1)
+	w.wakeFolds()
 	for ctx.Err() == nil {
 		view, err := awaitStart(ctx, w.deps.Replica)
 		if err != nil {

@@ -33,7 +33,7 @@ var (
 type sink struct {
 	shard string
 	// send is that of the call.
-	send func(object) bool
+	send func(object, model.Output) bool
 	// upload sends outputs while the call goes on.
 	upload func([]object) error
 
@@ -145,7 +145,7 @@ func (s *sink) take(key string, output model.Output) (due []object, err error) {
 		return nil, errCallEnded
 	}
 	m, o := &s.made, object{key, output.Body, s.shard}
-	if s.send != nil && s.send(o) {
+	if s.send != nil && s.send(o, output) {
 		m.streamed = true
 	} else {
 		m.uploads, s.held = append(m.uploads, o), s.held+len(output.Body)

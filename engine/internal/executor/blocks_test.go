@@ -85,6 +85,7 @@ func (f *farm) post(t *rapid.T) {
 		f.MustLoad(t, lines.String())
 		if rapid.Bool().Draw(t, "added") {
 			_ = f.fold.Add(context.Background(), f, f.Files[before:]...)
+			_, _ = f.fold.(model.DraftingFold).Draft(context.Background(), 1)
 		}
 	}
 }

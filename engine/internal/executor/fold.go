@@ -13,11 +13,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// fold is the model.StripedFold.
+// fold is the model.DraftingFold.
 type fold struct {
 	executor *Executor
 	lease    *tally.Lease
 	growth   *growth
+	draft    draft
 	// summing is nil once the sums are of no more use.
 	summing atomic.Pointer[summing]
 
@@ -27,7 +28,7 @@ type fold struct {
 	endsOf time.Duration
 }
 
-var _ model.StripedFold = (*fold)(nil)
+var _ model.DraftingFold = (*fold)(nil)
 
 // BeginFold implements model.Folder.
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
@@ -57,7 +58,7 @@ func (f *fold) useLocked(ctx context.Context, do func(*summing) error) error {
 	f.growth.settle(f.Size()) // They may have inherited an index since the last call.
 	defer func() { f.growth.settle(f.Size()) }()
 	err := do(s)
-	if !harmless(ctx, err) {
+	if f.draft.keep(s.tally().Holds); !harmless(ctx, err) {
 		f.Close()
 	}
 	return err
@@ -95,6 +96,7 @@ func (f *fold) Update(ctx context.Context, objects model.Objects, listing []mode
 func (f *fold) Close() {
 	f.summing.Store(nil)
 	f.lease.Close()
+	f.draft.clear()
 }
 
 func (f *fold) Limit(ctx context.Context, bytes int64) error {
@@ -123,11 +125,12 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 		return err
 	}
 	defer f.turn.Release(1)
+	defer f.draft.clear()
 	task = f.executor.withMemory(task)
 	if !f.serves(task) {
 		return f.executor.StreamRollup(ctx, objects, task, sink)
 	}
-	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink), endsOf: f.endsOf}
+	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.draft), endsOf: f.endsOf}
 	missing := stripesOfTask(task)
 	err := f.useLocked(ctx, func(s *summing) (err error) {
 		if err := s.complete(ctx, sumsReader{Reader: f.executor.readerFor(objects, task)}, task.Inputs, missing); err != nil {

@@ -49,7 +49,7 @@ func TestAFoldAgreesWithAMapOfPointsWhateverItIsGiven(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "erase": w.erase, "expire": w.expire,
 			"add": w.add, "add all": w.addAll, "merge": w.merge, "finish": w.finish, "finish again": w.finish,
-			"update": w.update, "turn": w.turn, "limit": w.limit, "split": w.split,
+			"update": w.update, "turn": w.turn, "limit": w.limit, "split": w.split, "draft": w.draft,
 		})
 	})
 }
@@ -94,6 +94,11 @@ func (w *folding) addAll(t *rapid.T) {
 
 func (w *folding) update(t *rapid.T) {
 	_ = w.fold.(model.StripedFold).Update(context.Background(), w.flaky(t), w.FilesOf("raw", w.task.Span))
+}
+
+// draft may leave a part of the outputs, and of sums that lack files or deletes.
+func (w *folding) draft(t *rapid.T) {
+	_, _ = w.fold.(model.DraftingFold).Draft(context.Background(), rapid.IntRange(0, 2).Draw(t, "files"))
 }
 
 // turn changes to the fold of another span, with which this one may share its series.

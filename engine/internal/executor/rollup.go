@@ -29,7 +29,7 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
 	task = e.withMemory(task)
-	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink), endsOf: e.endsOf(task.Window)}
+	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, new(draft)), endsOf: e.endsOf(task.Window)}
 	return r.run(ctx, stripesOfTask(task))
 }
 

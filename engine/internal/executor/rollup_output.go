@@ -31,6 +31,7 @@ type rollupOutput struct {
 	executor *Executor
 	task     model.RollupTask
 	sink     model.Sink
+	draft    *draft
 
 	schema parquetfile.Schema
 	parts  []*output
@@ -38,8 +39,8 @@ type rollupOutput struct {
 	groupCells uint64
 }
 
-func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink) *rollupOutput {
-	return &rollupOutput{executor: e, task: task, sink: sink}
+func (e *Executor) newRollupOutput(task model.RollupTask, sink model.Sink, d *draft) *rollupOutput {
+	return &rollupOutput{executor: e, task: task, sink: sink, draft: d}
 }
 
 // writeAll puts out all of a task's results. It encodes only as many parts at once as there are cores, so that the first
@@ -180,7 +181,12 @@ func (o *rollupOutput) writePart(ctx context.Context, part *output, groups []row
 		if err := part.spill(); err != nil {
 			return err
 		}
-		encoded, err := onCores(ctx, c, wave, func(g rowGroup) ([]parquetfile.Encoded, error) { return encodeRows(part.file, g) })
+		encoded, err := onCores(ctx, c, wave, func(g rowGroup) ([]parquetfile.Encoded, error) {
+			if drafted := o.draft.find(g, o.schema); drafted != nil {
+				return drafted, nil
+			}
+			return encodeRows(part.file, g)
+		})
 		if err != nil {
 			return err
 		}

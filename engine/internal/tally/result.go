@@ -20,8 +20,9 @@ type Result struct {
 	// Schema has the columns that they need.
 	Schema parquetfile.Schema
 
-	names *slotNames
-	sums  *Sums
+	number uint32
+	names  *slotNames
+	sums   *Sums
 }
 
 // Results returns the means to get what the kept partitions of a rollup come to in some stripes.
@@ -56,9 +57,15 @@ func (r *Result) Within(tag string, stripes StripeSet) *Result {
 	return &some
 }
 
+// Holds reports whether a result is still that of its partition.
+func (t *Tally) Holds(r *Result) bool {
+	p := t.parts[r.number%uint32(len(t.parts))].Load()
+	return p != nil && p.result == r
+}
+
 func (p *partition) newResult(tags parquetfile.Schema, names *slotNames) *Result {
 	sums := p.totals.(*Sums)
-	r := &Result{Stripes: p.stripes, Schema: maps.Clone(tags), names: names, sums: sums}
+	r := &Result{Stripes: p.stripes, Schema: maps.Clone(tags), number: p.number, names: names, sums: sums}
 	used, cells := make([]slotSet, 1+names.length/pageSlots), new(pageCells)
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]slotSet

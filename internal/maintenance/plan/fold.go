@@ -58,11 +58,7 @@ func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
 		dirty = model.Striping{Tag: tag}
 	}
 	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.span, dirty), Fold: f.Fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
-	parts := maxParts // until its size is known
-	if size, kept := f.Fold.Size(), int64(f.Fold.Stripes()); size > 0 && kept > 0 {
-		parts = int(min(1+size*int64(bits.OnesCount64(dirty.Stripes.Bits()))/kept/partMemory, maxParts))
-	}
-	job.setBudget(r.rollup.Into, 0, parts)
+	job.setBudget(r.rollup.Into, 0, PartsOf(f.Fold, dirty))
 	job.Budget.Splittable = true
 	job.ended = func(outcome Outcome, _ time.Duration) {
 		if outcome == TooLarge || outcome == Failed {
@@ -70,6 +66,34 @@ func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
 		}
 	}
 	return job
+}
+
+// PartsOf returns how many outputs the job of a fold may have, for some series.
+func PartsOf(fold Fold, series model.Striping) int {
+	size, kept := fold.Size(), int64(fold.Stripes())
+	if size == 0 || kept == 0 { // Its size is not known.
+		return maxParts
+	}
+	return int(min(1+size*int64(bits.OnesCount64(series.Stripes.Bits()))/kept/partMemory, maxParts))
+}
+
+// IsFirstDueWithin reports whether a fold's window has never been made, and waits for nothing but so much time.
+func IsFirstDueWithin(view *state.View, task model.RollupTask, lead time.Duration) bool {
+	r := view.Jobs().Table(task.Into).Rollup
+	if !r.Active() {
+		return false
+	}
+	_, due := DueSeries(view, r, task.Span, spans.Plus(view.Clock().Wall, int64(lead)))
+	return due && !hasFiles(view, task.Into, task.Span)
+}
+
+// FallsDueWith reports whether a window has closed together with the last one below it, and neither has been made.
+func FallsDueWith(view *state.View, above, below model.RollupTask) bool {
+	r, soon := view.Jobs().Table(above.Into).Rollup, spans.Plus(view.Clock().Wall, int64(gateLead))
+	if !r.Active() || above.Span.Max != below.Span.Max || spans.Plus(above.Span.Max, r.Delay) >= soon {
+		return false
+	}
+	return !hasFiles(view, above.Into, above.Span) && !hasFiles(view, below.Into, below.Span)
 }
 
 // Settling reports whether the fold of a window should leave its files unread for now, because its source is a rollup
