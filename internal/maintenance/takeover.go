@@ -128,9 +128,9 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 
 // sealOrFind is fence.Seal, and also succeeds if the bucket denies the seal, and has an object at the key.
 //
-// All maintenance waits for these seals, so their repeats must not be rationed like those of a table that fails.
+// All maintenance waits for these seals, so a slow one is sent again early, and their repeats are not rationed like those of a table that fails.
 func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
-	taken, err = fence.Seal(ctx, l.Bucket.As(transfer.Archive), key)
+	taken, err = fence.Seal(ctx, l.Bucket.As(transfer.Archive).Eager(), key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
 			return true, nil

@@ -1,6 +1,10 @@
 package transfer
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
 
 // A write of points waits for its upload and then for a segment of the archive, and a store answers a few requests far
 // later than most. So these get one early copy, as soon as they are slower than usual.
@@ -17,7 +21,11 @@ const (
 // earlyDelay returns when an upload outside Control gets its early copy, or zero if it gets none. That is about every
 // second segment, of which each holds up all writes, and every fourth flush.
 func (c *call) earlyDelay() time.Duration {
-	usual, size := c.gauge.earlyCopy(), len(c.request.Body)
+	gauge := c.gauge
+	if gauge.lasting.Time() == 0 { // A new leader has yet to write to the archive, but it has flushed.
+		gauge = &c.gauges[Ingest][bucket.Create]
+	}
+	usual, size := gauge.earlyCopy(), len(c.request.Body)
 	switch {
 	case usual == 0 || size > mostCopied:
 	case c.eager:

@@ -91,3 +91,27 @@ func TestUploadsThatWaitForSlotsGetNoEarlyCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeadersFirstSealsGetEarlyCopiesByItsFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takeovers, seals = 100, 12
+		s := byChance()
+		var took time.Duration
+		for range takeovers {
+			store := s.behind(plenty)
+			for range 50 {
+				_, _ = store.As(transfer.Ingest).Create(t.Context(), "flush", make([]byte, 1<<10))
+			}
+			began := time.Now()
+			var all sync.WaitGroup
+			for range seals {
+				all.Go(func() { _, _ = store.As(transfer.Archive).Eager().Create(t.Context(), "seal", nil) })
+			}
+			all.Wait()
+			took += time.Since(began)
+		}
+		if t.Log(took / takeovers); took/takeovers > 130*time.Millisecond {
+			t.Errorf("the slowest of %d takes %v on average", seals, took/takeovers)
+		}
+	})
+}
