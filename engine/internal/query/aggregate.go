@@ -52,6 +52,7 @@ func (s *shape) checkUncut(at int64, step model.Span) error {
 // aggregate is the tally.Totals of a query: the rows of its answer.
 type aggregate struct {
 	shape
+	// seriesOf returns one that is valid until its next call.
 	seriesOf func(slot uint32) points.Series
 	// lines has those that were made from files. The lines of partial results are found by their order instead.
 	lines map[lineKey]*line

@@ -73,19 +73,15 @@ func (x *index) admit(name string, most int) int {
 	return len(x.columns) - 1
 }
 
-// publish reports whether the index has taken more memory.
+// publish sets the count and the size, and reports whether the index has taken more memory.
 func (x *index) publish() (grown bool) {
 	bytes := 8 * len(x.slots)
 	for i := range x.columns {
 		c := &x.columns[i]
 		bytes += len(c.name) + c.size() + 4*cap(c.of)
 	}
-	if int64(bytes) == x.bytes.Load() {
-		return false
-	}
 	x.count.Store(int64(x.length))
-	x.bytes.Store(int64(bytes))
-	return true
+	return x.bytes.Swap(int64(bytes)) != int64(bytes)
 }
 
 // guess gives some blocks the slots that their hashes probably have, and loads what a comparison with those will need.

@@ -41,8 +41,6 @@ type claim struct {
 	prepaid atomic.Int64
 }
 
-func newClaim(uint32) *claim { return &claim{index: new(index)} }
-
 // Lease returns one for a tally of the task.
 func (x *Indexes) Lease(task model.RollupTask) *Lease {
 	return &Lease{of: x, table: task.Table, into: task.Into, tag: task.StripeTag}
@@ -53,11 +51,14 @@ func (l *Lease) sameChain(o *Lease) bool {
 }
 
 // take prefers the newest lease's index. An index never forgets a series, so one that is more than half unused is passed
-// over, and ends with the tallies that have it.
+// over, and ends with the tallies that have it. A nil lease shares none.
 func (l *Lease) take(stripe uint32) *claim {
+	taken := &claim{index: new(index)}
+	if l == nil {
+		return taken
+	}
 	l.of.mu.Lock()
 	defer l.of.mu.Unlock()
-	taken := newClaim(stripe)
 	if l.releaseLocked(stripe); l.closed {
 		return taken
 	}

@@ -110,7 +110,7 @@ func (l *lookUp) assign(s *section, grown func() error) error {
 	l.grown = grown
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	defer func() { l.count.Store(int64(l.length)) }()
+	defer l.publish()
 	_, err = l.cut(s)
 	return err
 }
@@ -244,15 +244,16 @@ func (l *lookUp) slotOf(row uint32, hash uint64) (slot uint32, found bool, err e
 	if found || l.grown == nil {
 		return slot, found, nil
 	}
+	mayGrow := false
 	for i, tag := range l.tags {
 		c, entry := &l.columns[i], tag.Of[row]
 		if tag.numbers[entry]>>32<<32 != l.stamp {
-			tag.numbers[entry] = l.stamp | uint64(c.number(tag.Values[entry]))
+			tag.numbers[entry], mayGrow = l.stamp|uint64(c.number(tag.Values[entry])), true
 		}
 		c.of = append(withRoom(c.of), uint32(tag.numbers[entry]))
 	}
 	l.slots.add(hash, l.length)
-	if l.length++; l.publish() && l.length > 1 {
+	if l.length++; (mayGrow || l.length%pageSlots == 0) && l.publish() && l.length > 1 {
 		err = l.grown()
 	}
 	return l.length - 1, err == nil, err

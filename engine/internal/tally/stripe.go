@@ -165,13 +165,9 @@ func (t *Tally) stripesAt(number uint32) StripeSet {
 
 // open gives the stripes empty partitions.
 func (t *Tally) open(stripes StripeSet) {
-	claim := newClaim
-	if t.Lease != nil {
-		claim = t.Lease.take
-	}
 	for i := range uint32(len(t.parts)) {
 		if own := t.stripesAt(i); own&stripes != 0 {
-			p := &partition{number: i, stripes: own, claim: claim(i)}
+			p := &partition{number: i, stripes: own, claim: t.Lease.take(i)}
 			p.restart(t.newTotals())
 			t.parts[i].Store(p)
 		}

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -90,8 +91,10 @@ type Tally struct {
 	// tags has the columns of all that a slot may have.
 	tags   parquetfile.Schema
 	fields map[string]bool
-	// named is what Series last knew of the slots.
-	named *slotNames
+
+	// named is what Series last knew of the slots, and spelling what it last returned.
+	named    *slotNames
+	spelling []byte
 }
 
 // Source is a file, and how far it has been counted. Only one call at a time may be given it.
@@ -286,12 +289,13 @@ func (t *Tally) Size() int64 {
 	return t.size() + t.doubted.Load()*cellBytes + int64(len(t.counted))*groupBytes
 }
 
-// Series returns that of a slot of a tally from New. Only its totals may call it.
+// Series returns that of a slot of a tally from New. Only its totals may call it, and it is valid until the next call.
 func (t *Tally) Series(slot uint32) points.Series {
 	if t.named == nil || slot >= t.named.length {
 		t.named = t.namesOf(t.parts[0].Load())
 	}
-	return points.Series(t.named.appendSeries(make([]byte, 0, 128), slot))
+	t.spelling = t.named.appendSeries(t.spelling[:0], slot)
+	return points.Series(unsafe.String(unsafe.SliceData(t.spelling), len(t.spelling)))
 }
 
 func (t *Tally) namesOf(p *partition) *slotNames {
