@@ -59,7 +59,7 @@ func erasureAwaitsPass(view *state.View) bool {
 		}
 		// The margin is for the uploads that are under way as the pass begins.
 		needed := garbage.HorizonNeeded(erasure, settings)
-		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsBefore(erasure.Finished, clockOf(view))) == 0 {
+		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsOver(erasure, clockOf(view))) == 0 {
 			return needed >= last
 		}
 	}

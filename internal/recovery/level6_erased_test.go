@@ -75,7 +75,7 @@ func TestAnOldDeleteFromARollupIsNotFinishedWhileItsRawRowsAreBack(t *testing.T)
 func (r ruin) expectOldDelete(t *testing.T, state, waitsFor string) {
 	t.Helper()
 	view := r.State.View()
-	deletions := health.DeletionsOf(view, slices.Collect(view.Jobs().Erasures()), 0)
+	deletions := health.DeletionsOf(view, slices.Collect(view.Jobs().Erasures()), 0, true)
 	first := slices.MinFunc(deletions, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	if first.State != state || !strings.Contains(first.WaitsFor, waitsFor) {
 		t.Errorf("the delete is %s, and waits for %s", first.State, first.WaitsFor)

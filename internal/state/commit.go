@@ -143,6 +143,8 @@ func (j jobFiles) AddedAfter(table string, index uint64) iter.Seq[model.File] {
 	return j.s.catalog.Freeze().Files(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}, AddedAfter: index})
 }
 
+func (j jobFiles) Tables() iter.Seq[string] { return j.s.catalog.Freeze().Tables() }
+
 func (j jobFiles) Revise(file model.File) { j.s.catalog.Revise(file) }
 
 func (j jobFiles) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {

@@ -6,7 +6,7 @@ import "github.com/tidewell-grid/keelson/internal/state/jobs"
 func (v *View) ObjectsGoneThrough() uint64 {
 	through := v.position.Index
 	for erasure := range v.jobs.Erased() {
-		gone := v.jobs.Deleted(erasure) && v.jobs.Swept(erasure, v.Settings()) && len(v.jobs.HoldsBefore(erasure.Finished, jobs.Clock(v.clock))) == 0
+		gone := v.jobs.Deleted(erasure) && v.jobs.Swept(erasure, v.Settings()) && len(v.jobs.HoldsOver(erasure, jobs.Clock(v.clock))) == 0
 		if !gone {
 			through = min(through, erasure.Finished-1)
 		}

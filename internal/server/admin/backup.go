@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -98,6 +99,9 @@ func (r Recovery) beginBackup(ctx context.Context, view *state.View, req *api.Ba
 	}
 	id := model.NewIDAt(r.node.Now())
 	hold := view.Jobs().HoldOf(id, req.Name, keep, view.Position().Index, jobs.Clock(view.Clock()))
+	if view.Level() >= level.Seven {
+		hold.Tables = view.Jobs().ListTables(nil, view.Tables())
+	}
 	if r.relayed {
 		encoded, err := proto.Marshal(hold)
 		return &api.BackupResponse{Hold: &api.BackupResponse_HoldWith{HoldWith: &api.HoldBackupRequest{Id: id.String(), Hold: encoded}}}, err

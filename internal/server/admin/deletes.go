@@ -51,7 +51,7 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Index: index, Backups: health.BackupsBefore(view, index)}
+	res := &api.DeleteResponse{Index: index, Backups: health.BackupsOf(view, order.Table, index)}
 	if d.Cut == logpb.RowDelete_CUT_KEEP {
 		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
@@ -152,7 +152,7 @@ func (s Maintenance) dryRunDelete(ctx context.Context, view *state.View, order *
 		return nil, err
 	}
 	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:]}
-	res.Backups = health.BackupsBefore(view, view.Position().Index+1)
+	res.Backups = health.BackupsOf(view, order.Table, view.Position().Index+1)
 	var parts []*logpb.Erasure_Part
 	for _, reach := range reaches {
 		parts = append(parts, &logpb.Erasure_Part{Table: reach.Table, Kept: len(reach.Kept) > 0})

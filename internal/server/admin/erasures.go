@@ -50,7 +50,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	if req.Msg.Index != 0 {
 		originals = listedOriginals
 	}
-	res := &api.ListDeletesResponse{Read: api.ReadOf(read), Deletes: health.DeletionsOf(view, listed, originals)}
+	res := &api.ListDeletesResponse{Read: api.ReadOf(read), Deletes: health.DeletionsOf(view, listed, originals, tagValuesFor(ctx))}
 	if req.Msg.Index != 0 && len(res.Deletes) == 0 {
 		return nil, errNoDelete(view, req.Msg.Index)
 	}

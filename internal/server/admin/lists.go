@@ -44,7 +44,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 			if namesAsker(o) {
 				askers = append(askers, o)
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {
-				order := orderOf(o)
+				order := orderOf(ctx, o)
 				order.UndoneAt = undoneAt
 				if revocable := view.Jobs().Revocable(o.Index); revocable != nil {
 					order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -33,7 +34,7 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 	res := &api.UndoResponse{}
 	for o := range view.Jobs().Orders() {
 		if slices.Contains(indexes, o.Index) {
-			res.Orders = slices.Insert(res.Orders, 0, orderOf(o))
+			res.Orders = slices.Insert(res.Orders, 0, orderOf(ctx, o))
 		}
 	}
 	refusal := view.Jobs().CheckUndo(indexes) // The log has the first answer to a retry.
@@ -100,8 +101,13 @@ func addTo(total *api.FileTotal, file *model.File) {
 	total.Bytes += file.Bytes
 }
 
-func orderOf(o *logpb.Order) *api.Order {
-	return &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: health.DescribeOrder(o)}
+func orderOf(ctx context.Context, o *logpb.Order) *api.Order {
+	return &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: health.DescribeOrder(o, tagValuesFor(ctx))}
+}
+
+// tagValuesFor keeps the names that deletes have taken from all but administrators.
+func tagValuesFor(ctx context.Context) health.TagValues {
+	return health.TagValues(access.CallerOf(ctx).May(model.AdminRight))
 }
 
 // askForWindow makes a change of policy revocable, unless it is to be final at once. A retry must have the same body as its

@@ -20,12 +20,17 @@ import (
 )
 
 // DeletionsOf describes how far some deletes have come, and what they wait for. Each names up to so many kept originals.
-func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int) (all []*api.Deletion) {
+func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int, values TagValues) (all []*api.Deletion) {
 	kept := view.Jobs().KeptFor(erasures, originals)
 	for _, erasure := range erasures {
 		d := deletionOf(view, erasure)
+		d.Selects = describeDelete(erasure.Delete, values)
 		if holders, some := kept[erasure]; some && d.Finished != nil {
-			nameOriginals(d, holders, view.Jobs().Deleted(erasure) && len(BackupsBefore(view, erasure.Finished)) == 0)
+			backups := view.Jobs().HoldsBefore(erasure.Finished, jobs.Clock(view.Clock())) // Any table of those may have adopted the same.
+			if d.WaitsFor == "" && len(backups) > 0 {
+				d.WaitsFor = awaitsBackups(backups)
+			}
+			nameOriginals(d, holders, view.Jobs().Deleted(erasure) && len(backups) == 0)
 		}
 		all = append(all, d)
 	}
@@ -96,7 +101,7 @@ func AwaitsDeletionOf(original string) string {
 
 func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	work, d := view.Jobs(), erasure.Delete
-	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Selects: describeDelete(d), Saved: api.TimeOf(d.At)}
+	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Saved: api.TimeOf(d.At)}
 	kept := KeptBy(work, erasure.Parts)
 	for _, part := range erasure.Parts {
 		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: slices.Contains(kept, part.Table)}
@@ -160,10 +165,10 @@ func noteWindow(view *state.View, erasure *logpb.Erasure, out *api.Deletion) {
 // objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
 // include orphans, such as the first upload of a write that was sent again.
 func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
-	work, backups := view.Jobs(), BackupsBefore(view, erasure.Finished)
+	work, backups := view.Jobs(), view.Jobs().HoldsOver(erasure, jobs.Clock(view.Clock()))
 	switch swept := work.Swept(erasure, view.Settings()); {
 	case len(backups) > 0:
-		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
+		return awaitsBackups(backups)
 	case !swept && work.Sweep().Held:
 		return "the sweep, which is held"
 	case (!swept || !work.Deleted(erasure)) && work.HeldByUndeleted(erasure):
@@ -275,9 +280,17 @@ func KeptBy(work *tables.View, parts []*logpb.Erasure_Part) (kept []string) {
 	return kept
 }
 
-// BackupsBefore names the backups that may keep an object which had left the catalog by an index.
-func BackupsBefore(view *state.View, index uint64) (names []string) {
-	for _, hold := range view.Jobs().HoldsBefore(index, jobs.Clock(view.Clock())) {
+// BackupsOf names the backups from before an index that may keep an object of a table, or of one that rollups join to it.
+func BackupsOf(view *state.View, table string, index uint64) []string {
+	return nameBackups(view.Jobs().HoldsOn([]string{table}, index, jobs.Clock(view.Clock())))
+}
+
+func awaitsBackups(holds []*logpb.Hold) string {
+	return "the end of the backups that keep its old objects: " + strings.Join(nameBackups(holds), ", ")
+}
+
+func nameBackups(holds []*logpb.Hold) (names []string) {
+	for _, hold := range holds {
 		names = append(names, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), spans.FormatTime(hold.Until)))
 	}
 	return names

@@ -11,8 +11,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// TagValues says whether the words for a delete have the values of its tags, which may name a person.
+type TagValues bool
+
 // DescribeOrder puts an order into words, for the history.
-func DescribeOrder(order *logpb.Order) string {
+func DescribeOrder(order *logpb.Order, values TagValues) string {
 	switch action := order.Action.(type) {
 	case *logpb.Order_Set:
 		if p := action.Set; p.Kind == jobs.Rollup {
@@ -33,7 +36,7 @@ func DescribeOrder(order *logpb.Order) string {
 	case *logpb.Order_StripeTag:
 		return fmt.Sprintf("stripe by %q", action.StripeTag)
 	case *logpb.Order_Delete:
-		return "delete: " + describeDelete(action.Delete)
+		return "delete: " + describeDelete(action.Delete, values)
 	case *logpb.Order_Reopen:
 		return "reopen: " + describeSpan(spans.Of(action.Reopen))
 	case *logpb.Order_Vouch:
@@ -94,13 +97,17 @@ func describeSpan(span model.Span) string {
 	return fmt.Sprintf("from %s to %s", spans.FormatTime(span.Min), spans.FormatTime(span.Max))
 }
 
-func describeDelete(d *logpb.RowDelete) string {
+func describeDelete(d *logpb.RowDelete, values TagValues) string {
 	terms := []string{describeSpan(spans.Of(d))}
 	if d.Shard != nil {
 		terms = append(terms, fmt.Sprintf("shard %q", *d.Shard))
 	}
 	for _, tag := range d.Tags {
-		terms = append(terms, fmt.Sprintf("%q=%q", tag.Name, tag.Value))
+		if values {
+			terms = append(terms, fmt.Sprintf("%q=%q", tag.Name, tag.Value))
+		} else {
+			terms = append(terms, fmt.Sprintf("%q=(withheld)", tag.Name))
+		}
 	}
 	for name, cut := range Cuts {
 		if name != "" && cut == d.Cut {

@@ -80,6 +80,8 @@ type Finder interface {
 
 // Catalog is the files that a command acts on.
 type Catalog interface {
+	// Tables yields those that have a file.
+	Tables() iter.Seq[string]
 	Lister
 	Finder
 	// Extent covers all of a table's files, and is the same on every replica.

@@ -43,7 +43,9 @@ type Hold struct {
 	// It came so late that some of those may have been deleted.
 	Late bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
 	// Its state is of a history that a restore has ended, so its index says nothing of the files here.
-	Lost          bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	// From level 7: the XXH64 of each table whose objects it may keep, in order. Empty if that is not known.
+	Tables        []uint64 `protobuf:"fixed64,490,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Hold) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *Hold) GetTables() []uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
 }
 
 // Burial is what a tombstone says beside its key. Most say nothing.
@@ -789,7 +798,7 @@ var File_keelson_log_v1_objects_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/objects.proto\x12\x0ekeelson.log.v1\"\x92\x02\n" +
+	"\x1ckeelson/log/v1/objects.proto\x12\x0ekeelson.log.v1\"\xab\x02\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -803,7 +812,8 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x02by\x18\n" +
 	" \x01(\tR\x02by\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x12\n" +
-	"\x04lost\x18\f \x01(\bR\x04lost\"\xf2\x01\n" +
+	"\x04lost\x18\f \x01(\bR\x04lost\x12\x17\n" +
+	"\x06tables\x18\xea\x03 \x03(\x06R\x06tables\"\xf2\x01\n" +
 	"\x06Burial\x12\x1b\n" +
 	"\theld_from\x18\x01 \x01(\x04R\bheldFrom\x12\x17\n" +
 	"\aheld_to\x18\x02 \x01(\x04R\x06heldTo\x12\x16\n" +

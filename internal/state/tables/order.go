@@ -71,7 +71,7 @@ func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
 	case *logpb.Order_SweptPrefix:
 		err = s.garbage.SetSweptPrefix(action.SweptPrefix)
 	case *logpb.Order_Hold:
-		err = s.garbage.AddHold(action.Hold, order.By, env)
+		err = s.addHold(order, env)
 	case *logpb.Order_ReleaseHold:
 		err = s.garbage.ReleaseHold(action.ReleaseHold, env.Clock)
 	case *logpb.Order_AddStandby:

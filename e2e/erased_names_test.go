@@ -1,0 +1,60 @@
+package e2e_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestOnlyAnAdministratorSeesWhomADeleteNames(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	c.write("wind", readings(hoursAgo(2), 1))
+	index := c.erase("north")
+	for _, node := range c.Nodes() {
+		for right, sees := range map[model.Right]bool{model.ReadRight: false, model.AdminRight: true} {
+			caller := c.tokenClient(right, node).Maintenance
+			orders, err := caller.ListOrders(c.ctx(), connect.NewRequest(&api.ListOrdersRequest{Index: index}))
+			c.check(err)
+			deletes, err := caller.ListDeletes(c.ctx(), connect.NewRequest(&api.ListDeletesRequest{Index: index}))
+			c.check(err)
+			for _, said := range []string{fmt.Sprint(orders.Msg), fmt.Sprint(deletes.Msg)} {
+				if !strings.Contains(said, "turbine") || strings.Contains(said, "north") != sees {
+					t.Errorf("%s tells the %s right: %s", node.Name, right, said)
+				}
+			}
+		}
+	}
+}
+
+func TestABackupHoldsUpErasuresOnlyInItsOwnTables(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: quickErasure})
+	points := readings(hoursAgo(2), 1)
+	c.write("wind", points)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.awaitRollups(c.client(), "wind_1m", points)
+	c.keelson("policy", "retention", "wind", "1h", "--yes")
+	c.awaitFileCount("wind", 0)
+	_, backup := c.backUp()
+	c.keelson("policy", "clear", "retention", "wind")
+	c.keelson("drop", "wind_1m", "--yes")
+
+	erase := func(table string) string {
+		c.write(table, readings(hoursAgo(0), 1))
+		return c.delete(table, "--from", "now-1d", "--to", "now", "--tag", "turbine=north")
+	}
+	held, free := erase("wind"), erase("visits")
+	c.awaitDelete(free, "is erased")
+	// Only the rollup, which has gone since, had rows in the backup.
+	c.awaitDelete(held, "is removed", backup)
+}
