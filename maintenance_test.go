@@ -151,7 +151,7 @@ func TestAStuckExecutorCallStopsNoLaterTerm(t *testing.T) {
 	}}
 	m := startMaintained(t, sticksOnce, counting{}, counting{})
 	_, err := m.Maintenance.SetRetention(t.Context(), connect.NewRequest(&api.SetRetentionRequest{
-		Id: model.NewID().String(), Table: "other", Keep: durationpb.New(time.Second),
+		Id: model.NewID().String(), Table: "other", Keep: durationpb.New(time.Second), Erase: true,
 	}))
 	check(err)
 	m.transfer("w0")

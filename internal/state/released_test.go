@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -33,10 +34,20 @@ var histories = flag.String("histories", "testdata/level*", "the folders of hist
 type step struct {
 	Roster, Snapshot []byte
 	Entry            state.Entry
-	Epoch            *state.Epoch
+	Epoch            *epoch
 	Lost             []model.File
 	// Sum is that release's sumOf.
 	Sum uint32
+}
+
+// epoch is a release's state.Epoch. Redone marks a restore that undid an order, and so left the old history.
+type epoch struct {
+	Number   uint64
+	Position model.Position
+	Nonce    uint64
+	Began    time.Time
+	Lossless bool
+	Redone   bool
 }
 
 // sumOf covers the bytes of the whole state, and the words of any refusal.
@@ -46,7 +57,11 @@ func sumOf(v *state.View, o state.Outcome) uint32 {
 
 func (s step) apply(to *state.State) state.Outcome {
 	if s.Epoch != nil {
-		to.BeginEpoch(*s.Epoch, s.Lost)
+		e := s.Epoch
+		to.BeginEpoch(state.Epoch{Number: e.Number, Position: e.Position, Nonce: e.Nonce, Began: e.Began, Lossless: e.Lossless}, s.Lost)
+		if e.Redone && to.Level() >= level.Five {
+			to.ExtendFork(to.View().Jobs().Forked())
+		}
 		return state.Outcome{}
 	}
 	return to.Apply(s.Entry)
