@@ -14,7 +14,7 @@ import (
 
 func (r ruin) newestDeletion() *api.Deletion {
 	view := r.State.View()
-	return health.DeletionsOf(view, slices.Collect(view.Jobs().Erasures()), 10)[0]
+	return health.DeletionsOf(view, slices.Collect(view.Jobs().Erasures()), 10, true)[0]
 }
 
 func TestAnOldDeleteOnARollupAsksForNoOriginalThatAnUndoNeeds(t *testing.T) {

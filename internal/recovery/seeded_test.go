@@ -62,6 +62,7 @@ var wanderings = []struct {
 	{"restore", func(w *wanderer) { w.ruin = w.restore(w.t, toTheEnd) }},
 	{"go back or forward", (*wanderer).travel},
 	{"go back to a backup, work, and go forward", (*wanderer).makeARoundTrip},
+	{"go back, work, back up, and go forward", (*wanderer).backUpAnotherHistory},
 	{"release the sweep", (*wanderer).release},
 	{"undo", (*wanderer).undoAMistake},
 	{"damage the newest segment", (*wanderer).loseTheLastWrite},
@@ -186,6 +187,15 @@ func (w *wanderer) makeARoundTrip() {
 		w.travelTo(end)
 		return
 	}
+}
+
+// backUpAnotherHistory leaves a backup in which files are dead that the present has.
+func (w *wanderer) backUpAnotherHistory() {
+	w.travel()
+	end := w.marks[len(w.marks)-1]
+	w.merge()
+	w.takeBackup()
+	w.travelTo(end)
 }
 
 func (w *wanderer) travelTo(to mark) {

@@ -74,6 +74,9 @@ func (s Maintenance) askForRecord(ctx context.Context, idText string, order *log
 }
 
 func savedWithNoRecord(view *state.View, id model.ID) bool {
+	if view.Roster().Raised == 0 { // Every order has had one.
+		return false
+	}
 	for order := range view.Jobs().Orders() {
 		if bytes.Equal(order.GetDelete().GetId(), id[:]) || bytes.Equal(order.GetDrop(), id[:]) {
 			return order.Record == nil
