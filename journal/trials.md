@@ -38,6 +38,21 @@ Turns are far simpler, and find every fault of a leader in the end. But each han
 | An upload goes by its bytes that leave, and by the store's last rate | Only the first uploads on a slow store count as stalled. |
 | A leader is behind until its failed work has landed | A lost match needs no timer to outlive the retry. |
 
+## A follower that has trouble of its own
+
+A leader with no bucket gave way to a follower that had got through for long enough, and that time grew with the follower's own failures. No setting served both ends.
+Beside followers that are refused three requests in ten, the script's 6 s were missed once in a hundred shifted runs. On a bucket that fails six in ten for all, the lead moved once in 200.
+
+The race is now only for a follower with at most two troubled calls in its last 24. Any other needs a trial of the gate, which weighs its count against the leader's. The hurried calls of such followers are gone.
+
+| Seeds of that script | Median | p99 | Worst |
+|---|---|---|---|
+| The race, 400 | 3.9 s | 5.0 s | 5.7 s |
+| A trial that gives up once failures lead by four, 200 | 3.0 s | 5.2 s | 6.0 s |
+| By seven, 600 | 3.0 s | 3.8 s | 5.2 s |
+
+To drop the race altogether was not built. Against a bucket that hangs, a trial takes over a second longer.
+
 ## What failed
 
 - **A long upload that decides by one stall.** A follower's got through by its repeats, and the leader's waited for its limiter. That moved the lead once or twice in five minutes on a store that throttles all. Each is now sent once, and counts only after a short one has worked.

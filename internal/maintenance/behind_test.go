@@ -183,7 +183,7 @@ func TestAnUnfitStoreStopsWhoeverFindsIt(t *testing.T) {
 			<-n.done
 			c.equal(n.name+" is stopped", errors.Is(n.failure, bucket.ErrUnfit), true)
 		}
-		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx)
+		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx, false)
 		c.equal("the follower is stopped", errors.Is(err, bucket.ErrUnfit), true)
 		c.equal("size of the head", c.size(layout.HeadKey), -1)
 	})

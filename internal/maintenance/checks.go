@@ -24,7 +24,7 @@ const (
 	// failures against a spotless pass.
 	beyondLuck = 14
 	// It stays if that has not shown in matchRounds. Its runs are runSpacing apart, so that a fault of a moment fails few.
-	matchRounds = 6
+	matchRounds = 4
 	runSpacing  = 40 * time.Millisecond
 )
 
@@ -86,7 +86,7 @@ func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int
 			got.count(err)
 		}
 		final := errors.Is(failure, bucket.ErrDenied) || errors.Is(failure, layout.ErrHeadDamaged) || ctx.Err() != nil
-		if failure != nil && final || got.failed > min(got.succeeded+3, 2*passingRuns) {
+		if failure != nil && final || got.failed > min(got.succeeded+6, 3*passingRuns) {
 			return got, failure
 		}
 		goal := wanted
@@ -111,11 +111,12 @@ func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.P
 		return own.succeeded >= 2 && 2*own.share() >= theirs.share()
 	}
 	// Only whole rounds can be lost, since a store may answer with errors sooner than with results.
+	width := beyondLuck + 2*min(pass.Failed, 2*passingRuns)
 	for round := range matchRounds {
 		runs := runtime.NewGroup()
-		for i := 0; i < beyondLuck && !asGood() && ctx.Err() == nil; i++ {
+		for i := 0; i < width && !asGood() && ctx.Err() == nil; i++ {
 			runs.Go(func() {
-				err := r.within(ctx, runtime, stallAfter+pass.Took, round*beyondLuck+i)
+				err := r.within(ctx, runtime, stallAfter+pass.Took, round*width+i)
 				mu.Lock()
 				defer mu.Unlock()
 				if own.count(err); errors.Is(err, bucket.ErrDenied) {

@@ -89,8 +89,9 @@ type trialRest struct {
 }
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
-// and reports a pass. It changes nothing in the bucket. It must not be called twice at once.
-func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
+// and reports a pass. For a leader that is cut off from the bucket, that includes a gate which it has passed.
+// It changes nothing in the bucket. It must not be called twice at once.
+func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
 	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
 	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
 		return lead.Pass{}, nil
@@ -100,7 +101,7 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	}
 	began, work := runtime.Now(), undoneWork(view)
 	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*maxTrialRest })
-	if !gateIsOpen(t.head, view) {
+	if cutOff || !gateIsOpen(t.head, view) {
 		work = slices.Insert(work, 0, undone{name: theGate})
 	}
 	seen := map[string]bool{}
@@ -116,7 +117,7 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
 			continue
 		}
-		if u.name == theGate && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
+		if u.name == theGate && !cutOff && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
 			return lead.Pass{}, nil
 		}
 		pass, err := w.try(ctx, u)

@@ -131,7 +131,7 @@ func (c *cluster) newWriters(options ...option) (*writers, []*node) {
 		c.running.Go(func() {
 			for machine.System().Sleep(c.ctx, 100*time.Millisecond) == nil {
 				if w.wantTrial(n) {
-					if pass, _ := n.runner.Trial(c.ctx); pass != (lead.Pass{}) {
+					if pass, _ := n.runner.Trial(c.ctx, false); pass != (lead.Pass{}) {
 						w.offer(n, pass)
 					}
 				}
@@ -485,7 +485,7 @@ func TestATrialChangesOnlyItsProbe(t *testing.T) {
 // passes gives a follower a trial of the gate, and one of a job.
 func (c *cluster) passes(follower *node) bool {
 	for range 2 {
-		pass, err := follower.runner.Trial(c.ctx)
+		pass, err := follower.runner.Trial(c.ctx, false)
 		if c.check(err); pass != (lead.Pass{}) {
 			return true
 		}
@@ -544,7 +544,7 @@ func TestAFollowerThatStartsAfterASharedFaultTakesNoLead(t *testing.T) {
 		leader.set(healthy)
 		follower := c.newNode("follower")
 		for range 2 {
-			pass, err := follower.runner.Trial(c.ctx)
+			pass, err := follower.runner.Trial(c.ctx, false)
 			c.check(err)
 			matched, err := leader.runner.Match(c.ctx, pass)
 			c.equal("the leader's answer", []any{matched, err}, []any{true, nil})

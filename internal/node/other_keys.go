@@ -12,7 +12,7 @@ import (
 )
 
 // keysTried is how many other keys must be silent too for the writer to be without the bucket.
-const keysTried = 4
+const keysTried = 8
 
 // otherKeys tells a writer that is cut off from one whose witness or ledger lies on an ailing machine of the store.
 // Without it, the lead would go to whichever writer had last called a key on a sound one.

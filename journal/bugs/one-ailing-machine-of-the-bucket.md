@@ -10,7 +10,7 @@
   Its successor then met the ledger in its turn.
 - One read that failed four times ended its job, with all that it had read. The next attempt needed the same keys, and the waits between attempts grew to 30 s.
 
-**The fix.** A call that is slow to answer is joined by up to four calls of fresh keys, and the first answer counts for the writer's health. A job makes a failed read again while any of its others has succeeded within 30 s.
+**The fix.** A call that is slow to answer is joined by up to eight calls of fresh keys, and the first answer counts for the writer's health. With four, all lay on the ailing machine once in 400 times, and that still moved the lead. A job makes a failed read again while any of its others has succeeded within 30 s.
 
 **Not built.** Followers could call the leader's key too. All writers would then look sick for one key. On a store that takes one write of a key in a second, they would also hold the leader up.
 

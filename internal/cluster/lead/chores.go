@@ -13,8 +13,9 @@ type Chores struct {
 	// Pace is the time from one call to the bucket to the next. Doubted is set while the leader's do not get through.
 	Pace    time.Duration
 	Doubted bool
-	// Trial is the leader's term if that is behind. This follower should then make a trial.
-	Trial uint64
+	// Trial is the leader's term if that is behind. This follower should then make a trial, of the gate if the leader is CutOff.
+	Trial  uint64
+	CutOff bool
 	// Rival, unless it is zero, is a follower whose Pass this leader should try to match.
 	Rival uint64
 	Pass  Pass
@@ -46,25 +47,23 @@ func (w Writer) pass() Pass {
 // Chores returns those of the last observation.
 func (p *Policy) Chores() Chores { return p.chores }
 
-// contestAfter is how long a leader has been without the bucket when even a follower with troubles of its own is about to gain on it.
-const contestAfter = 3 * timers.SlowBucket / 2
+// cutOffAfter is how long a leader has been without the bucket when it counts as behind, though no work may be due.
+const cutOffAfter = 3 * timers.SlowBucket / 2
 
 // planChores hurries the calls to the bucket while the leader's do not get through, so that writers can be
 // compared. Only a follower that gets through gains on the leader, so the others slow down again, and the
 // leader does while there is none. A bucket that turns all away then gets no more calls than a sound one.
 func (p *Policy) planChores(o *Observation, leader Writer) {
 	p.chores = Chores{Pace: timers.Witness / 2, Doubted: leader.GetBucketInDoubt()}
-	failing := p.failures > 0 && p.bucketWait >= timers.SlowBucket
-	contested := p.chores.Doubted && BucketWait(leader.GetHealth().Model()) >= contestAfter
+	p.chores.CutOff = p.chores.Doubted && BucketWait(leader.GetHealth().Model()) >= cutOffAfter
 	switch {
 	case p.office != nil && p.chores.Doubted && slices.ContainsFunc(o.Peers, func(w Writer) bool { return w.Present && !w.GetBucketInDoubt() }):
 		p.chores.Pace = timers.Retry
-	case contested && !failing && !p.mostlyFails(): // A follower gains nothing from a failure until its next success.
-		p.chores.Pace = timers.Retry
-	case contested, (p.chores.Doubted || p.failures > 0) && (p.office != nil || !p.mostlyFails()):
+	case (p.chores.Doubted || p.failures > 0) && (p.office != nil || !p.mostlyFails()):
 		p.chores.Pace = min(p.chores.Pace, timers.Retry*time.Duration(1+p.failures))
 	}
 	// On a store that refuses most requests a trial passes only by luck.
+	failing := p.failures > 0 && p.bucketWait >= timers.SlowBucket
 	if p.office == nil && leader.GetBehind() && !failing && !p.mostlyFails() {
 		p.chores.Trial = p.term
 	}
@@ -79,10 +78,10 @@ func (p *Policy) challenge(ranked []candidate) {
 	}
 }
 
-// Behind reports whether maintenance that is due in a term of this writer fails. A lost match counts for as long as it does.
+// Behind reports whether maintenance that is due in a term of this writer fails.
 func (p *Policy) Behind(term uint64, behind bool) {
-	if t := p.office; t != nil && t.term == term && t.results.behind != behind {
-		t.results.behind, t.results.outdone = behind, Chores{}
+	if t := p.office; t != nil && t.term == term {
+		t.workFails = behind
 	}
 }
 

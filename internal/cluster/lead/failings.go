@@ -25,7 +25,7 @@ type results struct {
 	// stuck is set if nothing has committed since the last look, and too few voters are at work on it.
 	// unheard is set if, besides, a majority is there and gets no entries, or a follower reaches further.
 	stuck, unheard bool
-	// behind is set while maintenance that is due fails.
+	// behind is set while maintenance that is due fails, or any would.
 	behind bool
 	// outdone names the follower whose pass it could not match, and that pass.
 	outdone Chores
@@ -82,9 +82,8 @@ var failings = [...]failing{
 		fails: func(r results) bool { return r.batchWait >= timers.SlowLinks }, better: quicker,
 	},
 	{name: "disk", harm: noSaves, confirm: timers.Confirm, fails: func(r results) bool { return r.stalled }, better: quickerDisk},
-	// While the leader is in doubt, all call the bucket at one pace. If it throttles them alike, it is most
-	// unlikely that one gets through a dozen times while another does not get through once. Calls that hang are
-	// fewer, so a candidate that has lately had trouble of its own starts to gain later.
+	// While the leader is in doubt, all call the bucket at one pace, and one that keeps getting through wins. Calls that hang
+	// are fewer, so a candidate that has lately had trouble of its own starts to gain later. One that has much needs a trial.
 	{
 		name: "bucket", harm: noMaintenance, confirm: timers.ConfirmBucket, byCalls: true,
 		fails: func(r results) bool { return r.noBucket },

@@ -29,8 +29,8 @@ const (
 	// recentCalls, and for any other.
 	luckyCalls, luckyFirstCalls = 12, 4
 	recentCalls                 = 24
-	// stumbleCost is added to that time for each of those calls in which a request failed.
-	stumbleCost = timers.Retry / 2
+	// A writer whose requests have failed in more of those calls than this may get through by luck for any time.
+	fewStumbles = 2
 )
 
 // Meter measures a writer's strains.
@@ -156,13 +156,14 @@ func (m *Meter) mostlyFails() bool {
 }
 
 // luck returns for how long this writer's calls could get through on a bucket that turns all away alike.
-// The more of its own requests fail, the longer a leader's may do so by mere chance.
 func (m *Meter) luck() time.Duration {
-	call := max(m.lastCall, m.usualCall)
-	if troubled := bits.OnesCount32(m.failed | m.stumbled); troubled > 0 {
-		return luckyCalls*max(call, timers.Retry) + time.Duration(troubled)*stumbleCost
+	switch call, troubled := max(m.lastCall, m.usualCall), bits.OnesCount32(m.failed|m.stumbled); {
+	case troubled == 0:
+		return luckyFirstCalls * call
+	case troubled <= fewStumbles:
+		return luckyCalls * max(call, timers.Retry)
 	}
-	return luckyFirstCalls * call
+	return math.MaxInt32 * time.Second
 }
 
 // UsualCall returns the mean time of the calls to the bucket that have lately succeeded, up to timers.SlowBucket.

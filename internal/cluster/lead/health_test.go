@@ -19,9 +19,9 @@ func TestRequestsThatFailWithinCallsLengthenAWritersLuck(t *testing.T) {
 		m.Called(nil)
 		return m.luck()
 	}
-	spotless, once, twice := call(false), call(true), call(true)
-	if spotless > timers.ConfirmBucket || once <= timers.ConfirmBucket || twice <= once {
-		t.Errorf("luck lasts %v, %v after one failed request, and %v after two", spotless, once, twice)
+	spotless, once, _, thrice := call(false), call(true), call(true), call(true)
+	if spotless > timers.ConfirmBucket || once <= timers.ConfirmBucket || thrice < timers.Forgotten {
+		t.Errorf("luck lasts %v, %v after one failed request, and %v after three", spotless, once, thrice)
 	}
 	for range recentCalls {
 		call(false)

@@ -46,6 +46,8 @@ type office struct {
 	answerTrip time.Duration
 	// rivals holds how each follower compares. Zero stands for an election.
 	rivals map[uint64]*rival
+	// workFails is what its maintenance last said.
+	workFails bool
 	// paused is what counts of its pauses since the last decision.
 	paused time.Duration
 
@@ -153,6 +155,9 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	r := &t.results
 	r.Health, r.stalled = p.Present, p.stalled
 	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket
+	if r.behind = t.workFails || r.noBucket && p.bucketWait >= cutOffAfter; !r.behind {
+		r.outdone = Chores{}
+	}
 	r.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
 	r.unheard = r.stuck && (o.Unheard || slices.ContainsFunc(o.Peers, o.reachesFurther))
 	r.batchWait, r.batchBytes = t.backlog.review(o)
