@@ -41,6 +41,7 @@ After the fix, a live read waited at most 0.23 s in the node, and up to 7.9 s fo
 The proxy has a thread for each connection, under one lock. One look at it found 417 threads, and 114 connections that it had yet to accept.
 
 Keelson has a part in that. The limit on maintenance's requests goes by answers, and grows by three for a prompt one and shrinks by one for a late one. The open connections answer promptly, so it stayed at 1,024, and the backlog kept 512 reads under way.
-A cure would count the requests that are still unanswered, and yet not shrink the limit for a table whose reads hang. That changes the pace of every backlog, and was not tried.
+A cure would count the requests that are still unanswered, and yet not shrink the limit for a table whose reads hang. That changes the pace of every backlog.
+To let the limit grow only while the table's unanswered requests are young was tried, and left a queue of over four minutes in the test. A likely cause is that a copy which finds an open connection ends its original before that has been accepted, so none of them ever grows old.
 
 **Test.** `TestABacklogLeavesNoLongQueueAtAStoreThatIsSlowToAcceptConnections`, expected to fail. It asserts the length of the queue, because whether one live window meets that queue is chance: it took from 3 to 68 s there.
