@@ -105,10 +105,12 @@ func (p *progress) uploadTime(size int64) time.Duration {
 	return max(timeFor(size), 2*time.Duration(float64(p.perMiB.Time())*float64(size)/(1<<20)))
 }
 
-// uploaded takes the time of an object that was stored. That of a small one says nothing about the store's rate.
+// uploaded takes the time of an object that was stored. Only a long wait for a large one tells the store's rate, and
+// one that has spanned an outage must not excuse the next for hours.
 func (p *progress) uploaded(size int, took time.Duration) {
+	const slowest = 8 * time.Second
 	if size > sampleBytes {
-		p.perMiB.Observe(time.Duration(float64(took) * (1 << 20) / float64(size)))
+		p.perMiB.Observe(min(max(took-stallAfter, 0)/time.Duration(size)<<20, slowest))
 	}
 }
 

@@ -229,6 +229,20 @@ func TestUploadsOnASlowStoreSetOffNoLargeRequestAndStallOnlyAtFirst(t *testing.T
 	})
 }
 
+func TestOnlySlowUploadsOfSomeSizeLengthenTheWaitForTheNext(t *testing.T) {
+	const large = 16 << 20
+	p := newProgress(machine.System())
+	p.uploaded(100<<10, 300*time.Millisecond)
+	p.uploaded(1<<10, time.Minute)
+	if got := p.uploadTime(large); got != timeFor(large) {
+		t.Errorf("a round trip and a small object have made it %v", got)
+	}
+	p.uploaded(100<<10, time.Hour)
+	if got := p.uploadTime(large); got <= timeFor(large) || got > 5*time.Minute {
+		t.Errorf("an outage has made it %v", got)
+	}
+}
+
 func TestUploadsThatAreStoredForNoWriterMoveNothing(t *testing.T) {
 	for name, fault := range faultsOfStoring {
 		t.Run(name, func(t *testing.T) {
