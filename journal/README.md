@@ -102,6 +102,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 
 - [Backfills: few files, and no window twice](backfill.md): How are old points flushed?
 - [Backlogs: jobs by bytes, and windows that are carried over](backlogs.md): How is late work cut into jobs?
+- [A backlog costs its size](cost-of-a-backlog.md): Why did many due windows, or a large expiry, take longer than their work?
 - [Points out of order: gaps behind the front](gaps.md): How is a late point counted without reading everything again?
 - [A narrower face for an embedding database](embedding-face.md): Why is a write one call?
 - [The engine's files](file-layout.md): Why is a table wide, with a column for each field?
