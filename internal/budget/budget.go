@@ -21,6 +21,8 @@ import (
 const (
 	// modestRoom is the room of a process that was given no limit. It may share its machine with others.
 	modestRoom = 6 << 30
+	// modestCatalog is what such a reader holds of its catalog. It pages a larger one, as it would in 512 MiB.
+	modestCatalog = 128 << 20
 	// A writer's running sums grow with its series, so on a large machine it takes this fraction of the heap instead.
 	modestWriterFraction = 2
 	// The room changes in steps of this fraction of the heap, so that what was planned for it stays valid for a while.
@@ -131,6 +133,9 @@ func (b *Budget) SetResident(bytes int64) {
 			room = min(room, modestRoom)
 		}
 		p.keeps, p.most = p.share.keeps.of(room), p.share.most.of(room)
+		if b.shared && name == Catalog {
+			p.most = min(p.most, modestCatalog)
+		}
 		b.commons, b.borrowed = b.commons-p.keeps, b.borrowed+p.borrowed(0)
 	}
 	b.dispatch()

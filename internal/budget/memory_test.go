@@ -89,6 +89,14 @@ func TestALargerLimitGivesEachPartMoreAndNoLimitAModestRoom(t *testing.T) {
 	}
 }
 
+func TestAReaderWithNoLimitHoldsLittleOfItsCatalog(t *testing.T) {
+	for _, shared := range []bool{true, false} {
+		if limit := New(Config{Role: model.Reader, Heap: 64 << 30, Shared: shared}).Part(Catalog).Limit(); (limit <= 128<<20) != shared {
+			t.Errorf("it may hold %d bytes; has no limit: %v", limit, shared)
+		}
+	}
+}
+
 func TestWhatCouldNeverFitIsRefusedAtOnce(t *testing.T) {
 	_, err := New(Config{Heap: testHeap}).Memory(model.QueryMemory).Reserve(t.Context(), "", testHeap+1)
 	if refusal, ok := errors.AsType[*model.Refusal](err); !ok || refusal.Reason != model.Overloaded {

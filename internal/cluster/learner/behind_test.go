@@ -64,3 +64,18 @@ func TestAPagedReaderThatIsFarBehindSkipsToACheckpointAndThenToASnapshot(t *test
 		t.Fatalf("it has not turned to a writer: %+v", world)
 	}
 }
+
+// In a large expiry, the writers' history may pass a snapshot while that is on its way, and the newest checkpoint is older still.
+func TestAJoinerNeverGoesBackToAnOlderState(t *testing.T) {
+	world, writer := &loads{}, roster.Member{ID: 7, Name: "writer", Role: model.Writer}
+	c := learner.New(learner.Config{Self: roster.Member{ID: 9, Name: "reader", Role: model.Reader}, Replica: replica.New(), World: world, Logger: slog.New(slog.DiscardHandler)}, time.Unix(0, 0))
+	c.Introduce(writer)
+	c.Loaded(statetest.New(t).State, nil)
+	c.Dialed(writer.ID, world)
+	c.Receive(world, &logpb.Effects{After: c.Replica.Position().Index, Index: 1000, Term: c.Replica.Position().Term, Patch: c.Replica.View().PatchFrom(c.Replica.View())})
+	reached := c.Replica.Position().Index
+	c.Receive(world, &peerpb.Gap{})
+	if c.Loaded(statetest.New(t).State, nil); reached != 1000 || c.Replica.Position().Index != reached {
+		t.Errorf("it has gone from index %d to %d", reached, c.Replica.Position().Index)
+	}
+}

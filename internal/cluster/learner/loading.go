@@ -41,7 +41,7 @@ func (c *Core) load() {
 // is of a history that was lost.
 func (c *Core) Loaded(s *state.State, err error) {
 	l := &c.loading
-	if err == nil && c.ready && s.Position().Index < c.Replica.Position().Index && !c.forkedFrom(s.Position()) {
+	if err == nil && s.Position().Index < c.Replica.Position().Index && !c.forkedFrom(s.Position()) {
 		err = fmt.Errorf("it ends at index %d, which this node has passed", s.Position().Index)
 	}
 	if err == nil && s.Level().NeedsConversion() {
