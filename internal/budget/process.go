@@ -104,7 +104,7 @@ func (l Limits) Own() {
 	}
 }
 
-// working is what the ingest and the maintenance of the process's node held at the last look.
+// working is what the ingest, the queries and the maintenance of the process's node held at the last look.
 var working atomic.Int64
 
 // collector is what Go's collector was last set to. Its limit is zero unless this package tunes it.
@@ -181,7 +181,9 @@ func (b *Budget) Follow(ctx context.Context, files func() int) {
 			measuredAt = time.Now()
 			tuneCollector()
 		}
-		working.Store(b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
+		// Queries reserve little at any one time, and make much garbage. Their cache shows that there are some.
+		querying := min(b.heldBy(model.CacheMemory), workGarbageBytes) / workGarbageFactor
+		working.Store(querying + b.heldBy(model.IngestMemory, model.RollupMemory, model.FoldMemory, model.RewriteMemory, model.CheckMemory))
 		b.SetResident(max(baseBytes+fileBytes*int64(files()), unreserved))
 		if b.noteShortages(time.Now()); !machine.Sleep(ctx, lookEvery) {
 			return
