@@ -40,7 +40,9 @@ func (w *Runner) newFolds() *plan.Folds {
 }
 
 func (w *Runner) folding(ctx context.Context) context.Context {
-	return budget.Folding(ctx, func() bool { return w.terms.Load() > 0 })
+	return budget.Folding(ctx, func() budget.FoldStanding {
+		return budget.FoldStanding{Leads: w.terms.Load() > 0, Lag: time.Duration(w.foldLag.Load())}
+	})
 }
 
 // KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so
@@ -56,8 +58,10 @@ func (w *Runner) KeepFolds(ctx context.Context) error {
 		if err != nil {
 			break
 		}
-		if w.folds.Follow(view); w.deps.Warmth != nil {
-			w.deps.Warmth(w.warmth())
+		w.folds.Follow(view)
+		warmth := w.warmth()
+		if w.foldLag.Store(int64(warmth.Lag)); w.deps.Warmth != nil {
+			w.deps.Warmth(warmth)
 		}
 		if w.deps.Runtime.Sleep(ctx, timers.Clock) != nil {
 			break

@@ -34,6 +34,8 @@ type Runner struct {
 	calls  *calls
 	// terms counts the calls of Lead that are under way.
 	terms atomic.Int64
+	// foldLag is the last Warmth.Lag.
+	foldLag atomic.Int64
 	// leading is the progress of its last term.
 	leading     atomic.Pointer[progress]
 	heldUp      heldUp
