@@ -32,9 +32,41 @@ That choice was wrong. On an idle machine, a leader of two cores was offered twi
 | b27aac5c (a third run passed the limit of 110 s) | 81%, 90% | 0.74, 0.73 s | 0.4, 0.3 s | 1.2, 1.3 GiB |
 | The room judges cores too (b71a8818) | 78%, 55%, 92% | 2.1, 2.1, 2.0 s | 1.4, 15, 0.7 s | 1.9, 1.9, 2.3 GiB |
 
-The slowest refusals match the 2 s that a write could wait for a core. **So the test of the cores' backlog is back, with its wait of 0.7 s,** and the room judges only flushes. Commit b71a8818 has the design that lost. Calling 350 ms slow was not tried on the idle machine.
+The slowest refusals match the 2 s that a write could wait for a core. So for a while the test of the cores' backlog was back, with its wait of 0.7 s, and the room judged only flushes. Commit b71a8818 has the design that lost.
+With that test the same command saved 87 to 88% of what fits, with refusals of 0.72 s at p99, where b27aac5c saved 81 to 89%.
 
 In simulated time, on a narrow store, two and ten times what fits get 96% of it or more saved, and none times out once the bound is learned.
+
+## The room judges the cores after all
+
+The design that lost had learned only from outcomes, so a flood had a second or more before anything was refused, and it gave up on a write that it had admitted. Three changes mend that.
+
+| Change | Why |
+|---|---|
+| Each arrival looks at the oldest wait for a core. From 0.5 s on, the writer takes no more than it holds. | It needs no outcome and no timer. The same look finds a slow flush, which deleted two timers. |
+| A write that is admitted waits for its core until its deadline. | Its body has been received, which is a third of its cost. Every refusal is now at the door. |
+| A bound from the cores is forgotten after 2 s, and not 30. | A flood on the cores shows again at once, so nothing is gained by remembering it. With 30 s, the next burst of agents that are aligned to the clock would be refused in part. |
+
+Both builds then ran side by side on 16 cores each of an idle machine, three times, with senders that hang up after 5 s, send again and run late. Those figures cannot be compared with the ones above.
+
+| Build | What fits, million points a second | Saved, of that | Saved, million points a second | Refusals, p99 | Saved in, at p99 |
+|---|---|---|---|---|---|
+| With the test of the backlog | 3.7, 6.9, 7.1 | 141%, 67%, 59% | 5.2, 4.6, 4.2 | 0.80, 0.74, 0.73 s | 0.87, 0.88, 0.83 s |
+| The room alone | 7.4, 7.1, 6.2 | 75%, 72%, 76% | 5.6, 5.1, 4.7 | 0.29, 0.03, 0.05 s | 1.9, 1.4, 1.5 s |
+
+So about a tenth more is saved, and **the target of 90% is missed**. A profile of one writer of one core, which saved 93% on a busy machine, showed the core full: 34% for parsing, 25% for encoding, at least 14% for the checks of merges, and 2% for the bodies that it refused.
+The search for what fits takes its best step of 3 s, which can end before the merges of those points are checked. That is the likely gap, and it was not proved. In simulated time, with no merges, 98% is saved at two and at five times what fits.
+
+A sender has at most two writes for each core in the line for the cores. In simulated time, one that offers ten times its share then adds 13% to another's p99. Without that it went from 0.24 to 2.6 s.
+
+## A fold that lags
+
+The leader's folds had two fifths of its cores under overload, whatever they needed. While they lag by a second they now have four fifths, so its writes wait, its room shrinks, and its senders go to the other writers. A follower whose folds lag by 5 s gives them two fifths.
+
+| Option | Why not |
+|---|---|
+| Refuse points while a rollup is late | A parked job or one unreadable file would stop all ingest. A share of the cores costs nothing unless the fold can use it. |
+| The leader tells the others to refuse | A new leader with a cold fold lags for minutes, and would stop the writes of the whole cluster just after a failover. |
 
 ## A client that leaves
 
@@ -46,20 +78,22 @@ Under overload clients leave after 5 s, and cost nothing. Once all have left, th
 At first any flush of over 2 s began the bound. A tester put a writer on a store whose calls took 1 to 3 s: it refused 137 of 233 steady writes and 95 of a burst of 100, where the last release had saved all.
 One table that hung cost the others 34 of 100 writes in simulated time, when all agents sent at once.
 
-So only a flush of over 4 s begins the bound, and none does while the writer holds less than it confirms in 2 s. A bound that an outage began ends once it leaves time for under three writes at once.
+So only a flush of over 4 s begins the bound, and none does while the writer holds less than it confirms in 2 s. A bound that an outage began is eased once it leaves time for under three writes at once, or a slow flush is overtaken.
 
 | Option | What was wrong with it |
 |---|---|
 | Begin at 4 s, as chosen | A flood is taken for twice as long. At twice what a narrow store takes, 29 writes time out before the bound is learned, where none did. At ten times it is 200, where it was 100. The case above takes 29 s. Afterwards as much is saved as before. |
 | End the bound only after a slow write that was alone in the least room | That passed in simulated time. On real processes the room stayed at about four writes, and over half were refused. |
 | End it again every 30 s | Writes that each need 3 s of a narrow store look the same. Of 40 that fit, 29 were saved, against 37 if it never ends. With a wait of 2 minutes after a mistake it is 35. |
-| Excuse a slow flush that a later one as large has overtaken | With uploads of 0.1 to 3 s, refusals fell from 23 of 60 to 2. But bytes of text say little of a file's size, so a flood could be excused by another sender's flushes. That was reasoned, and not tried. |
+| Lift such a bound, as first chosen | One flush with few writes beside it at its start and its end passed for a far store, and let a flood of ten times in again: 204 more writes timed out. The room now goes by what it held on average, and a flush only has 4 s again. |
+| Excuse only the flush that a later one as large has overtaken | With uploads of 0.1 to 3 s, the others still shrank the room, and 25 of 90 writes were refused. Now one such flush gives all of them 4 s, and none is refused in 20 seeds. Sizes are those of the files, since bytes of text say little. |
 | Time a small request to the store | Not built. On a store with one queue it waits as long as the uploads do. |
 
 ## What is left
 
 - A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.
-- Senders share the room, and not the line for a core or the link. So a flood still slows the others.
+- Senders share the room and the cores, but not a link to the store. So a flood on a narrow one still slows the others.
+- The check of files is a second rule, and memory has a wait of its own.
+- A follower that keeps no fold does not slow down for the leader's.
 - A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
-- With uploads of 0.1 to 3 s, the bound from an outage stayed in 3 of 12 simulated runs. That is a known issue.
 - An outage looks like a narrow store. So the first burst after one of over 4 s is refused in part: 20 of 100 writes in one run, and none of the next burst.
