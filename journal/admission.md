@@ -63,6 +63,9 @@ A sender has at most two writes for each core in the line for the cores. In simu
 
 The leader's folds had two fifths of its cores under overload, whatever they needed. While they lag by a second they now have four fifths, so its writes wait, its room shrinks, and its senders go to the other writers. A follower whose folds lag by 5 s gives them two fifths.
 
+One writer of one core was offered about twice what it saved, once with each build, on a very busy machine. From their last post, its windows were whole after 2.8 and 5.6 s, where they took 8.8, 11 and 9.5 s. It saved about a tenth less, and so two windows had all their posts in 100 s, where three did.
+That is little evidence, and nothing was measured with several writers.
+
 | Option | Why not |
 |---|---|
 | Refuse points while a rollup is late | A parked job or one unreadable file would stop all ingest. A share of the cores costs nothing unless the fold can use it. |

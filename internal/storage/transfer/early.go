@@ -6,8 +6,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// A write of points waits for its upload and then for a segment of the archive, and a store answers a few requests far
-// later than most. So these get one early copy, as soon as they are slower than usual.
+// A write of points waits for its upload, and all maintenance for a takeover's seals. A store answers a few requests far
+// later than most, so these get one early copy, as soon as they are slower than usual.
 const (
 	// A large upload gets none, since it takes its time for its bytes. Nor does a small one of the database's: those are
 	// many, and make up most of the bill.
@@ -19,7 +19,7 @@ const (
 )
 
 // earlyDelay returns when an upload outside Control gets its early copy, or zero if it gets none. That is about every
-// second segment, of which each holds up all writes, and every fourth flush.
+// second one of an eager Store, and every fourth flush.
 func (c *call) earlyDelay() time.Duration {
 	gauge := c.gauge
 	if gauge.lasting.Time() == 0 { // A new leader has yet to write to the archive, but it has flushed.

@@ -47,7 +47,7 @@ func TestEarlyCopiesCutTheTailOfWhatAWriteWaitsFor(t *testing.T) {
 		requests float64
 	}{
 		"a flush":        {func(s transfer.Store) transfer.Store { return s.As(transfer.Ingest) }, 100 << 10, 190 * time.Millisecond, 1.35},
-		"a segment":      {func(s transfer.Store) transfer.Store { return s.As(transfer.Archive).Eager() }, 1 << 10, 170 * time.Millisecond, 1.65},
+		"an eager write": {func(s transfer.Store) transfer.Store { return s.As(transfer.Archive).Eager() }, 1 << 10, 170 * time.Millisecond, 1.65},
 		"a small file":   {func(s transfer.Store) transfer.Store { return s.As(transfer.Ingest) }, 1 << 10, time.Second, 1},
 		"a large upload": {func(s transfer.Store) transfer.Store { return s.As(transfer.Ingest) }, 4 << 20, time.Second, 1},
 	} {
