@@ -72,7 +72,7 @@ func (g *gatherer) release() { g.memory.held.Release() }
 // load is 1 for the most that a part may hold. Each part decodes the row groups that reach into it, and the rows of those are in order
 // of series. So a part of many series takes all the room that it has, where one of a few stays small.
 func (g *gatherer) load() float64 {
-	const fewPoints, pointsPerList = 1 << 20, 1024
+	const fewPoints, pointsPerList = 1 << 19, 1024
 	return float64(g.weight) / float64(min(fewPoints+pointsPerList*g.lists, g.service.PartPoints))
 }
 

@@ -42,7 +42,9 @@ func (s *Snapshot) PointsOfPart(ctx context.Context, selector Selector, divisibl
 		} else if err = s.sift(ctx, l, &selector, g); err == nil {
 			found, err = g.settle(ctx)
 		}
-		load = g.load()
+		if load = g.load(); load > 1 {
+			s.cache.KeepNoPages()
+		}
 		return err
 	})
 	if err == nil {

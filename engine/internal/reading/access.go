@@ -31,6 +31,9 @@ func (c *Cache) Access() *Access {
 	return a
 }
 
+// KeepNoPages is for a query that passes over many points once. What it decodes from now on is not kept.
+func (a *Access) KeepNoPages() { a.decoded.Store(0) }
+
 // GetRange implements model.Objects. It does not use the cache, since a key alone may not name one content for ever.
 func (a *Access) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	return a.cache.objects.GetRange(ctx, key, offset, length)
