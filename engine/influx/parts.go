@@ -11,16 +11,20 @@ import (
 )
 
 // A statement with too many points or steps for the memory is answered in parts: one stretch of its time after another is planned,
-// read, computed and sent. That needs rows that do not depend on each other, and an answer in which several series may take turns.
+// read, computed and sent. That needs rows that do not depend on each other.
 
 // isDivisible reports whether a plan's rows are those of its parts.
-func (p *plan) isDivisible(ascending, takesTurns bool) bool {
-	oneSeries := len(p.sources) == 1 && len(p.tags) == 0
+func (p *plan) isDivisible(ascending bool) bool {
 	testsRows := slices.ContainsFunc(p.sources, func(from *source) bool { return len(from.filter.fields) > 0 })
-	if p.nested || testsRows || p.rows != (page{}) || p.series != (page{}) || !oneSeries && !takesTurns {
+	if p.nested || testsRows || p.rows != (page{}) || p.series != (page{}) {
 		return false
 	}
 	return p.hasRowsOfTheirOwnTime() && (ascending || len(p.calls) == 0)
+}
+
+// needsRegrouping reports whether the parts of a plan would give its series in turns, though the answer cannot have them so.
+func (s *selection) needsRegrouping(p *plan) bool {
+	return !s.out.takesTurns() && (len(p.sources) > 1 || len(p.tags) > 0)
 }
 
 func (p *plan) fillsFromNeighbours() bool {
@@ -37,7 +41,7 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	if len(whole.calls) > 0 && whole.fill != influxql.NoFill {
 		s.presence = newPresence(whole, s.out.body.held)
 	}
-	return s.giveUniformly(whole, l, whole.names, func(out rowSink) error {
+	pass := func(out rowSink) error {
 		return parts.Divide(func(span model.Span, divisible bool) (load float64, err error) {
 			defer s.scratch()()
 			s.divisible, s.load, s.demand = divisible, 0, demand{steps: map[*plan]steps{}}
@@ -51,7 +55,11 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 			s.presence.addSilent(p)
 			return s.load, query.Final(s.giveRows(p, out))
 		})
-	})
+	}
+	if s.needsRegrouping(whole) {
+		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error { return s.regrouped(out, pass) })
+	}
+	return s.giveUniformly(whole, l, whole.names, pass)
 }
 
 // extentOfReads returns the part of a span outside which a plan finds no point.

@@ -75,11 +75,15 @@ func mayNameSeveral(sources influxql.Sources) bool {
 
 // answer reads a plan at once if it can, and otherwise in parts.
 func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
-	s.divisible = p.isDivisible(s.ascending, s.out.takesTurns())
+	divisible := p.isDivisible(s.ascending)
+	s.divisible = divisible && !s.needsRegrouping(p)
 	release := sync.OnceFunc(s.scratch())
 	defer release()
 	err := s.readAll(ctx, p, showsTimes)
-	if s.divisible && query.IsTooLarge(err) {
+	// Parts take longer, so they are the last resort of an answer whose rows must all be held anyway.
+	outgrewMemory := divisible && len(p.calls) > 0 && model.ReasonOf(err) == model.Overloaded &&
+		slices.ContainsFunc(p.reads, func(r *read) bool { return !r.inputs[0].aggregated })
+	if (s.divisible || outgrewMemory) && query.IsTooLarge(err) {
 		for _, r := range p.reads {
 			r.members = nil
 		}

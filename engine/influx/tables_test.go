@@ -296,6 +296,28 @@ func TestAStatementThatFailsAfterSomeJSONWasSentEndsInItsError(t *testing.T) {
 	}
 }
 
+func TestStepsOfMorePointsThanFitInMemoryAreAnswered(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
+	for day := range 40 {
+		var lines []string
+		for i := range 500 {
+			lines = append(lines, fmt.Sprintf("m,site=%c s=\"%08000d\",v=%d %d", "ba"[i%2*(day/20)], i, day, day*86_400_000+i))
+		}
+		c.write(lines...)
+	}
+	if r := c.askAs("application/json", "SELECT count(distinct(s)) FROM m GROUP BY site"); r.status != http.StatusTooManyRequests {
+		t.Fatalf("all points fit at once: %d %.200s", r.status, r.body)
+	}
+	var a, b string
+	for day := range 40 {
+		a += fmt.Sprintf(" [%d %d]", day*86_400_000, day/20*250)
+		b += fmt.Sprintf(" [%d %d]", day*86_400_000, 500-day/20*250)
+	}
+	c.answers("SELECT count(distinct(s)) FROM m WHERE time >= 0 AND time < 40d GROUP BY time(1d), site", "m map[site:a]"+a+"; m map[site:b]"+b)
+}
+
 // stalledWriter takes nothing until it is told to.
 type stalledWriter struct {
 	stalled func()
