@@ -261,6 +261,8 @@ func TestTheRarerFunctionsAndSubqueriesAgreeWithInfluxDB(t *testing.T) {
 		"SELECT holt_winters_with_fit(max(wind), 4, 3) FROM turbines" + where + " GROUP BY time(10m)",
 		"SELECT top(power, 2), state FROM turbines" + where + " GROUP BY time(30m), site",
 		"SELECT bottom(power, turbine, 2) FROM turbines" + where + " GROUP BY time(30m)",
+		"SELECT top(energy, 3), wind FROM turbines WHERE wind > 5", "SELECT bottom(power, 2) FROM turbines" + where + " GROUP BY time(1h), turbine",
+		"SELECT max(heat), power FROM turbines GROUP BY site", "SELECT min(power), wind FROM turbines" + where + " AND wind > 5 GROUP BY time(45m)",
 		"SELECT percentile(power, 35), turbine FROM turbines", "SELECT mode(online) FROM turbines GROUP BY site",
 		"SELECT sample(power, 1000), site FROM turbines", "SELECT DISTINCT state FROM turbines GROUP BY turbine",
 		"SELECT distinct(energy) FROM turbines" + where + " GROUP BY time(1h), turbine",

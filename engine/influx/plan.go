@@ -53,6 +53,8 @@ type input struct {
 	skipsTexts bool
 	// timed is set if the time of a minimum or a maximum matters.
 	timed bool
+	// picks is how many of a step's highest or lowest points the function takes, or zero if it needs others.
+	picks int
 	// rowsWanted is how many raw rows of each series will be used at most, or zero for all.
 	rowsWanted int
 
@@ -135,6 +137,12 @@ func (p *plan) wanted(ascending bool) (inputs []input) {
 		in.takes = takesOf(c)
 		for _, tag := range rankedBy(first) {
 			in.function, in.timed, in.tags = extremeOf[first.Name], true, union(in.tags, []string{tag.(*influxql.VarRef).Val})
+		}
+		switch in.function {
+		case "min", "max":
+			in.picks = 1
+		case "top", "bottom":
+			in.picks = countOf(first)
 		}
 		inputs = append(inputs, in)
 	}

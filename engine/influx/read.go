@@ -158,6 +158,7 @@ func (s *selection) aggregatePassing(ctx context.Context, r *read, selector quer
 
 // readPoints hands the points' memory to the meter, so that a subquery's rows can take it over.
 func (s *selection) readPoints(ctx context.Context, r *read, selector query.Selector) error {
+	selector.Filter = r.onlyContenders(selector.Filter)
 	found, err := func() ([]query.SeriesPoints, error) {
 		release := s.snapshot.Mark()
 		defer release()
